@@ -1,0 +1,2 @@
+/** The command line: arguments and presentation. */
+package io.cutcheck.cli;

@@ -1,0 +1,2 @@
+/** Seeded payment-cluster runs whose verdicts are known from how they were built. */
+package io.cutcheck.generate;

@@ -1,0 +1,50 @@
+package io.cutcheck.query;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/**
+ * A way through a run from the empty cut to the full one: so many events of each process in turn.
+ */
+public final class Schedule {
+  private final int[] processes;
+  private final int[] lengths;
+
+  private Schedule(int[] processes, int[] lengths) {
+    this.processes = processes;
+    this.lengths = lengths;
+  }
+
+  public int turns() {
+    return processes.length;
+  }
+
+  public int process(int turn) {
+    return processes[turn];
+  }
+
+  /** How many events the turn runs. */
+  public int length(int turn) {
+    return lengths[turn];
+  }
+
+  /** Collects turns, joining neighbours of one process. */
+  public static final class Builder {
+    private final IntArrayList processes = new IntArrayList();
+    private final IntArrayList lengths = new IntArrayList();
+
+    public Builder run(int process, int events) {
+      int last = processes.size() - 1;
+      if (last >= 0 && processes.getInt(last) == process) {
+        lengths.set(last, Math.addExact(lengths.getInt(last), events));
+      } else if (events != 0) {
+        processes.add(process);
+        lengths.add(events);
+      }
+      return this;
+    }
+
+    public Schedule build() {
+      return new Schedule(processes.toIntArray(), lengths.toIntArray());
+    }
+  }
+}

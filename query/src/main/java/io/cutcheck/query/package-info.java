@@ -1,0 +1,2 @@
+/** The query language, suites, and the records that carry verdicts and their evidence. */
+package io.cutcheck.query;

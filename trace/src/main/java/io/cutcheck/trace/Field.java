@@ -1,0 +1,45 @@
+package io.cutcheck.trace;
+
+import java.util.Arrays;
+
+/** The messages that carry one field, in ascending order, each with its value. */
+public final class Field {
+  private final String name;
+  private final ValueType type;
+  private final int[] messages;
+  private final long[] values;
+
+  Field(String name, ValueType type, int[] messages, long[] values) {
+    this.name = name;
+    this.type = type;
+    this.messages = messages;
+    this.values = values;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public ValueType type() {
+    return type;
+  }
+
+  /** How many messages carry the field. */
+  public int size() {
+    return messages.length;
+  }
+
+  public int message(int entry) {
+    return messages[entry];
+  }
+
+  public long value(int entry) {
+    return values[entry];
+  }
+
+  /** The field's value in the message, or 0 where it is unset. */
+  public long valueOf(int message) {
+    int entry = Arrays.binarySearch(messages, message);
+    return entry < 0 ? 0 : values[entry];
+  }
+}

@@ -1,0 +1,64 @@
+package io.cutcheck.trace;
+
+/**
+ * The messages of a run, numbered from 0 in the order of their send events. Event {@code e} sends
+ * messages {@code firstSent(e)} up to {@code firstSent(e + 1)}, and receives those in the slots
+ * {@code firstReceipt(e)} up to {@code firstReceipt(e + 1)}.
+ */
+public final class Messages {
+  /** The receive event of a message that is never received. */
+  public static final int LOST = -1;
+
+  private final int[] firstSent;
+  private final int[] sendEvents;
+  private final int[] receiveEvents;
+  private final char[] destinations;
+  private final int[] firstReceipt;
+  private final int[] receipts;
+
+  Messages(
+      int[] firstSent,
+      int[] sendEvents,
+      int[] receiveEvents,
+      char[] destinations,
+      int[] firstReceipt,
+      int[] receipts) {
+    this.firstSent = firstSent;
+    this.sendEvents = sendEvents;
+    this.receiveEvents = receiveEvents;
+    this.destinations = destinations;
+    this.firstReceipt = firstReceipt;
+    this.receipts = receipts;
+  }
+
+  public int count() {
+    return sendEvents.length;
+  }
+
+  public int sendEvent(int message) {
+    return sendEvents[message];
+  }
+
+  /** The event that receives the message, or {@link #LOST}. */
+  public int receiveEvent(int message) {
+    return receiveEvents[message];
+  }
+
+  /** The process that the message is addressed to. */
+  public int destination(int message) {
+    return destinations[message];
+  }
+
+  public int firstSent(int event) {
+    return firstSent[event];
+  }
+
+  public int firstReceipt(int event) {
+    return firstReceipt[event];
+  }
+
+  /** The message in a receipt slot. */
+  public int received(int slot) {
+    return receipts[slot];
+  }
+}

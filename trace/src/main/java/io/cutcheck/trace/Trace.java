@@ -1,0 +1,82 @@
+package io.cutcheck.trace;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+
+/** A valid run as an immutable, columnar partial order. Safe to share between threads. */
+public final class Trace {
+  private final List<String> processNames;
+  private final Events events;
+  private final Messages messages;
+  private final int[] order;
+  private final SortedMap<String, Variable> variables;
+  private final SortedMap<String, Field> fields;
+  private final Strings strings;
+  private final boolean sealed;
+  private final List<String> warnings;
+
+  Trace(
+      List<String> processNames,
+      Events events,
+      Messages messages,
+      int[] order,
+      SortedMap<String, Variable> variables,
+      SortedMap<String, Field> fields,
+      Strings strings,
+      boolean sealed,
+      List<String> warnings) {
+    this.processNames = List.copyOf(processNames);
+    this.events = events;
+    this.messages = messages;
+    this.order = order;
+    this.variables = Collections.unmodifiableSortedMap(variables);
+    this.fields = Collections.unmodifiableSortedMap(fields);
+    this.strings = strings;
+    this.sealed = sealed;
+    this.warnings = List.copyOf(warnings);
+  }
+
+  /** The processes in bytewise order of name; a process is its index here. */
+  public List<String> processNames() {
+    return processNames;
+  }
+
+  /** The process of this name, or a negative number if there is none. */
+  public int processNamed(String name) {
+    return Collections.binarySearch(processNames, name);
+  }
+
+  public Events events() {
+    return events;
+  }
+
+  public Messages messages() {
+    return messages;
+  }
+
+  /** The event at this rank of the canonical topological order. */
+  public int eventAt(int rank) {
+    return order[rank];
+  }
+
+  public SortedMap<String, Variable> variables() {
+    return variables;
+  }
+
+  public SortedMap<String, Field> fields() {
+    return fields;
+  }
+
+  public Strings strings() {
+    return strings;
+  }
+
+  public boolean sealed() {
+    return sealed;
+  }
+
+  public List<String> warnings() {
+    return warnings;
+  }
+}
