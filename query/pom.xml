@@ -13,5 +13,9 @@
       <groupId>io.cutcheck</groupId>
       <artifactId>cutcheck-trace</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-toml</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -3,9 +3,31 @@ package io.cutcheck.query;
 import java.util.List;
 import java.util.Optional;
 
-/** The syntax tree of a predicate, as it was written. */
+/** The syntax tree of a predicate, as it was written, but for long sums: those are regrouped. */
 public sealed interface Expr {
   Span span();
+
+  /** The expressions directly inside this one. */
+  default List<Expr> children() {
+    return switch (this) {
+      case IntegerLiteral _, BooleanLiteral _, StringLiteral _ -> List.of();
+      case VariableOf _, NameOf _, FieldOf _, EnvelopeOf _ -> List.of();
+      case Not not -> List.of(not.operand());
+      case And and -> and.operands();
+      case Or or -> or.operands();
+      case Conditional choice -> List.of(choice.condition(), choice.then(), choice.otherwise());
+      case Comparison comparison -> List.of(comparison.left(), comparison.right());
+      case Membership membership -> List.of(membership.value());
+      case Arithmetic arithmetic -> List.of(arithmetic.left(), arithmetic.right());
+      case Negate negate -> List.of(negate.operand());
+      case Abs abs -> List.of(abs.operand());
+      case Extreme extreme -> extreme.operands();
+      case Aggregate aggregate ->
+          aggregate.filter().isPresent()
+              ? List.of(aggregate.body(), aggregate.filter().get())
+              : List.of(aggregate.body());
+    };
+  }
 
   /** A decimal integer. A minus sign directly before one is part of it. */
   record IntegerLiteral(long value, Span span) implements Expr {}
@@ -65,6 +87,16 @@ public sealed interface Expr {
 
   /** What an aggregate ranges over, with the names that it binds. Plain procs is the glob "*". */
   sealed interface Domain {
+    Span span();
+
+    default boolean binds(String name) {
+      return switch (this) {
+        case Processes processes -> processes.name().equals(name);
+        case Pairs pairs -> pairs.first().equals(name) || pairs.second().equals(name);
+        case InFlight inFlight -> inFlight.name().equals(name);
+      };
+    }
+
     record Processes(String name, Glob glob, Span span) implements Domain {}
 
     record Pairs(String first, String second, Glob glob, Span span) implements Domain {}

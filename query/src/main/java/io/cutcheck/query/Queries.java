@@ -1,0 +1,61 @@
+package io.cutcheck.query;
+
+import java.util.List;
+
+/** Turns the text of a query into its syntax tree. */
+public final class Queries {
+  /** The longest query, in characters. */
+  public static final int MAX_LENGTH = 1 << 18;
+
+  /** The greatest height of a syntax tree, so that any code may walk one by recursion. */
+  public static final int MAX_DEPTH = 200;
+
+  private Queries() {}
+
+  /**
+   * Parses a query. Every name in the result is bound, to the right kind of thing; types depend on
+   * the run, and are left to {@code Fit}.
+   *
+   * @throws QueryError if the text is not a query
+   */
+  public static Query parse(String text) {
+    if (text.length() > MAX_LENGTH) {
+      throw new QueryError(
+          "the query is longer than " + MAX_LENGTH + " characters",
+          new Span(MAX_LENGTH, MAX_LENGTH + 1));
+    }
+    Tokens tokens = new Tokens(Lexer.split(text));
+    Modality modality = modality(tokens);
+    Expr predicate = new Parser(tokens).expression();
+    if (tokens.peek().kind() != Token.Kind.END) {
+      throw tokens.unexpected("an operator or the end of the query");
+    }
+    requireShallow(predicate);
+    return new Query(text, modality, predicate);
+  }
+
+  private static Modality modality(Tokens tokens) {
+    if (tokens.accept("possibly")) {
+      return Modality.POSSIBLY;
+    }
+    if (tokens.accept("definitely")) {
+      return Modality.DEFINITELY;
+    }
+    throw new QueryError(
+        "a query starts with \"possibly\" or \"definitely\"", tokens.peek().span());
+  }
+
+  private static void requireShallow(Expr predicate) {
+    List<Expr> level = List.of(predicate);
+    for (int depth = 1; !level.isEmpty(); depth++) {
+      if (depth > MAX_DEPTH) {
+        throw tooDeep(level.getFirst().span());
+      }
+      level = level.stream().flatMap(expr -> expr.children().stream()).toList();
+    }
+  }
+
+  static QueryError tooDeep(Span span) {
+    return new QueryError("the query nests more than " + MAX_DEPTH + " deep", span);
+  }
+}

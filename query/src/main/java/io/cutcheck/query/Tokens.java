@@ -1,0 +1,146 @@
+package io.cutcheck.query;
+
+import io.cutcheck.query.Token.Kind;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** A cursor over a query's tokens, whose brackets are known to match. */
+final class Tokens {
+  static final int NONE = -1;
+
+  private final List<Token> tokens;
+  private final int[] closers;
+  private int at;
+
+  Tokens(List<Token> tokens) {
+    this.tokens = tokens;
+    this.closers = new int[tokens.size()];
+    Deque<Integer> open = new ArrayDeque<>();
+    for (int index = 0; index < tokens.size(); index++) {
+      Token token = tokens.get(index);
+      closers[index] = index;
+      if (token.is("(") || token.is("[")) {
+        open.push(index);
+        if (open.size() > Queries.MAX_DEPTH) {
+          throw Queries.tooDeep(token.span());
+        }
+      } else if (token.is(")") || token.is("]")) {
+        if (open.isEmpty() || tokens.get(open.peek()).is("(") != token.is(")")) {
+          throw token.error("this \"" + token.text() + "\" closes nothing");
+        }
+        closers[open.pop()] = index;
+      }
+    }
+    if (!open.isEmpty()) {
+      Token token = tokens.get(open.peek());
+      throw token.error("this \"" + token.text() + "\" is never closed");
+    }
+  }
+
+  Token peek() {
+    return peek(0);
+  }
+
+  Token peek(int ahead) {
+    return tokens.get(Math.min(at + ahead, tokens.size() - 1));
+  }
+
+  Token next() {
+    return tokens.get(at++);
+  }
+
+  boolean accept(String spelling) {
+    boolean found = peek().is(spelling);
+    if (found) {
+      at++;
+    }
+    return found;
+  }
+
+  void expect(String spelling) {
+    if (!accept(spelling)) {
+      throw unexpected("\"" + spelling + "\"");
+    }
+  }
+
+  Token expect(Kind kind, String what) {
+    if (peek().kind() != kind) {
+      throw unexpected(what);
+    }
+    return next();
+  }
+
+  /** Passes any opening parentheses, and counts them for {@link #close}. */
+  int open() {
+    int count = 0;
+    while (accept("(")) {
+      count++;
+    }
+    return count;
+  }
+
+  void close(int count) {
+    for (int closed = 0; closed < count; closed++) {
+      expect(")");
+    }
+  }
+
+  /** Ends an argument list, which may have a trailing comma. */
+  void closeCall() {
+    accept(",");
+    expect(")");
+  }
+
+  int position() {
+    return at;
+  }
+
+  void moveTo(int position) {
+    at = position;
+  }
+
+  /** From the token at that position to the last one taken. */
+  Span since(int position) {
+    return tokens.get(position).span().through(tokens.get(at - 1).span());
+  }
+
+  /** The position of the {@code for} directly inside the bracket that opens there, or NONE. */
+  int forInside(int bracket) {
+    for (int index = bracket + 1; index < closers[bracket]; index = closers[index] + 1) {
+      if (tokens.get(index).is("for")) {
+        return index;
+      }
+    }
+    return NONE;
+  }
+
+  /** Whether the bracket that opens there holds one other bracket and nothing else. */
+  boolean wrapsBracket(int bracket) {
+    int inner = closers[bracket + 1];
+    int after = tokens.get(inner + 1).is(",") ? inner + 2 : inner + 1;
+    return inner > bracket + 1 && after == closers[bracket];
+  }
+
+  QueryError unexpected(String expected) {
+    Token token = peek();
+    String found =
+        switch (token.kind()) {
+          case END -> "the end of the query";
+          case STRING -> "a string";
+          default -> Json.quote(token.text());
+        };
+    String hint =
+        token.kind() != Kind.KEYWORD
+            ? ""
+            : switch (token.text()) {
+              case "True" -> "; write true";
+              case "False" -> "; write false";
+              case "None" -> "; an unset value reads as 0, false or \"\"";
+              case "is" -> "; write == or !=";
+              case "for" -> "; an aggregate has one \"for\", as in any(p.x for p in procs)";
+              default -> "";
+            };
+    return token.error("expected " + expected + ", found " + found + hint);
+  }
+}
