@@ -1,0 +1,186 @@
+package io.cutcheck.cluster.client;
+
+import static java.net.http.HttpRequest.BodyPublishers.noBody;
+import static java.net.http.HttpRequest.BodyPublishers.ofFile;
+import static java.net.http.HttpRequest.BodyPublishers.ofString;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.StringJoiner;
+import javax.net.ssl.SSLContext;
+
+/**
+ * The HTTP API as methods. Safe for many threads. Each call goes to the next node in turn, and is
+ * repeated on others through crashes, pauses and overload.
+ */
+public final class ClusterClient implements AutoCloseable {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int POLL_SECONDS = 30;
+
+  private final Servers servers;
+
+  /** A client of a cluster without credentials. */
+  public ClusterClient(List<URI> servers) {
+    this(servers, null, null, Duration.ofMinutes(2));
+  }
+
+  /**
+   * @param token the bearer token, or null
+   * @param tls whom to trust, or null for the system's authorities
+   * @param patience how long to keep trying while the cluster serves nothing at all
+   */
+  public ClusterClient(List<URI> servers, String token, SSLContext tls, Duration patience) {
+    this.servers = new Servers(servers, token, tls, patience);
+  }
+
+  public void putSuite(String suite, String toml) throws IOException, InterruptedException {
+    json(servers.send("PUT", "/v1/suites/" + escape(suite), ofString(toml)));
+  }
+
+  /** Uploads a folder or a tar. The suite and the batch may be null. */
+  public Upload upload(String run, Path logs, String suite, String batch)
+      throws IOException, InterruptedException {
+    if (!Files.isDirectory(logs)) {
+      return uploadTar(run, logs, suite, batch);
+    }
+    Path tar = Files.createTempFile("cutcheck-", ".tar");
+    try {
+      Tars.pack(logs, tar);
+      return uploadTar(run, tar, suite, batch);
+    } finally {
+      Files.deleteIfExists(tar);
+    }
+  }
+
+  private Upload uploadTar(String run, Path tar, String suite, String batch)
+      throws IOException, InterruptedException {
+    var parameters = new StringJoiner("&", "?", "").setEmptyValue("");
+    if (suite != null) {
+      parameters.add("suite=" + escape(suite));
+    }
+    if (batch != null) {
+      parameters.add("batch=" + escape(batch));
+    }
+    var response = servers.send("PUT", runPath(run) + parameters, ofFile(tar));
+    if (response.statusCode() == 409) {
+      return new Upload.Conflict(detail(response));
+    }
+    if (response.statusCode() == 422 || response.statusCode() == 413) {
+      JsonNode problems = JSON.readTree(response.body()).get("rejected");
+      if (problems != null) {
+        return new Upload.Rejected(
+            JSON.createObjectNode().put("run", run).<ObjectNode>set("rejected", problems));
+      }
+    }
+    json(response);
+    return new Upload.Stored(response.statusCode() == 201);
+  }
+
+  /** Checks a stored run against another suite. */
+  public void check(String run, String suite) throws IOException, InterruptedException {
+    json(servers.send("PUT", runPath(run) + "/checks/" + escape(suite), noBody()));
+  }
+
+  /** The report as it stands when nothing in it is running, or after so many seconds. */
+  public ObjectNode report(String run, String suite, int waitSeconds, boolean proofs)
+      throws IOException, InterruptedException {
+    String path = runPath(run) + "/checks/" + escape(suite) + "?wait=" + waitSeconds;
+    return json(servers.send("GET", proofs ? path + "&proofs=true" : path, noBody()));
+  }
+
+  /** Waits for the final report, however long its searches take, unless the job is set aside. */
+  public ObjectNode awaitReport(String run, String suite, boolean proofs)
+      throws IOException, InterruptedException {
+    while (true) {
+      ObjectNode report = report(run, suite, POLL_SECONDS, proofs);
+      if (report.path("verdicts").valueStream().noneMatch(ClusterClient::isRunning)) {
+        return report;
+      }
+      if (report.has("set_aside")) {
+        throw new ClusterException(0, run + " is set aside: " + report.get("set_aside").asText());
+      }
+    }
+  }
+
+  /** Asks one query of a stored run and waits for its final verdict. */
+  public ObjectNode ask(String run, String query) throws IOException, InterruptedException {
+    String body = JSON.createObjectNode().put("query", query).toString();
+    String path = runPath(run) + "/queries?wait=" + POLL_SECONDS;
+    while (true) {
+      ObjectNode verdict = json(servers.send("POST", path, ofString(body)));
+      if (!isRunning(verdict)) {
+        return verdict;
+      }
+    }
+  }
+
+  /** Checks every run that is now in the batch against the suite. */
+  public ObjectNode checkBatch(String batch, String suite)
+      throws IOException, InterruptedException {
+    return json(servers.send("PUT", batchPath(batch, suite), noBody()));
+  }
+
+  /** For each query of the suite, the batch's runs by status. */
+  public ObjectNode batchSummary(String batch, String suite)
+      throws IOException, InterruptedException {
+    return get(batchPath(batch, suite));
+  }
+
+  public void delete(String run) throws IOException, InterruptedException {
+    json(servers.send("DELETE", runPath(run), noBody()));
+  }
+
+  /** Any call that answers with a JSON object, such as {@code /v1/cluster}. */
+  public ObjectNode get(String path) throws IOException, InterruptedException {
+    return json(servers.send("GET", path, noBody()));
+  }
+
+  @Override
+  public void close() {
+    servers.close();
+  }
+
+  private static boolean isRunning(JsonNode verdict) {
+    return verdict.path("status").asText().equals("running");
+  }
+
+  private static String runPath(String run) {
+    return "/v1/runs/" + escape(run);
+  }
+
+  private static String batchPath(String batch, String suite) {
+    return "/v1/batches/" + escape(batch) + "/checks/" + escape(suite);
+  }
+
+  private static String escape(String name) {
+    return URLEncoder.encode(name, UTF_8).replace("+", "%20");
+  }
+
+  private static ObjectNode json(HttpResponse<byte[]> response) throws IOException {
+    if (response.statusCode() >= 300) {
+      throw new ClusterException(response.statusCode(), detail(response));
+    }
+    return JSON.readTree(response.body()) instanceof ObjectNode object
+        ? object
+        : JSON.createObjectNode();
+  }
+
+  static String detail(HttpResponse<byte[]> response) {
+    String fallback = "HTTP " + response.statusCode();
+    try {
+      return JSON.readTree(response.body()).path("detail").asText(fallback);
+    } catch (IOException notJson) {
+      return fallback;
+    }
+  }
+}
