@@ -1,0 +1,92 @@
+package io.cutcheck.verify.run;
+
+import io.cutcheck.trace.Field;
+import io.cutcheck.trace.Strings;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Variable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+
+/** A view of a trace that is already in memory. It copies nothing. */
+public final class TraceRun implements Run {
+  private final Trace trace;
+  private final Map<String, Long> foreignCodes = new HashMap<>();
+
+  public TraceRun(Trace trace) {
+    this.trace = trace;
+  }
+
+  @Override
+  public List<String> names() {
+    return trace.processNames();
+  }
+
+  @Override
+  public int first(int process) {
+    return trace.events().first(process);
+  }
+
+  @Override
+  public int processOf(int event) {
+    return trace.events().processOf(event);
+  }
+
+  @Override
+  public int messages() {
+    return trace.messages().count();
+  }
+
+  @Override
+  public int send(int message) {
+    return trace.messages().sendEvent(message);
+  }
+
+  @Override
+  public int receive(int message) {
+    return trace.messages().receiveEvent(message);
+  }
+
+  @Override
+  public int destination(int message) {
+    return trace.messages().destination(message);
+  }
+
+  @Override
+  public Assignments assignments(String name, int process) {
+    Variable variable = trace.variables().get(name);
+    return variable == null
+        ? new Stretch(null, 0, 0)
+        : new Stretch(
+            variable,
+            variable.first(process),
+            variable.first(process + 1) - variable.first(process));
+  }
+
+  @Override
+  public IntToLongFunction field(String name) {
+    Field field = trace.fields().get(name);
+    return field == null ? _ -> 0 : field::valueOf;
+  }
+
+  @Override
+  public synchronized long code(String text) {
+    int code = trace.strings().codeOf(text);
+    return code != Strings.ABSENT
+        ? code
+        : foreignCodes.computeIfAbsent(text, _ -> -1L - foreignCodes.size());
+  }
+
+  private record Stretch(Variable variable, int offset, int size) implements Assignments {
+    @Override
+    public int state(int index) {
+      return variable.state(offset + index);
+    }
+
+    @Override
+    public long value(int index) {
+      return variable.value(offset + index);
+    }
+  }
+}
