@@ -1,6 +1,9 @@
 package io.cutcheck.query.proof;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import io.cutcheck.query.Json;
+import java.io.IOException;
 import java.util.List;
 
 /**
@@ -11,8 +14,7 @@ import java.util.List;
  * @param gates for {@code definitely}; the two ends of the run need none
  * @param gap null, unless the proof is known not to be whole
  */
-public record Proof(
-    List<Flow> flows, List<Gate> gates, @JsonInclude(JsonInclude.Include.NON_NULL) Gap gap) {
+public record Proof(List<Flow> flows, List<Gate> gates, Gap gap) implements Json {
   /** The proof of a verdict that the checker can confirm unaided. */
   public static final Proof UNAIDED = new Proof(List.of(), List.of(), null);
 
@@ -31,5 +33,15 @@ public record Proof(
 
   public Proof admitting(Gap gap) {
     return new Proof(flows, gates, gap);
+  }
+
+  /** Reads the object at whose first token the parser stands. */
+  public static Proof read(JsonParser json) throws IOException {
+    return ProofJson.read(json);
+  }
+
+  @Override
+  public void write(JsonGenerator json) throws IOException {
+    ProofJson.write(this, json);
   }
 }

@@ -80,7 +80,7 @@ public final class Evaluator {
       case Expr.Arithmetic it ->
           apply(meaning(it.operator()), compile(it.left(), scope), compile(it.right(), scope));
       case Expr.Conditional it -> {
-        LongSupplier[] parts = compile(Reads.operands(it), scope);
+        LongSupplier[] parts = compile(List.of(it.condition(), it.then(), it.otherwise()), scope);
         yield () -> parts[parts[0].getAsLong() != 0 ? 1 : 2].getAsLong();
       }
       case Expr.Membership it -> {

@@ -33,7 +33,7 @@ public final class Reads {
 
   /** The free reads of the expression's operands. */
   public static Stream<Read> inside(Expr expr) {
-    return operands(expr).stream().flatMap(Reads::free);
+    return expr.children().stream().flatMap(Reads::free);
   }
 
   public static List<String> bound(Domain domain) {
@@ -41,24 +41,6 @@ public final class Reads {
       case Domain.Processes processes -> List.of(processes.name());
       case Domain.Pairs pairs -> List.of(pairs.first(), pairs.second());
       case Domain.InFlight inFlight -> List.of(inFlight.name());
-    };
-  }
-
-  public static List<Expr> operands(Expr expr) {
-    return switch (expr) {
-      case Expr.IntegerLiteral _, Expr.BooleanLiteral _, Expr.StringLiteral _ -> List.of();
-      case Expr.VariableOf _, Expr.NameOf _, Expr.FieldOf _, Expr.EnvelopeOf _ -> List.of();
-      case Expr.Not not -> List.of(not.operand());
-      case Expr.And and -> and.operands();
-      case Expr.Or or -> or.operands();
-      case Expr.Conditional it -> List.of(it.condition(), it.then(), it.otherwise());
-      case Expr.Comparison comparison -> List.of(comparison.left(), comparison.right());
-      case Expr.Membership membership -> List.of(membership.value());
-      case Expr.Arithmetic arithmetic -> List.of(arithmetic.left(), arithmetic.right());
-      case Expr.Negate negate -> List.of(negate.operand());
-      case Expr.Abs abs -> List.of(abs.operand());
-      case Expr.Extreme extreme -> extreme.operands();
-      case Expr.Aggregate it -> Stream.concat(Stream.of(it.body()), it.filter().stream()).toList();
     };
   }
 }

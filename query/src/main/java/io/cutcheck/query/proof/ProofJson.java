@@ -1,0 +1,130 @@
+package io.cutcheck.query.proof;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A proof as JSON. Reading is strict: any other shape is a {@link JsonParseException}. */
+final class ProofJson {
+  private ProofJson() {}
+
+  static void write(Proof proof, JsonGenerator json) throws IOException {
+    json.writeStartObject();
+    json.writeArrayFieldStart("flows");
+    for (Flow flow : proof.flows()) {
+      json.writeStartObject();
+      writeEvents("from", flow.from(), json);
+      writeEvents("to", flow.to(), json);
+      json.writeFieldName("amounts");
+      json.writeArray(flow.amounts(), 0, flow.arcs());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeArrayFieldStart("gates");
+    for (Gate gate : proof.gates()) {
+      json.writeStartObject();
+      writeEvents("after", new IntArrayList(gate.after()).toIntArray(), json);
+      writeEvents("before", new IntArrayList(gate.before()).toIntArray(), json);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    if (proof.gap() != null) {
+      json.writeObjectFieldStart("gap");
+      json.writeStringField("claim", proof.gap().claim());
+      json.writeStringField("trusted", proof.gap().trusted());
+      json.writeEndObject();
+    }
+    json.writeEndObject();
+  }
+
+  private static void writeEvents(String key, int[] events, JsonGenerator json) throws IOException {
+    json.writeFieldName(key);
+    json.writeArray(events, 0, events.length);
+  }
+
+  static Proof read(JsonParser json) throws IOException {
+    List<Flow> flows = new ArrayList<>();
+    List<Gate> gates = new ArrayList<>();
+    Gap gap = null;
+    require(json, json.currentToken() == JsonToken.START_OBJECT, "an object");
+    try {
+      for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+        JsonToken start = json.nextToken();
+        if (key.equals("gap")) {
+          Map<String, String> texts = object(json, ProofJson::text, "claim", "trusted");
+          gap = new Gap(texts.get("claim"), texts.get("trusted"));
+          continue;
+        }
+        require(json, key.equals("flows") || key.equals("gates"), "flows, gates or gap");
+        require(json, start == JsonToken.START_ARRAY, "a list");
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+          if (key.equals("flows")) {
+            var flow = object(json, ProofJson::numbers, "from", "to", "amounts");
+            flows.add(
+                new Flow(events(flow.get("from")), events(flow.get("to")), flow.get("amounts")));
+          } else {
+            var gate = object(json, ProofJson::numbers, "after", "before");
+            gates.add(
+                new Gate(
+                    IntArrayList.wrap(events(gate.get("after"))),
+                    IntArrayList.wrap(events(gate.get("before")))));
+          }
+        }
+      }
+    } catch (IllegalArgumentException | ArithmeticException e) {
+      throw new JsonParseException(json, "not a proof: " + e.getMessage(), e);
+    }
+    return new Proof(flows, gates, gap);
+  }
+
+  private interface Reader<T> {
+    T read(JsonParser json) throws IOException;
+  }
+
+  private static <T> Map<String, T> object(JsonParser json, Reader<T> reader, String... keys)
+      throws IOException {
+    require(json, json.currentToken() == JsonToken.START_OBJECT, "an object");
+    Map<String, T> values = new HashMap<>();
+    for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+      json.nextToken();
+      values.put(key, reader.read(json));
+    }
+    require(json, values.keySet().equals(Set.of(keys)), "the keys " + Arrays.toString(keys));
+    return values;
+  }
+
+  private static String text(JsonParser json) throws IOException {
+    require(json, json.currentToken() == JsonToken.VALUE_STRING, "a string");
+    return json.getText();
+  }
+
+  private static long[] numbers(JsonParser json) throws IOException {
+    require(json, json.currentToken() == JsonToken.START_ARRAY, "a list");
+    LongArrayList numbers = new LongArrayList();
+    while (json.nextToken() != JsonToken.END_ARRAY) {
+      require(json, json.currentToken() == JsonToken.VALUE_NUMBER_INT, "an integer");
+      numbers.add(json.getLongValue());
+    }
+    return numbers.toLongArray();
+  }
+
+  private static int[] events(long[] numbers) {
+    return Arrays.stream(numbers).mapToInt(Math::toIntExact).toArray();
+  }
+
+  private static void require(JsonParser json, boolean met, String expected) throws IOException {
+    if (!met) {
+      throw new JsonParseException(json, "not a proof: expected " + expected);
+    }
+  }
+}
