@@ -1,6 +1,7 @@
 package io.cutcheck.detect.formula;
 
 import java.util.Arrays;
+import java.util.function.LongBinaryOperator;
 
 /**
  * A value that depends on the state of one process, as a step function. Step 0 starts at state 0,
@@ -10,12 +11,20 @@ public final class Steps implements Term {
   private final int process;
   private final int[] starts;
   private final long[] values;
+  private final Range range;
 
   /** Takes the arrays over. */
   public Steps(int process, int[] starts, long[] values) {
     this.process = process;
     this.starts = starts;
     this.values = values;
+    long least = values[0];
+    long greatest = values[0];
+    for (long value : values) {
+      least = Math.min(least, value);
+      greatest = Math.max(greatest, value);
+    }
+    this.range = new Range(least, greatest);
   }
 
   public int process() {
@@ -42,5 +51,80 @@ public final class Steps implements Term {
 
   public long valueAt(int state) {
     return values[stepAt(state)];
+  }
+
+  public Range range() {
+    return range;
+  }
+
+  /** Whether no step goes down. */
+  public boolean neverFalls() {
+    int step = 1;
+    while (step < values.length && values[step] > values[step - 1]) {
+      step++;
+    }
+    return step == values.length;
+  }
+
+  public boolean neverRises() {
+    int step = 1;
+    while (step < values.length && values[step] < values[step - 1]) {
+      step++;
+    }
+    return step == values.length;
+  }
+
+  Steps with(long right, LongBinaryOperator operator) {
+    Builder result = new Builder(process, size());
+    for (int step = 0; step < values.length; step++) {
+      result.set(starts[step], operator.applyAsLong(values[step], right));
+    }
+    return result.build();
+  }
+
+  Steps with(Steps right, LongBinaryOperator operator) {
+    Builder result = new Builder(process, size() + right.size());
+    for (int mine = 0, theirs = 0, state = 0; state != Integer.MAX_VALUE; ) {
+      result.set(state, operator.applyAsLong(values[mine], right.values[theirs]));
+      int myEnd = end(mine);
+      int theirEnd = right.end(theirs);
+      state = Math.min(myEnd, theirEnd);
+      mine += myEnd == state ? 1 : 0;
+      theirs += theirEnd == state ? 1 : 0;
+    }
+    return result.build();
+  }
+
+  /** The first state after the step, or {@link Integer#MAX_VALUE} for the last step. */
+  public int end(int step) {
+    return step + 1 < starts.length ? starts[step + 1] : Integer.MAX_VALUE;
+  }
+
+  /** Collects values in ascending order of state. Before the first of them the value is 0. */
+  public static final class Builder {
+    private final int process;
+    private final int[] starts;
+    private final long[] values;
+    private int last;
+
+    public Builder(int process, int mostChanges) {
+      this.process = process;
+      this.starts = new int[mostChanges + 1];
+      this.values = new long[mostChanges + 1];
+    }
+
+    /** Call this at most once for a state. */
+    public void set(int state, long value) {
+      if (state == 0) {
+        values[0] = value;
+      } else if (value != values[last]) {
+        starts[++last] = state;
+        values[last] = value;
+      }
+    }
+
+    public Steps build() {
+      return new Steps(process, Arrays.copyOf(starts, last + 1), Arrays.copyOf(values, last + 1));
+    }
   }
 }

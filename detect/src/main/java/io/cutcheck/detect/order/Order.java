@@ -5,6 +5,7 @@ import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 
 /**
  * The cuts in question: those from {@link #least} to {@link #greatest} that hold, with each event,
@@ -14,21 +15,38 @@ import java.util.BitSet;
  * ones.
  */
 public final class Order {
+  public static final int BEFORE = -1;
+  public static final int AFTER = Integer.MAX_VALUE;
+
   private final Trace trace;
   private final Edges needs;
   private final int[] least;
   private final int[] greatest;
   private final int[] sweep;
   private final BitSet joinsNext;
+  private final BitSet tiedToSuccessor;
   private Edges neededBy;
+  private int[] ranks;
 
-  Order(Trace trace, Edges needs, int[] least, int[] greatest, int[] sweep, BitSet joinsNext) {
+  private Order(Trace trace, Edges needs, int[] sweep) {
     this.trace = trace;
+    this.needs = needs;
+    this.least = new int[trace.events().processCount()];
+    this.greatest = trace.events().fullCut();
+    this.sweep = sweep;
+    this.joinsNext = new BitSet();
+    this.tiedToSuccessor = new BitSet();
+  }
+
+  private Order(Order parent, Edges needs, int[] least, int[] greatest) {
+    Groups groups = new Groups(parent, needs, least, greatest);
+    this.trace = parent.trace;
     this.needs = needs;
     this.least = least;
     this.greatest = greatest;
-    this.sweep = sweep;
-    this.joinsNext = joinsNext;
+    this.sweep = groups.sweep;
+    this.joinsNext = groups.joinsNext;
+    this.tiedToSuccessor = groups.tiedToSuccessor;
   }
 
   /** All consistent cuts of the run. */
@@ -41,9 +59,61 @@ public final class Order {
     Arrays.setAll(senders, slot -> messages.sendEvent(messages.received(slot)));
     int[] sweep = new int[events.count()];
     Arrays.setAll(sweep, trace::eventAt);
-    int[] empty = new int[events.processCount()];
-    return new Order(
-        trace, new Edges(first, senders), empty, events.fullCut(), sweep, new BitSet());
+    return new Order(trace, new Edges(first, senders), sweep);
+  }
+
+  /** The slice: those of these cuts that also obey the implications, if there is one. */
+  public Optional<Order> slice(Implications implications) {
+    Edges joined = implications.joinedWith(needs);
+    Frontier low = frontier(joined, true, implications);
+    if (!low.settle()) {
+      return Optional.empty();
+    }
+    Frontier high = frontier(joined.reversed(), false, implications);
+    high.settle();
+    return Optional.of(new Order(this, joined, low.cut(), high.cut()));
+  }
+
+  /** A frontier that rises from the least cut, or falls from the greatest, obeying these too. */
+  public Frontier frontier(boolean rising, Implications implications) {
+    if (!implications.hasEdges()) {
+      return frontier(rising ? needs : neededBy(), rising, implications);
+    }
+    Edges joined = implications.joinedWith(needs);
+    return frontier(rising ? joined : joined.reversed(), rising, implications);
+  }
+
+  private Frontier frontier(Edges edges, boolean rising, Implications implications) {
+    int[] low = new int[least.length];
+    int[] high = new int[least.length];
+    Arrays.setAll(low, process -> Math.max(least[process], implications.least[process]));
+    Arrays.setAll(high, process -> Math.min(greatest[process], implications.greatest[process]));
+    Frontier frontier =
+        new Frontier(events(), edges, rising, rising ? least : greatest, rising ? high : low);
+    for (int process = 0; process < low.length; process++) {
+      if (low[process] > high[process]) {
+        frontier.moveTo(process, rising ? Integer.MAX_VALUE : -1);
+      }
+      frontier.moveTo(process, rising ? low[process] : high[process]);
+    }
+    if (implications.hasEdges()) {
+      frontier.followBehind();
+    }
+    return frontier;
+  }
+
+  public Frontier rising() {
+    return new Frontier(events(), needs, true, least, greatest);
+  }
+
+  /** The least cut that holds these events; a negative one stands for none. */
+  public int[] leastCutWith(int... wanted) {
+    Frontier frontier = rising();
+    Arrays.stream(wanted).filter(event -> event >= 0).forEach(frontier::pass);
+    if (!frontier.settle()) {
+      throw new IllegalArgumentException("no cut holds " + Arrays.toString(wanted));
+    }
+    return frontier.cut();
   }
 
   public Trace trace() {
@@ -79,6 +149,14 @@ public final class Order {
     return !events().isIn(event, least) && events().isIn(event, greatest);
   }
 
+  /** Whether some cut has the process in exactly this state. */
+  public boolean allows(int process, int state) {
+    return state == least[process]
+        || state > least[process]
+            && state <= greatest[process]
+            && !tiedToSuccessor.get(events().event(process, state));
+  }
+
   public int openCount() {
     return sweep.length;
   }
@@ -94,5 +172,25 @@ public final class Order {
   /** Whether the least cut and the events up to this rank, itself included, make a cut. */
   public boolean endsGroup(int rank) {
     return !joinsNext.get(rank);
+  }
+
+  /**
+   * For each event, the last rank of its group: {@link #BEFORE} for one in the least cut, and
+   * {@link #AFTER} for one outside the greatest. The array is shared: only read it.
+   */
+  public synchronized int[] ranks() {
+    if (ranks == null) {
+      ranks = new int[events().count()];
+      for (int process = 0; process < least.length; process++) {
+        int first = events().first(process);
+        Arrays.fill(ranks, first, first + least[process], BEFORE);
+        Arrays.fill(ranks, first + greatest[process], events().first(process + 1), AFTER);
+      }
+      for (int rank = sweep.length - 1, last = rank; rank >= 0; rank--) {
+        last = endsGroup(rank) ? rank : last;
+        ranks[sweep[rank]] = last;
+      }
+    }
+    return ranks;
   }
 }

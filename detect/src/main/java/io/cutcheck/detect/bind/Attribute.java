@@ -1,0 +1,44 @@
+package io.cutcheck.detect.bind;
+
+import io.cutcheck.query.Expr;
+import io.cutcheck.trace.Field;
+import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.Trace;
+import java.util.Arrays;
+
+/** Something that a query can read of a message: a field, or else a part of its envelope. */
+record Attribute(String field, Expr.Envelope part) {
+  /** The values for these messages, which ascend. A sender or receiver is given as its index. */
+  long[] valuesOf(Trace trace, int[] messages) {
+    long[] values = new long[messages.length];
+    Field column = field == null ? null : trace.fields().get(field);
+    if (column == null || messages.length < column.size() / 32) {
+      Arrays.setAll(values, i -> valueOf(trace, messages[i]));
+      return values;
+    }
+    for (int i = 0, entry = 0; i < messages.length && entry < column.size(); ) {
+      int carrier = column.message(entry);
+      int message = messages[i];
+      values[i] = carrier == message ? column.value(entry) : 0;
+      i += message <= carrier ? 1 : 0;
+      entry += carrier <= message ? 1 : 0;
+    }
+    return values;
+  }
+
+  long valueOf(Trace trace, int message) {
+    if (field != null) {
+      Field column = trace.fields().get(field);
+      return column == null ? 0 : column.valueOf(message);
+    }
+    return switch (part) {
+      case SRC -> trace.events().processOf(trace.messages().sendEvent(message));
+      case DST -> trace.messages().destination(message);
+      case LOST -> trace.messages().receiveEvent(message) == Messages.LOST ? 1 : 0;
+    };
+  }
+
+  boolean namesProcess() {
+    return part == Expr.Envelope.SRC || part == Expr.Envelope.DST;
+  }
+}

@@ -1,0 +1,233 @@
+package io.cutcheck.detect.bind;
+
+import io.cutcheck.detect.formula.Flight;
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.Terms;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Relation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Writes out aggregates over the messages in flight. Messages for which the body comes out the same
+ * share one {@link Flight}, so a body that reads only the message leaves a single weighted one.
+ */
+final class MessageAggregates {
+  private static final int WORK_PER_GROUP = 40;
+
+  /** A conjunct {@code attribute == value} that every message that matters must meet. */
+  private record Demand(Attribute attribute, Supplier<Term> value) {}
+
+  private record Weighed(MessageGroup group, long weight) {}
+
+  private final Binder binder;
+  private MessageGroup everything;
+
+  MessageAggregates(Binder binder) {
+    this.binder = binder;
+  }
+
+  Supplier<Formula> formula(Expr.Aggregate aggregate) {
+    boolean all = aggregate.fold() == Expr.Fold.ALL;
+    Members members = new Members(aggregate);
+    Supplier<Formula> filter = binder.filter(aggregate);
+    Supplier<Formula> body = binder.formula(aggregate.body());
+    binder.scope.leave();
+    return () -> {
+      Map<Object, Alike<Formula>> byOutcome = new LinkedHashMap<>();
+      members.forEach(
+          group -> {
+            Formula outcome = binder.verdictOn(all, filter.get(), body);
+            if (!(outcome instanceof Formula.Truth(boolean value) && value == all)) {
+              byOutcome.computeIfAbsent(keyOf(outcome), _ -> new Alike<>(outcome)).add(group);
+            }
+          });
+      List<Formula> parts = new ArrayList<>();
+      for (Alike<Formula> alike : byOutcome.values()) {
+        parts.add(binder.verdictOn(all, anyOf(alike), () -> alike.outcome));
+      }
+      return binder.formulas.join(all, parts);
+    };
+  }
+
+  Supplier<Term> term(Expr.Aggregate aggregate) {
+    boolean extreme = aggregate.fold() == Expr.Fold.MIN || aggregate.fold() == Expr.Fold.MAX;
+    Members members = new Members(aggregate);
+    Supplier<Formula> filter = binder.filter(aggregate);
+    Supplier<Term> body = binder.term(aggregate.body());
+    binder.scope.leave();
+    return () -> {
+      List<Weighed> fixed = new ArrayList<>();
+      Map<Object, Alike<Term.Option>> byOutcome = new LinkedHashMap<>();
+      members.forEach(
+          group -> {
+            Formula selected = filter.get();
+            if (Formula.FALSE.equals(selected)) {
+              return;
+            }
+            Term value = body.get();
+            if (!extreme
+                && Formula.TRUE.equals(selected)
+                && value instanceof Term.Constant weight) {
+              fixed.add(new Weighed(group, weight.value()));
+            } else {
+              Object key = List.of(keyOf(selected), keyOf(value));
+              Term.Option outcome = new Term.Option(selected, value);
+              byOutcome.computeIfAbsent(key, _ -> new Alike<>(outcome)).add(group);
+            }
+          });
+      List<Alike<Term.Option>> varying = List.copyOf(byOutcome.values());
+      return extreme ? extreme(aggregate.fold() == Expr.Fold.MAX, varying) : sum(fixed, varying);
+    };
+  }
+
+  private Term extreme(boolean greatest, List<Alike<Term.Option>> outcomes) {
+    List<Term.Option> options = new ArrayList<>();
+    for (Alike<Term.Option> alike : outcomes) {
+      Formula guard = binder.formulas.and(anyOf(alike), alike.outcome.guard());
+      options.add(new Term.Option(guard, alike.outcome.value()));
+    }
+    return binder.terms.extreme(greatest, options);
+  }
+
+  private Term sum(List<Weighed> fixed, List<Alike<Term.Option>> varying) {
+    List<Term.Addend> addends = new ArrayList<>(List.of(new Term.Addend(1, flight(fixed))));
+    for (Alike<Term.Option> alike : varying) {
+      Term each = binder.terms.choice(alike.outcome.guard(), alike.outcome.value(), Terms.ZERO);
+      addends.add(new Term.Addend(1, binder.terms.product(flight(alike.groups), each)));
+    }
+    return binder.terms.sum(0, addends);
+  }
+
+  private Formula anyOf(Alike<?> alike) {
+    return binder.formulas.compare(Relation.AT_LEAST, flight(alike.groups), 1);
+  }
+
+  private Term flight(List<Weighed> groups) {
+    List<Weighed> weighty = groups.stream().filter(group -> group.weight != 0).toList();
+    int size = weighty.stream().mapToInt(group -> group.group.messages().length).sum();
+    if (size == 0) {
+      return Terms.ZERO;
+    }
+    binder.formulas.allowance().keep(12 + size * 3L / 2);
+    int[] messages = new int[size];
+    long[] weights = new long[size];
+    int at = 0;
+    for (Weighed group : weighty) {
+      int[] members = group.group.messages();
+      System.arraycopy(members, 0, messages, at, members.length);
+      Arrays.fill(weights, at, at + members.length, group.weight);
+      at += members.length;
+    }
+    return new Flight(messages, weights);
+  }
+
+  /** Small outcomes are the same if they are equal; comparing large ones would cost too much. */
+  private static Object keyOf(Object outcome) {
+    return switch (outcome) {
+      case Formula.Truth _, Formula.Local _, Term.Constant _ -> outcome;
+      default -> new Identity(outcome);
+    };
+  }
+
+  private record Identity(Object object) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Identity identity && identity.object == object;
+    }
+
+    @Override
+    public int hashCode() {
+      return System.identityHashCode(object);
+    }
+  }
+
+  /** The groups of messages for which the body is this outcome. */
+  private static final class Alike<T> {
+    final T outcome;
+    final List<Weighed> groups = new ArrayList<>(1);
+
+    Alike(T outcome) {
+      this.outcome = outcome;
+    }
+
+    void add(MessageGroup group) {
+      groups.add(new Weighed(group, 1));
+    }
+  }
+
+  /** The messages that can matter to an aggregate. Making this puts its name in scope. */
+  private final class Members {
+    private final Scope.Slot slot;
+    private final List<Demand> demands = new ArrayList<>();
+
+    Members(Expr.Aggregate aggregate) {
+      slot = binder.scope.enter(((Expr.Domain.InFlight) aggregate.domain()).name());
+      aggregate.filter().ifPresent(this::findDemands);
+      if (aggregate.fold() == Expr.Fold.ANY || aggregate.fold() == Expr.Fold.COUNT) {
+        findDemands(aggregate.body());
+      }
+    }
+
+    private void findDemands(Expr condition) {
+      if (condition instanceof Expr.And and) {
+        and.operands().forEach(this::findDemands);
+      } else if (condition instanceof Expr.Comparison(Relation relation, Expr left, Expr right, _)
+          && relation == Relation.EQUAL) {
+        findDemand(left, right);
+        findDemand(right, left);
+      }
+    }
+
+    private void findDemand(Expr side, Expr other) {
+      Attribute attribute =
+          switch (side) {
+            case Expr.FieldOf of when of.message().equals(slot.name) ->
+                new Attribute(of.field(), null);
+            case Expr.EnvelopeOf of when of.message().equals(slot.name) ->
+                new Attribute(null, of.part());
+            default -> null;
+          };
+      boolean plain =
+          switch (other) {
+            case Expr.IntegerLiteral _, Expr.StringLiteral _, Expr.NameOf _, Expr.VariableOf _ ->
+                true;
+            case Expr.FieldOf of -> !of.message().equals(slot.name);
+            case Expr.EnvelopeOf of -> !of.message().equals(slot.name);
+            default -> false;
+          };
+      if (attribute != null && plain) {
+        demands.add(new Demand(attribute, binder.term(other)));
+      }
+    }
+
+    /** Visits each group that the body can't tell apart, with the name standing for one of it. */
+    void forEach(Consumer<MessageGroup> visitor) {
+      if (everything == null) {
+        everything = MessageGroup.allOf(binder.trace);
+      }
+      MessageGroup candidates = everything;
+      List<Attribute> open = new ArrayList<>(slot.attributesRead);
+      for (Demand demand : demands) {
+        if (demand.value.get() instanceof Term.Constant(long code)) {
+          long value = demand.attribute.namesProcess() ? binder.values.processNamed(code) : code;
+          candidates = candidates.where(demand.attribute, value);
+          open.remove(demand.attribute);
+        }
+      }
+      candidates.forEachPart(
+          open,
+          group -> {
+            binder.formulas.allowance().work(WORK_PER_GROUP);
+            slot.value = group.messages()[0];
+            visitor.accept(group);
+          });
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.cutcheck.detect.formula;
+
+import io.cutcheck.query.Relation;
+import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.Trace;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The plain value of formulas and terms at one cut. */
+public final class Evaluation {
+  private static final int WORTH_REMEMBERING = 8;
+
+  private final Trace trace;
+  private final int[] cut;
+  private Map<Object, Long> remembered;
+
+  /** The cut is read, not copied, and must not change while this is in use. */
+  public Evaluation(Trace trace, int[] cut) {
+    this.trace = trace;
+    this.cut = cut;
+  }
+
+  public boolean isTrue(Formula formula) {
+    return switch (formula) {
+      case Formula.Truth(boolean value) -> value;
+      case Formula.Local(Steps holds) -> valueOf(holds) != 0;
+      case Formula.Compare(Relation relation, Term left, Term right) ->
+          Operation.of(relation).applyAsLong(valueOf(left), valueOf(right)) != 0;
+      case Formula.All(List<Formula> parts) -> !includes(parts, false);
+      case Formula.Any(List<Formula> parts) -> includes(parts, true);
+    };
+  }
+
+  public long valueOf(Term term) {
+    if (term instanceof Steps steps) {
+      return steps.valueAt(cut[steps.process()]);
+    }
+    if (!isLarge(term)) {
+      return workOut(term);
+    }
+    if (remembered == null) {
+      remembered = new IdentityHashMap<>();
+    }
+    Long value = remembered.get(term);
+    if (value == null) {
+      value = workOut(term);
+      remembered.put(term, value);
+    }
+    return value;
+  }
+
+  /** Large terms may be shared by every process's part of a formula. */
+  private static boolean isLarge(Term term) {
+    return term instanceof Flight
+        || term instanceof Term.Sum sum && sum.addends().size() > WORTH_REMEMBERING
+        || term instanceof Term.Extreme extreme && extreme.options().size() > WORTH_REMEMBERING;
+  }
+
+  private boolean includes(List<Formula> parts, boolean wanted) {
+    for (Formula part : parts) {
+      if (isTrue(part) == wanted) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long workOut(Term term) {
+    return switch (term) {
+      case Term.Constant(long value) -> value;
+      case Steps steps -> valueOf(steps);
+      case Flight flight -> inFlight(flight);
+      case Term.Sum(long constant, List<Term.Addend> addends) -> {
+        long total = constant;
+        for (Term.Addend addend : addends) {
+          total += addend.factor() * valueOf(addend.term());
+        }
+        yield total;
+      }
+      case Term.Product(Term left, Term right) -> valueOf(left) * valueOf(right);
+      case Term.Quotient(Term dividend, long divisor) -> Math.floorDiv(valueOf(dividend), divisor);
+      case Term.Remainder(Term dividend, long divisor) -> Math.floorMod(valueOf(dividend), divisor);
+      case Term.Choice(Formula condition, Term then, Term otherwise) ->
+          valueOf(isTrue(condition) ? then : otherwise);
+      case Term.Extreme(boolean greatest, List<Term.Option> options) ->
+          options.stream()
+              .filter(option -> isTrue(option.guard()))
+              .mapToLong(option -> valueOf(option.value()))
+              .reduce(greatest ? Operation.MAX : Operation.MIN)
+              .orElse(0);
+    };
+  }
+
+  private long inFlight(Flight flight) {
+    Messages messages = trace.messages();
+    long total = 0;
+    for (int entry = 0; entry < flight.size(); entry++) {
+      int message = flight.message(entry);
+      int receive = messages.receiveEvent(message);
+      if (trace.events().isIn(messages.sendEvent(message), cut)
+          && (receive == Messages.LOST || !trace.events().isIn(receive, cut))) {
+        total += flight.weight(entry);
+      }
+    }
+    return total;
+  }
+}

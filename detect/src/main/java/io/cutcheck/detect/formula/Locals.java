@@ -1,0 +1,86 @@
+package io.cutcheck.detect.formula;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Arithmetic on terms about at most one process. Results are remembered, so that the same local
+ * condition is one object wherever it occurs, and is worked out once and not for every pair.
+ */
+final class Locals {
+  /** The {@link #processOf} a constant. */
+  static final int NONE = -1;
+
+  /** The {@link #processOf} all that is not about a single process. */
+  static final int SEVERAL = -2;
+
+  private record Key(Operation operation, Steps left, Steps right, long constant) {
+    // Written out because the generated ones are slow until the compiler has warmed up.
+    @Override
+    public int hashCode() {
+      int operands = left.hashCode() * 31 + (right == null ? 0 : right.hashCode());
+      return (operands * 31 + Long.hashCode(constant)) * 31 + operation.ordinal();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Key key
+          && operation == key.operation
+          && left == key.left
+          && right == key.right
+          && constant == key.constant;
+    }
+  }
+
+  private final Map<Key, Term> results = new HashMap<>();
+  private final Allowance allowance;
+
+  Locals(Allowance allowance) {
+    this.allowance = allowance;
+  }
+
+  static int processOf(Term term) {
+    return term instanceof Steps steps
+        ? steps.process()
+        : term instanceof Term.Constant ? NONE : SEVERAL;
+  }
+
+  static int processOf(Formula formula) {
+    return formula instanceof Formula.Local local
+        ? local.holds().process()
+        : formula instanceof Formula.Truth ? NONE : SEVERAL;
+  }
+
+  /** The process of something made from parts about these two. */
+  static int shared(int process, int other) {
+    return process == NONE ? other : other == NONE || other == process ? process : SEVERAL;
+  }
+
+  static boolean canCombine(Term left, Term right) {
+    return shared(processOf(left), processOf(right)) != SEVERAL;
+  }
+
+  Term apply(Operation operation, Term left, Term right) {
+    if (!(left instanceof Steps steps)) {
+      return right instanceof Term.Constant(long value)
+          ? new Term.Constant(operation.applyAsLong(((Term.Constant) left).value(), value))
+          : apply(operation.exchanged(), right, left);
+    }
+    Key key =
+        right instanceof Term.Constant(long value)
+            ? new Key(operation, steps, null, value)
+            : new Key(operation, steps, (Steps) right, 0);
+    Term result = results.get(key);
+    if (result == null) {
+      Steps combined =
+          key.right == null
+              ? steps.with(key.constant, operation)
+              : steps.with(key.right, operation);
+      allowance.work(steps.size() + (key.right == null ? 0 : key.right.size()));
+      allowance.keep(24 + combined.size());
+      result = Terms.of(combined);
+      results.put(key, result);
+    }
+    return result;
+  }
+}

@@ -1,0 +1,244 @@
+package io.cutcheck.detect.formula;
+
+import io.cutcheck.detect.formula.Term.Addend;
+import io.cutcheck.detect.formula.Term.Constant;
+import io.cutcheck.detect.formula.Term.Option;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Builds terms for one query, folding constants and all that is about a single process. */
+public final class Terms {
+  public static final Term ZERO = new Constant(0);
+  public static final Term ONE = new Constant(1);
+
+  private final Locals locals;
+  private final Allowance allowance;
+  private final Map<Term, Range> ranges = new IdentityHashMap<>();
+
+  Terms(Locals locals, Allowance allowance) {
+    this.locals = locals;
+    this.allowance = allowance;
+  }
+
+  public static Term of(Steps steps) {
+    return steps.size() == 1 ? new Constant(steps.value(0)) : steps;
+  }
+
+  public Term plus(Term left, Term right) {
+    return sum(0, List.of(new Addend(1, left), new Addend(1, right)));
+  }
+
+  public Term minus(Term left, Term right) {
+    return sum(0, List.of(new Addend(1, left), new Addend(-1, right)));
+  }
+
+  public Term times(long factor, Term term) {
+    return sum(0, List.of(new Addend(factor, term)));
+  }
+
+  public Term sum(long constant, List<Addend> addends) {
+    Collector collector = new Collector(constant);
+    addends.forEach(addend -> collector.add(addend.factor(), addend.term()));
+    return collector.result();
+  }
+
+  public Term product(Term left, Term right) {
+    if (left instanceof Constant(long factor)) {
+      return times(factor, right);
+    }
+    if (right instanceof Constant(long factor)) {
+      return times(factor, left);
+    }
+    return Locals.canCombine(left, right)
+        ? locals.apply(Operation.MULTIPLY, left, right)
+        : kept(new Term.Product(left, right));
+  }
+
+  public Term quotient(Term dividend, long divisor) {
+    return Locals.canCombine(dividend, ONE)
+        ? locals.apply(Operation.DIVIDE, dividend, new Constant(divisor))
+        : kept(new Term.Quotient(dividend, divisor));
+  }
+
+  public Term remainder(Term dividend, long divisor) {
+    return Locals.canCombine(dividend, ONE)
+        ? locals.apply(Operation.REMAINDER, dividend, new Constant(divisor))
+        : kept(new Term.Remainder(dividend, divisor));
+  }
+
+  public Term abs(Term term) {
+    return rangeOf(term).least() >= 0
+        ? term
+        : extreme(
+            true,
+            List.of(new Option(Formula.TRUE, term), new Option(Formula.TRUE, times(-1, term))));
+  }
+
+  /** 1 where the formula is true, and 0 elsewhere. */
+  public Term indicator(Formula formula) {
+    return switch (formula) {
+      case Formula.Truth(boolean value) -> value ? ONE : ZERO;
+      case Formula.Local(Steps holds) -> holds;
+      default -> kept(new Term.Choice(formula, ONE, ZERO));
+    };
+  }
+
+  public Term choice(Formula condition, Term then, Term otherwise) {
+    if (condition instanceof Formula.Truth(boolean value)) {
+      return value ? then : otherwise;
+    }
+    if (then == otherwise || then instanceof Constant && then.equals(otherwise)) {
+      return then;
+    }
+    int branches = Locals.shared(Locals.processOf(then), Locals.processOf(otherwise));
+    if (Locals.shared(Locals.processOf(condition), branches) == Locals.SEVERAL) {
+      return kept(new Term.Choice(condition, then, otherwise));
+    }
+    Term holds = indicator(condition);
+    Term fails = locals.apply(Operation.EQUAL, holds, ZERO);
+    return plus(product(holds, then), product(fails, otherwise));
+  }
+
+  public Term extreme(boolean greatest, List<Option> candidates) {
+    List<Option> options = new ArrayList<>(candidates);
+    options.removeIf(option -> Formula.FALSE.equals(option.guard()));
+    int process = Locals.NONE;
+    for (Option option : options) {
+      process = Locals.shared(process, Locals.processOf(option.value()));
+      process = Locals.shared(process, Locals.processOf(option.guard()));
+    }
+    if (options.size() == 1) {
+      return choice(options.getFirst().guard(), options.getFirst().value(), ZERO);
+    }
+    if (process == Locals.SEVERAL) {
+      allowance.keep(4L * options.size());
+      return kept(new Term.Extreme(greatest, List.copyOf(options)));
+    }
+    Term worst = new Constant(greatest ? Long.MIN_VALUE : Long.MAX_VALUE);
+    Term best = worst;
+    Term found = ZERO;
+    for (Option option : options) {
+      Term value = choice(option.guard(), option.value(), worst);
+      best = locals.apply(greatest ? Operation.MAX : Operation.MIN, best, value);
+      found = locals.apply(Operation.MAX, found, indicator(option.guard()));
+    }
+    return product(found, best);
+  }
+
+  /** Bounds that hold at every cut. They take no account of which values can occur together. */
+  public Range rangeOf(Term term) {
+    if (term instanceof Steps steps) {
+      return steps.range();
+    }
+    if (term instanceof Constant(long value)) {
+      return Range.of(value);
+    }
+    Range range = ranges.get(term);
+    if (range == null) {
+      range = workOutRange(term);
+      allowance.keep(8);
+      ranges.put(term, range);
+    }
+    return range;
+  }
+
+  private Range workOutRange(Term term) {
+    return switch (term) {
+      case Constant _, Steps _ -> rangeOf(term);
+      case Flight flight -> flight.range();
+      case Term.Sum(long constant, List<Addend> addends) -> {
+        long least = constant;
+        long greatest = constant;
+        for (Addend addend : addends) {
+          Range range = rangeOf(addend.term()).times(addend.factor());
+          least += range.least();
+          greatest += range.greatest();
+        }
+        yield new Range(least, greatest);
+      }
+      case Term.Product(Term left, Term right) -> {
+        Range factors = rangeOf(right);
+        yield rangeOf(left).times(factors.least()).join(rangeOf(left).times(factors.greatest()));
+      }
+      case Term.Quotient(Term dividend, long divisor) ->
+          new Range(
+              Math.floorDiv(rangeOf(dividend).least(), divisor),
+              Math.floorDiv(rangeOf(dividend).greatest(), divisor));
+      case Term.Remainder(Term dividend, long divisor) -> {
+        Range range = rangeOf(dividend);
+        yield range.least() >= 0 && range.greatest() < divisor ? range : new Range(0, divisor - 1);
+      }
+      case Term.Choice(_, Term then, Term otherwise) -> rangeOf(then).join(rangeOf(otherwise));
+      case Term.Extreme(_, List<Option> options) -> {
+        boolean neverEmpty =
+            options.stream().anyMatch(option -> Formula.TRUE.equals(option.guard()));
+        Range range = neverEmpty ? rangeOf(options.getFirst().value()) : Range.of(0);
+        for (Option option : options) {
+          range = range.join(rangeOf(option.value()));
+        }
+        yield range;
+      }
+    };
+  }
+
+  private Term kept(Term term) {
+    allowance.keep(4);
+    return term;
+  }
+
+  /** Flattens a sum, and keeps one addend for each process. */
+  private final class Collector {
+    private final List<Addend> addends = new ArrayList<>();
+    private final Int2IntMap placeOfProcess = new Int2IntOpenHashMap(2);
+    private long constant;
+
+    Collector(long constant) {
+      this.constant = constant;
+    }
+
+    void add(long factor, Term term) {
+      if (term instanceof Constant(long value)) {
+        constant += factor * value;
+      } else if (term instanceof Term.Sum sum) {
+        constant += factor * sum.constant();
+        sum.addends().forEach(addend -> add(factor * addend.factor(), addend.term()));
+      } else if (term instanceof Steps steps) {
+        Term scaled =
+            factor == 1 ? steps : locals.apply(Operation.MULTIPLY, steps, new Constant(factor));
+        int place = placeOfProcess.getOrDefault(steps.process(), addends.size());
+        if (place == addends.size()) {
+          placeOfProcess.put(steps.process(), place);
+          addends.add(new Addend(1, scaled));
+        } else {
+          Term both = locals.apply(Operation.ADD, addends.get(place).term(), scaled);
+          addends.set(place, new Addend(1, both));
+        }
+      } else if (factor != 0) {
+        addends.add(new Addend(factor, term));
+      }
+    }
+
+    Term result() {
+      for (Addend addend : addends) {
+        constant += addend.term() instanceof Constant(long value) ? value : 0;
+      }
+      addends.removeIf(addend -> addend.term() instanceof Constant);
+      if (addends.isEmpty()) {
+        return new Constant(constant);
+      }
+      Addend first = addends.getFirst();
+      if (addends.size() == 1 && first.factor() == 1 && constant == 0) {
+        return first.term();
+      }
+      if (addends.size() == 1 && first.term() instanceof Steps steps) {
+        return locals.apply(Operation.ADD, steps, new Constant(constant));
+      }
+      allowance.keep(3L * addends.size());
+      return kept(new Term.Sum(constant, List.copyOf(addends)));
+    }
+  }
+}
