@@ -1,8 +1,8 @@
 package io.cutcheck.trace;
 
-import it.unimi.dsi.fastutil.objects.Object2IntMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The string values of a run, each with a code. Code 0 is the empty string. */
 public final class Strings {
@@ -10,7 +10,9 @@ public final class Strings {
   public static final int ABSENT = -1;
 
   private final List<String> byCode;
-  private final Object2IntMap<String> codes = new Object2IntOpenHashMap<>();
+
+  /** Unlike an open-addressing map, this one stays fast on strings made to collide. */
+  private final Map<String, Integer> codes = new HashMap<>();
 
   Strings(List<String> byCode) {
     this.byCode = List.copyOf(byCode);

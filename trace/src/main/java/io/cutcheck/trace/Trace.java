@@ -13,6 +13,7 @@ public final class Trace {
   private final SortedMap<String, Variable> variables;
   private final SortedMap<String, Field> fields;
   private final Strings strings;
+  private final Places places;
   private final boolean sealed;
   private final List<String> warnings;
 
@@ -24,6 +25,7 @@ public final class Trace {
       SortedMap<String, Variable> variables,
       SortedMap<String, Field> fields,
       Strings strings,
+      Places places,
       boolean sealed,
       List<String> warnings) {
     this.processNames = List.copyOf(processNames);
@@ -33,6 +35,7 @@ public final class Trace {
     this.variables = Collections.unmodifiableSortedMap(variables);
     this.fields = Collections.unmodifiableSortedMap(fields);
     this.strings = strings;
+    this.places = places;
     this.sealed = sealed;
     this.warnings = List.copyOf(warnings);
   }
@@ -70,6 +73,16 @@ public final class Trace {
 
   public Strings strings() {
     return strings;
+  }
+
+  /** The name of the process's log file. */
+  public String fileOf(int process) {
+    return places.fileOf(process);
+  }
+
+  /** The event's line in its log, from 1. */
+  public long lineOf(int event) {
+    return places.lineOf(event);
   }
 
   public boolean sealed() {

@@ -1,0 +1,78 @@
+package io.cutcheck.trace;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Works on text eight bytes at a time. Arrays must have {@link #SLACK} spare bytes at the end. */
+final class Bytes {
+  static final int SLACK = 64;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long ONES = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x8080808080808080L;
+
+  // Secret, so that nobody can prepare names that collide. No result depends on a hash's value.
+  private static final long SEED_A = ThreadLocalRandom.current().nextLong();
+  private static final long SEED_B = ThreadLocalRandom.current().nextLong();
+
+  private Bytes() {}
+
+  static long word(byte[] bytes, int at) {
+    return (long) WORDS.get(bytes, at);
+  }
+
+  static void putWord(byte[] bytes, int at, long word) {
+    WORDS.set(bytes, at, word);
+  }
+
+  /** Selects a word's first bytes, from 0 to 8 of them. */
+  static long mask(int count) {
+    return ~(-1L << count * 4 << count * 4);
+  }
+
+  /** The first quote, backslash, control character or byte outside ASCII. */
+  static int plainTextEnd(byte[] bytes, int from) {
+    for (int at = from; ; at += 8) {
+      long word = word(bytes, at);
+      long found =
+          (word | ((word ^ 2 * ONES) - 0x21 * ONES) | ((word ^ '\\' * ONES) - ONES)) & HIGH_BITS;
+      if (found != 0) {
+        return at + (Long.numberOfTrailingZeros(found) >>> 3);
+      }
+    }
+  }
+
+  static long hash(long first, long second) {
+    long a = first ^ SEED_A;
+    long b = second ^ SEED_B;
+    return (Math.multiplyHigh(a, b) ^ a * b) * 0x9e3779b97f4a7c15L;
+  }
+
+  /** The high bits are the best mixed. */
+  static long hash(byte[] bytes, int from, int length) {
+    long hash = length;
+    int at = from;
+    for (; at + 8 < from + length; at += 8) {
+      hash = hash(word(bytes, at), hash);
+    }
+    return hash(word(bytes, at) & mask(from + length - at), hash);
+  }
+
+  /** Decodes UTF-8 that is valid, except that an escape may have put a lone surrogate in it. */
+  static String decode(byte[] bytes, int from, int length) {
+    var text = new StringBuilder(length);
+    for (int at = from; at < from + length; ) {
+      int lead = bytes[at++];
+      int more = lead >= 0 ? 0 : Integer.numberOfLeadingZeros(~lead << 24) - 1;
+      int point = lead >= 0 ? lead : lead & 0x3f >> more;
+      for (; more > 0; more--) {
+        point = point << 6 | bytes[at++] & 0x3f;
+      }
+      text.appendCodePoint(point);
+    }
+    return text.toString();
+  }
+}

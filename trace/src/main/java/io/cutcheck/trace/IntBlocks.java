@@ -1,0 +1,46 @@
+package io.cutcheck.trace;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A list of {@code int}s that grows by blocks, so that nothing is copied until it is complete. */
+final class IntBlocks {
+  private static final int[] NONE = {};
+
+  private final List<int[]> full = new ArrayList<>(0);
+  private int[] block = NONE;
+  private int used;
+  private int before;
+
+  void add(int value) {
+    if (used == block.length) {
+      nextBlock();
+    }
+    block[used++] = value;
+  }
+
+  private void nextBlock() {
+    full.add(block);
+    before += used;
+    block = new int[Math.clamp(before / 2, 8, 1 << 13)];
+    used = 0;
+  }
+
+  int size() {
+    return before + used;
+  }
+
+  /** Gives up the blocks, so the list can't be used again. */
+  int[] drain() {
+    int[] all = new int[size()];
+    int at = 0;
+    for (int[] each : full) {
+      System.arraycopy(each, 0, all, at, each.length);
+      at += each.length;
+    }
+    System.arraycopy(block, 0, all, at, used);
+    full.clear();
+    block = null;
+    return all;
+  }
+}

@@ -1,0 +1,219 @@
+package io.cutcheck.trace;
+
+import java.util.BitSet;
+
+/**
+ * Reads strict JSON (RFC 8259) from one line of a {@link LineBuffer}, token by token. It never
+ * passes a {@code \n}. Whatever is not as the caller expects is a {@link Fault}.
+ */
+final class JsonCursor {
+  private final JsonText text = new JsonText();
+  private final BitSet isObjectAtDepth = new BitSet();
+  private byte[] bytes;
+  private int lineStart;
+  private int at;
+
+  void start(byte[] line, int from) {
+    bytes = line;
+    lineStart = from;
+    at = from;
+  }
+
+  int position() {
+    return at;
+  }
+
+  /** Passes any spacing, and shows the next byte. */
+  int peek() {
+    int next = bytes[at];
+    while (next <= ' ' && (next == ' ' || next == '\t' || next == '\r')) {
+      next = bytes[++at];
+    }
+    return next;
+  }
+
+  boolean take(char expected) {
+    if (peek() != expected) {
+      return false;
+    }
+    at++;
+    return true;
+  }
+
+  /** Opens an object, and tells whether it has a member. */
+  boolean openObject(String what) {
+    if (!take('{')) {
+      throw expected("an object for " + what);
+    }
+    return !take('}');
+  }
+
+  /** Opens an array, and tells whether it has an element. */
+  boolean openArray(String what) {
+    if (!take('[')) {
+      throw expected("an array for " + what);
+    }
+    return !take(']');
+  }
+
+  /** Passes a comma, or else the closing bracket. */
+  boolean more(char closer) {
+    if (take(',')) {
+      return true;
+    }
+    if (!take(closer)) {
+      throw expected("',' or '" + closer + "'");
+    }
+    return false;
+  }
+
+  /** Passes the end of the line, and returns the start of the next. */
+  int endLine() {
+    if (peek() != '\n') {
+      throw expected("the end of the line");
+    }
+    return at + 1;
+  }
+
+  /** Valid until the next string is read. */
+  JsonText key() {
+    string("a key");
+    if (!take(':')) {
+      throw expected("':'");
+    }
+    return text;
+  }
+
+  /** Valid until the next string is read. */
+  JsonText string(String what) {
+    if (!take('"')) {
+      throw expected("a string for " + what);
+    }
+    at = text.read(bytes, at);
+    return text;
+  }
+
+  long integer(String what) {
+    if (!atNumber()) {
+      throw expected("an integer for " + what);
+    }
+    int start = at;
+    boolean negative = bytes[at] == '-';
+    if (!skipNumber(what)) {
+      throw Fault.malformed(
+          number(start) + " is no integer: " + what + " has no fraction or exponent");
+    }
+    long negated = 0;
+    try {
+      for (int i = negative ? start + 1 : start; i < at; i++) {
+        negated = Math.subtractExact(Math.multiplyExact(negated, 10), bytes[i] - '0');
+      }
+      return negative ? negated : Math.negateExact(negated);
+    } catch (ArithmeticException e) {
+      throw Fault.malformed(number(start) + " does not fit a 64-bit signed integer");
+    }
+  }
+
+  boolean atNumber() {
+    return peek() == '-' || isDigit(bytes[at]);
+  }
+
+  /** Passes any number, and tells whether it is written as an integer. */
+  boolean skipNumber(String what) {
+    if (!atNumber()) {
+      throw expected("a number for " + what);
+    }
+    at += bytes[at] == '-' ? 1 : 0;
+    if (bytes[at] == '0') {
+      at++;
+    } else {
+      skipDigits();
+    }
+    int integerEnd = at;
+    if (bytes[at] == '.') {
+      at++;
+      skipDigits();
+    }
+    if (bytes[at] == 'e' || bytes[at] == 'E') {
+      at += bytes[at + 1] == '+' || bytes[at + 1] == '-' ? 2 : 1;
+      skipDigits();
+    }
+    return at == integerEnd;
+  }
+
+  private void skipDigits() {
+    if (!isDigit(bytes[at])) {
+      throw expected("a digit");
+    }
+    while (isDigit(bytes[at])) {
+      at++;
+    }
+  }
+
+  /** Passes {@code true}, {@code false} or {@code null}, if that is next. */
+  boolean takeWord(String word) {
+    peek();
+    for (int i = 0; i < word.length(); i++) {
+      if (bytes[at + i] != word.charAt(i)) {
+        return false;
+      }
+    }
+    at += word.length();
+    return true;
+  }
+
+  /** Passes any value, without recursion, so that no depth of nesting overflows the stack. */
+  void skipValue() {
+    int depth = 0;
+    do {
+      if (depth > 0 && isObjectAtDepth.get(depth)) {
+        key();
+      }
+      int first = peek();
+      if (first == '{' ? openObject("") : first == '[' && openArray("")) {
+        isObjectAtDepth.set(++depth, first == '{');
+        continue;
+      }
+      if (first != '{' && first != '[') {
+        skipScalar();
+      }
+      while (depth > 0 && !more(isObjectAtDepth.get(depth) ? '}' : ']')) {
+        depth--;
+      }
+    } while (depth > 0);
+  }
+
+  private void skipScalar() {
+    if (peek() == '"') {
+      string("");
+    } else if (atNumber()) {
+      skipNumber("");
+    } else if (!takeWord("true") && !takeWord("false") && !takeWord("null")) {
+      throw expected("a JSON value");
+    }
+  }
+
+  Fault expected(String what) {
+    int column = at - lineStart + 1;
+    int next = bytes[at] & 0xff;
+    String found;
+    if (next == '\n') {
+      found = "the end of the line";
+    } else if (next == 0xef && column == 1) {
+      found = "a byte order mark";
+    } else if (next < ' ' || next > '~') {
+      found = "byte 0x%02x".formatted(next);
+    } else {
+      found = next == 'n' && takeWord("null") ? "null" : "'" + (char) next + "'";
+    }
+    return Fault.malformed("expected " + what + " at column " + column + ", but found " + found);
+  }
+
+  private String number(int start) {
+    return Bytes.decode(bytes, start, Math.min(at - start, 40)) + (at - start > 40 ? "..." : "");
+  }
+
+  private static boolean isDigit(int b) {
+    return b >= '0' && b <= '9';
+  }
+}

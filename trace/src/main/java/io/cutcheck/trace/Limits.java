@@ -1,0 +1,49 @@
+package io.cutcheck.trace;
+
+/**
+ * How large a run may be. One that exceeds a limit is rejected as {@code too_large}.
+ *
+ * @param lineBytes the longest line, without its line break
+ * @param processes the most logs
+ * @param events the most events, in all logs together
+ * @param logBytes the most bytes after decompression, in all logs together
+ * @param memoryBytes the most memory for events, messages, values and names, as the reader counts
+ *     it from the logs' content alone, so that every machine gives the same answer
+ */
+public record Limits(int lineBytes, int processes, int events, long logBytes, long memoryBytes) {
+  public static final Limits DEFAULT = new Limits(16 << 20, 4096, 4 << 20, 4L << 30, 1L << 30);
+
+  public Limits {
+    require("lineBytes", lineBytes, 1 << 30);
+    require("processes", processes, Character.MAX_VALUE);
+    require("events", events, 1 << 30);
+    require("logBytes", logBytes, Long.MAX_VALUE);
+    require("memoryBytes", memoryBytes, 32L << 30);
+  }
+
+  public Limits withLineBytes(int limit) {
+    return new Limits(limit, processes, events, logBytes, memoryBytes);
+  }
+
+  public Limits withProcesses(int limit) {
+    return new Limits(lineBytes, limit, events, logBytes, memoryBytes);
+  }
+
+  public Limits withEvents(int limit) {
+    return new Limits(lineBytes, processes, limit, logBytes, memoryBytes);
+  }
+
+  public Limits withLogBytes(long limit) {
+    return new Limits(lineBytes, processes, events, limit, memoryBytes);
+  }
+
+  public Limits withMemoryBytes(long limit) {
+    return new Limits(lineBytes, processes, events, logBytes, limit);
+  }
+
+  private static void require(String name, long value, long most) {
+    if (value < 1 || value > most) {
+      throw new IllegalArgumentException(name + " must be from 1 to " + most + ", not " + value);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.cutcheck.trace;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The processes that a run should have, each with its number of events. */
+record Manifest(SortedMap<String, Long> events) {
+  static final String FILE = "manifest.json";
+
+  static Manifest read(Archive.Entry entry, Limits limits) throws IOException, RejectedRun {
+    try (InputStream in = entry.content().open()) {
+      if (entry.size() > limits.lineBytes()) {
+        throw Fault.tooLarge("the manifest is too long", "on a line's bytes", limits.lineBytes());
+      }
+      return parse(asOneLine(in.readNBytes((int) entry.size())));
+    } catch (Fault fault) {
+      throw new RejectedRun(List.of(fault.at(FILE, 0)));
+    }
+  }
+
+  /** In JSON, a carriage return is legal exactly where a line feed is. */
+  private static byte[] asOneLine(byte[] text) {
+    byte[] line = Arrays.copyOf(text, text.length + 1 + Bytes.SLACK);
+    for (int i = 0; i < text.length; i++) {
+      line[i] = text[i] == '\n' ? (byte) '\r' : text[i];
+    }
+    line[text.length] = '\n';
+    return line;
+  }
+
+  private static Manifest parse(byte[] line) {
+    var json = new JsonCursor();
+    json.start(line, 0);
+    var events = new TreeMap<String, Long>();
+    Fault oneKey = Fault.malformed("a manifest has one key, \"processes\"");
+    if (!json.openObject("the manifest") || !json.key().toString().equals("processes")) {
+      throw oneKey;
+    }
+    for (boolean more = json.openObject("\"processes\""); more; more = json.more('}')) {
+      String process = json.key().toString();
+      if (!RunFiles.isProcessName(process)) {
+        throw Fault.malformed(Fault.quote(process) + " is no process name");
+      }
+      if (events.put(process, json.integer("a number of events")) != null) {
+        throw Fault.malformed("the key " + Fault.quote(process) + " is repeated");
+      }
+      if (events.size() > Archive.MOST_ENTRIES) {
+        throw Fault.tooLarge("too many processes", "on a manifest's entries", Archive.MOST_ENTRIES);
+      }
+    }
+    if (json.more('}')) {
+      throw oneKey;
+    }
+    json.endLine();
+    return new Manifest(events);
+  }
+
+  /** The logs that are missing, and those that should not be there. */
+  List<Problem> compare(List<RunFiles.Log> logs) {
+    var missing = new TreeMap<>(events);
+    var problems = new ArrayList<Problem>();
+    for (RunFiles.Log log : logs) {
+      if (missing.remove(log.process()) == null) {
+        problems.add(truncated("the manifest does not name process " + log.process(), log.file()));
+      }
+    }
+    for (String process : missing.keySet()) {
+      problems.add(truncated("the manifest names process " + process + ", which has no log", FILE));
+    }
+    return problems;
+  }
+
+  /** Null if the manifest agrees. */
+  Problem compare(RunFiles.Log log, int count) {
+    long declared = events.get(log.process());
+    return declared == count
+        ? null
+        : truncated(
+            "the manifest says " + declared + " events, but the log has " + count, log.file());
+  }
+
+  private static Problem truncated(String message, String file) {
+    return new Problem(Problem.Code.TRUNCATED, message, file, 0);
+  }
+}

@@ -1,0 +1,45 @@
+package io.cutcheck.trace;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** The file and line of every event. Only events that don't follow the last line are recorded. */
+final class Places {
+  private final List<String> files;
+  private final int[] events;
+  private final long[] lines;
+
+  private Places(List<String> files, int[] events, long[] lines) {
+    this.files = List.copyOf(files);
+    this.events = events;
+    this.lines = lines;
+  }
+
+  String fileOf(int process) {
+    return files.get(process);
+  }
+
+  long lineOf(int event) {
+    int found = Arrays.binarySearch(events, event);
+    int jump = found >= 0 ? found : -found - 2;
+    return lines[jump] + event - events[jump];
+  }
+
+  static final class Builder {
+    private final IntBlocks events = new IntBlocks();
+    private final LongBlocks lines = new LongBlocks();
+    private long offset = Long.MIN_VALUE;
+
+    void add(int event, long line) {
+      if (line - event != offset) {
+        offset = line - event;
+        events.add(event);
+        lines.add(line);
+      }
+    }
+
+    Places build(List<String> files) {
+      return new Places(files, events.drain(), lines.drain());
+    }
+  }
+}

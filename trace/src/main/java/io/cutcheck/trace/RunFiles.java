@@ -1,0 +1,147 @@
+package io.cutcheck.trace;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Sorts an archive's files into logs, the manifest and the ignored, whatever order they came in.
+ */
+final class RunFiles implements Closeable {
+  record Log(String process, Archive.Entry entry, Compression compression) {
+    String file() {
+      return entry.name();
+    }
+  }
+
+  private final Archive archive;
+  private final List<Problem> problems = new ArrayList<>();
+  private final List<String> ignored = new ArrayList<>();
+  private final TreeMap<String, Log> logs = new TreeMap<>();
+  private Archive.Entry manifest;
+
+  private RunFiles(Archive archive) {
+    this.archive = archive;
+  }
+
+  static RunFiles open(RunSource source, Limits limits) throws IOException, RejectedRun {
+    var files = new RunFiles(source.open());
+    try {
+      files.sort(limits);
+      return files;
+    } catch (RejectedRun | RuntimeException e) {
+      files.close();
+      throw e;
+    }
+  }
+
+  static boolean isProcessName(String name) {
+    for (int i = 0; i < name.length(); i++) {
+      char c = name.charAt(i);
+      if (!(c < 128 && Character.isLetterOrDigit(c)) && (i == 0 || "_.:@-".indexOf(c) < 0)) {
+        return false;
+      }
+    }
+    return !name.isEmpty() && name.length() <= 128;
+  }
+
+  private void sort(Limits limits) throws RejectedRun {
+    var entries = new ArrayList<>(archive.entries());
+    entries.sort(Comparator.comparing(Archive.Entry::path));
+    String home = archive.mayHaveTopFolder() ? home(entries) : "";
+    for (Archive.Entry entry : entries) {
+      String shown = entry.path().substring(entry.path().startsWith(home) ? home.length() : 0);
+      Compression compression = Compression.of(entry.name());
+      boolean atHome = entry.folder().equals(home);
+      if (compression == null && !(atHome && entry.name().equals(Manifest.FILE))) {
+        ignored.add(shown);
+      } else if (!atHome) {
+        malformed(shown, "a log must lie with the others, at the top or in a tar's one top folder");
+      } else if (entry.content() == null) {
+        malformed(shown, "is a link or a special file, not a regular file");
+      } else if (compression != null) {
+        add(new Log(compression.processOf(shown), entry, compression));
+      } else if (manifest != null) {
+        malformed(shown, "there are two manifests");
+      } else {
+        manifest = entry;
+      }
+    }
+    RejectedRun.throwIfAny(problems);
+    if (logs.isEmpty()) {
+      String message = "no logs: no file is named <process>.jsonl, .jsonl.zst or .jsonl.gz";
+      throw new RejectedRun(Problem.Code.EMPTY_RUN, message, null);
+    }
+    if (logs.size() > limits.processes()) {
+      Fault fault = Fault.tooLarge(logs.size() + " logs", "on processes", limits.processes());
+      throw new RejectedRun(List.of(fault.at(null, 0)));
+    }
+  }
+
+  /** The top if a log lies there; otherwise the top folder of the first log that has one. */
+  private static String home(List<Archive.Entry> entries) {
+    String home = "";
+    for (Archive.Entry entry : entries) {
+      String folder = entry.folder();
+      if (Compression.of(entry.name()) == null) {
+        continue;
+      }
+      if (folder.isEmpty()) {
+        return "";
+      }
+      int slash = folder.indexOf('/');
+      if (home.isEmpty() && slash > 0 && slash == folder.length() - 1 && !folder.equals("../")) {
+        home = folder;
+      }
+    }
+    return home;
+  }
+
+  private void add(Log log) {
+    if (!isProcessName(log.process())) {
+      malformed(
+          log.file(),
+          Fault.quote(log.process())
+              + " is no process name: one matches [A-Za-z0-9][A-Za-z0-9_.:@-]{0,127}");
+    } else if (logs.putIfAbsent(log.process(), log) instanceof Log other) {
+      malformed(log.file(), "a second log of process " + log.process() + ", after " + other.file());
+    }
+  }
+
+  private void malformed(String file, String message) {
+    problems.add(Fault.malformed(message).at(file, 0));
+  }
+
+  /** In process order. */
+  List<Log> logs() {
+    return List.copyOf(logs.values());
+  }
+
+  /** Null if there is none. */
+  Archive.Entry manifest() {
+    return manifest;
+  }
+
+  List<String> warnings() {
+    var warnings = new ArrayList<String>();
+    for (String file : ignored.subList(0, Math.min(ignored.size(), Problem.MOST))) {
+      String why =
+          file.endsWith("/" + Manifest.FILE) || file.equals(Manifest.FILE)
+              ? "a manifest lies beside the logs"
+              : "a log's name ends in .jsonl, .jsonl.zst or .jsonl.gz";
+      warnings.add("the file " + Fault.quote(file) + " is ignored: " + why);
+    }
+    if (ignored.size() > Problem.MOST) {
+      warnings.add(ignored.size() - Problem.MOST + " more such files are ignored");
+    }
+    return warnings;
+  }
+
+  @Override
+  public void close() throws IOException {
+    archive.close();
+  }
+}

@@ -1,0 +1,107 @@
+package io.cutcheck.trace;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Reads a run in stages: the manifest, each log, the message links, the order. A stage that finds
+ * problems is the last, since what later stages found would only be their consequences.
+ */
+final class RunReader {
+  private static final String UNSEALED =
+      "the run is unsealed: with no \"end\" lines and no manifest.json, a log that was cut short"
+          + " can't be noticed";
+
+  private final RunFiles files;
+  private final Limits limits;
+  private final List<RunFiles.Log> logs;
+  private final List<String> processNames;
+  private final Draft draft;
+
+  RunReader(RunFiles files, Limits limits) {
+    this.files = files;
+    this.limits = limits;
+    this.logs = files.logs();
+    this.processNames = logs.stream().map(RunFiles.Log::process).toList();
+    this.draft = new Draft(processNames, limits);
+  }
+
+  Trace read() throws IOException, RejectedRun {
+    Manifest manifest = files.manifest() == null ? null : Manifest.read(files.manifest(), limits);
+    if (manifest != null) {
+      RejectedRun.throwIfAny(manifest.compare(logs));
+    }
+    boolean sealed = readLogs(manifest);
+    Events events = draft.events();
+    Places places = draft.places.build(logs.stream().map(RunFiles.Log::file).toList());
+    Messages messages = new Linker(draft, events, places).link();
+    int[] order = new CausalOrder(events, messages).sort(processNames, places);
+
+    var variables = new TreeMap<String, Variable>();
+    for (Column column : draft.variables.all()) {
+      variables.put(column.name, column.toVariable());
+    }
+    var fields = new TreeMap<String, Field>();
+    for (Column column : draft.fields.all()) {
+      fields.put(column.name, column.toField());
+    }
+    var strings = new ArrayList<String>();
+    for (int code = 0; code < draft.strings.size(); code++) {
+      strings.add(draft.strings.get(code));
+    }
+    var warnings = new ArrayList<>(files.warnings());
+    if (!sealed) {
+      warnings.add(UNSEALED);
+    }
+    return new Trace(
+        processNames,
+        events,
+        messages,
+        order,
+        variables,
+        fields,
+        new Strings(strings),
+        places,
+        sealed,
+        warnings);
+  }
+
+  /** Tells whether the run is sealed. */
+  private boolean readLogs(Manifest manifest) throws IOException, RejectedRun {
+    var reader = new LogReader(draft, limits);
+    var problems = new ArrayList<Problem>();
+    var withoutEnd = new ArrayList<String>();
+    String withEnd = null;
+    for (RunFiles.Log log : logs) {
+      LogReader.Result result = reader.read(log);
+      Problem problem =
+          result.problem() == null && manifest != null
+              ? manifest.compare(log, result.events())
+              : result.problem();
+      if (problem != null) {
+        problems.add(problem);
+        if (problem.code() == Problem.Code.TOO_LARGE || problems.size() == Problem.MOST) {
+          break;
+        }
+      } else if (!result.hasEnd()) {
+        withoutEnd.add(log.file());
+      } else if (withEnd == null) {
+        withEnd = log.file();
+      }
+    }
+    if (manifest == null && withEnd != null) {
+      for (String file : withoutEnd) {
+        problems.add(
+            new Problem(
+                Problem.Code.TRUNCATED,
+                "has no \"end\" line, though " + withEnd + " has one",
+                file,
+                0));
+      }
+    }
+    RejectedRun.throwIfAny(problems);
+    return manifest != null || withEnd != null;
+  }
+}

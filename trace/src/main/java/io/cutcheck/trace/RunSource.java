@@ -1,0 +1,57 @@
+package io.cutcheck.trace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Where a run's files are. Holds nothing open, and can be read any number of times. */
+public final class RunSource {
+  private interface Opener {
+    Archive open() throws IOException, RejectedRun;
+  }
+
+  private final String name;
+  private final Opener opener;
+
+  private RunSource(String name, Opener opener) {
+    this.name = name;
+    this.opener = opener;
+  }
+
+  /** A folder or a tar. The run's name is its file name. */
+  public static RunSource of(Path folderOrTar) {
+    Path name = folderOrTar.toAbsolutePath().normalize().getFileName();
+    return of(name == null ? "run" : name.toString(), folderOrTar);
+  }
+
+  public static RunSource of(String name, Path folderOrTar) {
+    return new RunSource(
+        name,
+        () -> Files.isDirectory(folderOrTar) ? Folder.open(folderOrTar) : Tar.open(folderOrTar));
+  }
+
+  /** Files in memory, such as {@code "n1.jsonl"} with its text. */
+  public static RunSource ofLogs(String name, Map<String, String> fileNameToText) {
+    var files = new HashMap<String, byte[]>();
+    fileNameToText.forEach((file, text) -> files.put(file, text.getBytes(UTF_8)));
+    return ofFiles(name, files);
+  }
+
+  /** Files in memory, which may be compressed. */
+  public static RunSource ofFiles(String name, Map<String, byte[]> fileNameToBytes) {
+    var files = Map.copyOf(fileNameToBytes);
+    return new RunSource(name, () -> Folder.inMemory(files));
+  }
+
+  public String name() {
+    return name;
+  }
+
+  Archive open() throws IOException, RejectedRun {
+    return opener.open();
+  }
+}

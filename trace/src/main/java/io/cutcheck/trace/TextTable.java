@@ -1,0 +1,102 @@
+package io.cutcheck.trace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/** Numbers distinct texts from 0, in the order in which they are added, without making strings. */
+final class TextTable {
+  static final int ABSENT = -1;
+
+  private byte[] texts = new byte[2 * Bytes.SLACK];
+  private int[] starts = new int[9];
+  private long[] heads = new long[8];
+
+  /** Open addressing; a slot holds a number plus one. At most a quarter full, for speed. */
+  private int[] slots = new int[32];
+
+  private int size;
+
+  static TextTable of(Iterable<String> texts) {
+    var table = new TextTable();
+    for (String text : texts) {
+      byte[] bytes = text.getBytes(UTF_8);
+      table.add(Arrays.copyOf(bytes, bytes.length + Bytes.SLACK), 0, bytes.length);
+    }
+    return table;
+  }
+
+  int size() {
+    return size;
+  }
+
+  int find(JsonText text) {
+    return find(text.bytes, text.from, text.length);
+  }
+
+  int find(byte[] bytes, int from, int length) {
+    long head = head(bytes, from, length);
+    for (int slot = home(bytes, from, length); ; slot = slot + 1 & slots.length - 1) {
+      int number = slots[slot] - 1;
+      if (number == ABSENT
+          || heads[number] == head && (length < 8 || matches(number, bytes, from, length))) {
+        return number;
+      }
+    }
+  }
+
+  /** Adds a text that is absent. */
+  int add(byte[] bytes, int from, int length) {
+    if (size == heads.length) {
+      grow();
+    }
+    int start = starts[size];
+    long needed = (long) start + length + Bytes.SLACK;
+    if (needed > texts.length) {
+      if (needed > 1 << 30) {
+        throw Fault.tooLarge("too much distinct text", "on its bytes", 1 << 30);
+      }
+      texts = Arrays.copyOf(texts, (int) (needed + needed / 2));
+    }
+    System.arraycopy(bytes, from, texts, start, length);
+    starts[size + 1] = start + length;
+    heads[size] = head(bytes, from, length);
+    place(size);
+    return size++;
+  }
+
+  String get(int number) {
+    return Bytes.decode(texts, starts[number], starts[number + 1] - starts[number]);
+  }
+
+  /** Up to seven bytes and the length, which is all that there is to a short text. */
+  private static long head(byte[] bytes, int from, int length) {
+    return Bytes.word(bytes, from) & Bytes.mask(Math.min(length, 7))
+        | (long) Math.min(length, 8) << 56;
+  }
+
+  private boolean matches(int number, byte[] bytes, int from, int length) {
+    return Arrays.equals(texts, starts[number], starts[number + 1], bytes, from, from + length);
+  }
+
+  private int home(byte[] bytes, int from, int length) {
+    return (int) (Bytes.hash(bytes, from, length) >>> 32) & slots.length - 1;
+  }
+
+  private void place(int number) {
+    int slot = home(texts, starts[number], starts[number + 1] - starts[number]);
+    while (slots[slot] != 0) {
+      slot = slot + 1 & slots.length - 1;
+    }
+    slots[slot] = number + 1;
+  }
+
+  private void grow() {
+    heads = Arrays.copyOf(heads, 2 * size);
+    starts = Arrays.copyOf(starts, 2 * size + 1);
+    slots = new int[8 * size];
+    for (int number = 0; number < size; number++) {
+      place(number);
+    }
+  }
+}
