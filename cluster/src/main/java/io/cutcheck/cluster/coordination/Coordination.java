@@ -1,0 +1,94 @@
+package io.cutcheck.cluster.coordination;
+
+import io.cutcheck.cluster.keeper.Keeper;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.ExponentialBackoffRetry;
+import org.apache.zookeeper.ClientCnxnSocketNetty;
+import org.apache.zookeeper.client.ZKClientConfig;
+
+/** A node's link to the cluster. It joins in the background, and joins again after any outage. */
+public final class Coordination implements AutoCloseable {
+  private static final String NAMESPACE = "cutcheck";
+
+  /** An operation waits this long for a connection, on each of its three attempts. */
+  private static final Duration CONNECTION_WAIT = Duration.ofSeconds(2);
+
+  private final Optional<Keeper> keeper;
+  private final CuratorFramework curator;
+  private final Members members = new Members();
+  private final Roll roll;
+
+  private Coordination(CoordinationOptions options, Optional<Keeper> keeper) {
+    this.keeper = keeper;
+    curator =
+        CuratorFrameworkFactory.builder()
+            .connectString(options.ensemble())
+            .zkClientConfig(clientConfig(options))
+            .namespace(NAMESPACE)
+            .defaultData(new byte[0])
+            .dontUseContainerParents()
+            .sessionTimeoutMs((int) options.sessionTimeout().toMillis())
+            .connectionTimeoutMs((int) CONNECTION_WAIT.toMillis())
+            .retryPolicy(new ExponentialBackoffRetry(100, 2))
+            .build();
+    Member self = new Member(options.id(), 0, options.url(), options.zone(), keeper.isPresent());
+    roll = new Roll(curator, members, self);
+    curator.start();
+  }
+
+  /** Returns at once, without waiting for the other nodes. */
+  public static Coordination start(CoordinationOptions options) throws IOException {
+    System.setProperty(ZKClientConfig.JUTE_MAXBUFFER, String.valueOf(Keeper.MAX_PACKET_BYTES));
+    Optional<Keeper> keeper =
+        options.keeper().isEmpty()
+            ? Optional.empty()
+            : Optional.of(Keeper.start(options.keeper().get()));
+    return new Coordination(options, keeper);
+  }
+
+  /** Paths are within the cluster's own namespace, where {@code /members} is taken. */
+  public CuratorFramework curator() {
+    return curator;
+  }
+
+  /** Whether the node is connected and a member, and its keeper, if it has one, has caught up. */
+  public boolean ready() {
+    return roll.isPresent() && keeper.map(Keeper::isServing).orElse(true);
+  }
+
+  /** This node as it last joined. Its incarnation is 0 until it first has. */
+  public Member self() {
+    return roll.self();
+  }
+
+  public Members members() {
+    return members;
+  }
+
+  private static ZKClientConfig clientConfig(CoordinationOptions options) {
+    ZKClientConfig config = new ZKClientConfig();
+    if (options.ensembleTls()) {
+      options
+          .credentials()
+          .orElseThrow()
+          .zooKeeperProperties("zookeeper.ssl.")
+          .forEach(config::setProperty);
+      config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+      config.setProperty(
+          ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
+    }
+    return config;
+  }
+
+  @Override
+  public void close() {
+    roll.close();
+    members.close();
+    curator.close();
+    keeper.ifPresent(Keeper::close);
+  }
+}

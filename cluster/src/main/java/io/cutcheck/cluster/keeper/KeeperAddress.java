@@ -1,0 +1,41 @@
+package io.cutcheck.cluster.keeper;
+
+/**
+ * Where a keeper listens: on {@link #PORTS} ports in a row, of which ZooKeeper's clients use the
+ * first.
+ */
+public record KeeperAddress(String host, int port) {
+  public static final int DEFAULT_PORT = 7181;
+  public static final int PORTS = 4;
+
+  public KeeperAddress {
+    if (host.isBlank() || port < 1 || port + PORTS > 65536) {
+      throw new IllegalArgumentException("\"" + host + ":" + port + "\" is no keeper's address");
+    }
+  }
+
+  /** Reads HOST or HOST:PORT. */
+  public static KeeperAddress parse(String text, int defaultPort) {
+    int colon = text.lastIndexOf(':');
+    return colon < 0 || text.endsWith("]")
+        ? new KeeperAddress(text, defaultPort)
+        : new KeeperAddress(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
+  }
+
+  public int quorumPort() {
+    return port + 1;
+  }
+
+  public int electionPort() {
+    return port + 2;
+  }
+
+  public int standingPort() {
+    return port + 3;
+  }
+
+  @Override
+  public String toString() {
+    return host + ":" + port;
+  }
+}
