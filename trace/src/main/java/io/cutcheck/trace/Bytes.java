@@ -45,6 +45,17 @@ final class Bytes {
     }
   }
 
+  /** The first line feed. */
+  static int lineEnd(byte[] bytes, int from) {
+    for (int at = from; ; at += 8) {
+      long word = word(bytes, at) ^ '\n' * ONES;
+      long found = (word - ONES) & ~word & HIGH_BITS;
+      if (found != 0) {
+        return at + (Long.numberOfTrailingZeros(found) >>> 3);
+      }
+    }
+  }
+
   static long hash(long first, long second) {
     long a = first ^ SEED_A;
     long b = second ^ SEED_B;

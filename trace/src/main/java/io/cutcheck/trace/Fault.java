@@ -19,6 +19,10 @@ final class Fault extends RuntimeException {
     return new Fault(Problem.Code.TOO_LARGE, what + ": the limit " + limit + " is " + value);
   }
 
+  boolean isTooLarge() {
+    return code == Problem.Code.TOO_LARGE;
+  }
+
   Problem at(String file, long line) {
     return new Problem(code, getMessage(), file, line);
   }

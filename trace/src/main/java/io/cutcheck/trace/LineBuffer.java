@@ -70,9 +70,7 @@ final class LineBuffer {
     int count = input.read(bytes, filled, wanted);
     filled += count;
     totalBytes += count;
-    if (totalBytes > limits.logBytes()) {
-      throw Fault.tooLarge("the logs are too long", "on decompressed bytes", limits.logBytes());
-    }
+    checkTotal(totalBytes, limits);
     exhausted = count < wanted;
     if (exhausted && filled > 0 && bytes[filled - 1] != '\n') {
       bytes[filled++] = '\n';
@@ -97,6 +95,12 @@ final class LineBuffer {
         && length - (bytes[length - 1] == '\r' ? 1 : 0) > limits.lineBytes()) {
       exhausted = true;
       throw Fault.tooLarge("the line is too long", "on a line's bytes", limits.lineBytes());
+    }
+  }
+
+  static void checkTotal(long totalBytes, Limits limits) {
+    if (totalBytes > limits.logBytes()) {
+      throw Fault.tooLarge("the logs are too long", "on decompressed bytes", limits.logBytes());
     }
   }
 }

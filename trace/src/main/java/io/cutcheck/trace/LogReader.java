@@ -31,9 +31,7 @@ final class LogReader {
     endLine = 0;
     try (var input = new LogInput(log)) {
       buffer.start(input);
-      while (buffer.next()) {
-        readLines(buffer.bytes(), buffer.end());
-      }
+      readChunks();
     } catch (Fault fault) {
       return new Result(fault.at(file, line), 0, false);
     }
@@ -44,6 +42,20 @@ final class LogReader {
       return new Result(new Problem(Problem.Code.TRUNCATED, message, file, endLine), 0, false);
     }
     return new Result(null, events, endLine > 0);
+  }
+
+  private void readChunks() {
+    while (buffer.next()) {
+      try {
+        readLines(buffer.bytes(), buffer.end());
+      } catch (Fault fault) {
+        // Damaged compression yields nonsense before its checksum fails: blame the damage, if any.
+        if (!fault.isTooLarge()) {
+          buffer.drain();
+        }
+        throw fault;
+      }
+    }
   }
 
   private void readLines(byte[] bytes, int end) {

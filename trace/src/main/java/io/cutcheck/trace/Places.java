@@ -42,4 +42,8 @@ final class Places {
       return new Places(files, events.drain(), lines.drain());
     }
   }
+
+  long memoryBytes() {
+    return 12L * events.length + 64L * files.size();
+  }
 }

@@ -32,4 +32,12 @@ public final class Strings {
   public int codeOf(String value) {
     return codes.getOrDefault(value, ABSENT);
   }
+
+  long memoryBytes() {
+    long bytes = 0;
+    for (String string : byCode) {
+      bytes += 104 + 2L * string.length();
+    }
+    return bytes;
+  }
 }

@@ -92,4 +92,20 @@ public final class Trace {
   public List<String> warnings() {
     return warnings;
   }
+
+  /** The heap that the trace takes, nearly; the same on every machine. */
+  public long memoryBytes() {
+    long bytes = 14L * events.count() + 14L * messages.count() + 64L * processNames.size();
+    for (Variable variable : variables.values()) {
+      bytes +=
+          200
+              + 2L * variable.name().length()
+              + 4L * processNames.size()
+              + 12L * variable.first(processNames.size());
+    }
+    for (Field field : fields.values()) {
+      bytes += 200 + 2L * field.name().length() + 12L * field.size();
+    }
+    return bytes + strings.memoryBytes() + places.memoryBytes();
+  }
 }

@@ -1,6 +1,7 @@
 package io.cutcheck.trace;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 
 /**
@@ -19,6 +20,39 @@ public final class Traces {
       return new RunReader(files, limits).read();
     } catch (UncheckedIOException e) {
       throw e.getCause();
+    }
+  }
+
+  /**
+   * SHA-256, in hex, of the process names and the logs' decompressed bytes. Two runs have the same
+   * digest if they have the same logs, however those are packed. The logs are not parsed.
+   */
+  public static String digest(RunSource source, Limits limits) throws RejectedRun, IOException {
+    try (var files = RunFiles.open(source, limits)) {
+      return LogDigest.of(files.logs(), limits);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /**
+   * A guess at the heap that {@link #read} needs at its peak, from the files' sizes and headers. It
+   * takes milliseconds. Hostile logs can beat it; they can't beat {@link Limits#memoryBytes}.
+   */
+  public static long estimateMemory(RunSource source, Limits limits)
+      throws RejectedRun, IOException {
+    try (var files = RunFiles.open(source, limits)) {
+      return MemoryEstimate.of(files.logs(), limits);
+    }
+  }
+
+  /**
+   * Writes the run's files as a tar, as they are, without checking them: the tar gets the report
+   * that the source gets. The same files always give the same bytes. Leaves the stream open.
+   */
+  public static void writeTar(RunSource source, OutputStream out) throws RejectedRun, IOException {
+    try (Archive archive = source.open()) {
+      TarWriter.write(archive, out);
     }
   }
 }

@@ -1,0 +1,45 @@
+package io.cutcheck.trace;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+
+/** The hash of a list with, for each process in order, its name, a zero byte and its log's hash. */
+final class LogDigest {
+  private LogDigest() {}
+
+  static String of(List<RunFiles.Log> logs, Limits limits) throws IOException, RejectedRun {
+    MessageDigest run = sha256();
+    MessageDigest content = sha256();
+    byte[] chunk = new byte[1 << 17];
+    long total = 0;
+    for (RunFiles.Log log : logs) {
+      try (var input = new LogInput(log)) {
+        int count;
+        do {
+          count = input.read(chunk, 0, chunk.length);
+          content.update(chunk, 0, count);
+          total += count;
+          LineBuffer.checkTotal(total, limits);
+        } while (count == chunk.length);
+      } catch (Fault fault) {
+        throw new RejectedRun(List.of(fault.at(log.file(), 0)));
+      }
+      run.update((log.process() + '\0').getBytes(US_ASCII));
+      run.update(content.digest());
+    }
+    return HexFormat.of().formatHex(run.digest());
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+}

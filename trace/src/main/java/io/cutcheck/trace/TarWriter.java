@@ -1,0 +1,43 @@
+package io.cutcheck.trace;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Comparator;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.apache.commons.compress.archivers.tar.TarConstants;
+
+/** Packs an archive's files in order of path, with no times or owners. */
+final class TarWriter {
+  private TarWriter() {}
+
+  static void write(Archive archive, OutputStream out) throws IOException {
+    var entries = new ArrayList<>(archive.entries());
+    entries.sort(Comparator.comparing(Archive.Entry::path));
+    // A folder whose logs all lie one level down is malformed, and must stay so as a tar.
+    boolean nested = entries.stream().anyMatch(entry -> !entry.folder().isEmpty());
+    String top = nested && !archive.mayHaveTopFolder() ? "run/" : "";
+    var buffered = new BufferedOutputStream(out, 1 << 16);
+    var tar = new TarArchiveOutputStream(buffered, "UTF-8");
+    tar.setLongFileMode(TarArchiveOutputStream.LONGFILE_POSIX);
+    tar.setBigNumberMode(TarArchiveOutputStream.BIGNUMBER_POSIX);
+    for (Archive.Entry entry : entries) {
+      byte type = entry.content() == null ? TarConstants.LF_FIFO : TarConstants.LF_NORMAL;
+      var header = new TarArchiveEntry(top + entry.path(), type, true);
+      header.setSize(entry.size());
+      header.setModTime(0);
+      tar.putArchiveEntry(header);
+      if (entry.content() != null) {
+        try (InputStream in = entry.content().open()) {
+          in.transferTo(tar);
+        }
+      }
+      tar.closeArchiveEntry();
+    }
+    tar.finish();
+    buffered.flush();
+  }
+}
