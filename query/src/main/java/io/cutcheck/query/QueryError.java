@@ -4,7 +4,7 @@ package io.cutcheck.query;
 public final class QueryError extends RuntimeException {
   private final Span span;
 
-  QueryError(String message, Span span) {
+  public QueryError(String message, Span span) {
     super(message, null, false, false);
     this.span = span;
   }

@@ -1,5 +1,7 @@
 package io.cutcheck.query;
 
+import java.util.Locale;
+
 /** What a verdict says. All but {@link #RUNNING} are final. */
 public enum Status {
   HELD,
@@ -7,5 +9,29 @@ public enum Status {
   AVOIDABLE,
   INCOMPLETE,
   INVALID,
-  RUNNING
+  RUNNING;
+
+  /** The spelling in suites and reports. */
+  public String word() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /**
+   * The status of that spelling.
+   *
+   * @throws IllegalArgumentException if there is none
+   */
+  public static Status of(String word) {
+    for (Status status : values()) {
+      if (status.word().equals(word)) {
+        return status;
+      }
+    }
+    throw new IllegalArgumentException("no status " + Json.quote(word));
+  }
+
+  /** Whether the question has its answer. */
+  public boolean isDecided() {
+    return this == HELD || this == NEVER_HELD || this == AVOIDABLE;
+  }
 }

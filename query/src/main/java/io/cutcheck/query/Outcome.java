@@ -1,0 +1,62 @@
+package io.cutcheck.query;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** A verdict's status, with what that status carries. */
+public sealed interface Outcome {
+  default Status status() {
+    return switch (this) {
+      case Held _ -> Status.HELD;
+      case NeverHeld _ -> Status.NEVER_HELD;
+      case Avoidable _ -> Status.AVOIDABLE;
+      case Incomplete _ -> Status.INCOMPLETE;
+      case Invalid _ -> Status.INVALID;
+      case Running _ -> Status.RUNNING;
+    };
+  }
+
+  /** The name of the method that answered, or nothing where none has. */
+  default String method() {
+    return "";
+  }
+
+  record Held(String method, Witness witness) implements Outcome {}
+
+  /** {@code coverage} says in words how the whole space was covered. */
+  record NeverHeld(String method, String coverage) implements Outcome {}
+
+  /** The schedule is there only if it was asked for. */
+  record Avoidable(String method, Optional<NamedSchedule> schedule) implements Outcome {}
+
+  record Incomplete(String method, String coverage, long suggestedBudget) implements Outcome {}
+
+  record Invalid(String message, Span span) implements Outcome {}
+
+  /** {@code progress} is in words: "queued", or how far a search has come. */
+  record Running(String progress) implements Outcome {}
+
+  /** A cut: for each of the processes, how many of its events are done. */
+  record Witness(List<String> processes, List<Integer> states) {
+    public Witness {
+      processes = List.copyOf(processes);
+      states = List.copyOf(states);
+      if (processes.size() != states.size()) {
+        throw new IllegalArgumentException("a cut has one state a process");
+      }
+    }
+
+    public static Witness of(List<String> processes, int[] cut) {
+      return new Witness(processes, IntStream.of(cut).boxed().toList());
+    }
+
+    /** The states, in the order of {@link #processes}. */
+    public int[] cut() {
+      return states.stream().mapToInt(Integer::intValue).toArray();
+    }
+  }
+
+  /** A schedule whose processes are indexes into a list of names. */
+  record NamedSchedule(List<String> processes, Schedule turns) {}
+}

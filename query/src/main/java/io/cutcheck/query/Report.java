@@ -1,0 +1,90 @@
+package io.cutcheck.query;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.cutcheck.trace.Trace;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The verdicts of one suite on one valid run. What varies between executions is under stats. */
+public record Report(
+    String run,
+    String engine,
+    int processes,
+    int events,
+    boolean sealed,
+    List<String> warnings,
+    List<Verdict> verdicts,
+    Map<String, Long> stats)
+    implements RunResult {
+  /** The engine's version. It must change whenever any final verdict could. */
+  public static final String ENGINE = "1.0";
+
+  public Report {
+    warnings = List.copyOf(warnings);
+    verdicts = List.copyOf(verdicts);
+    stats = Collections.unmodifiableMap(new TreeMap<>(stats));
+  }
+
+  public static Report of(String run, Trace trace, List<Verdict> verdicts) {
+    return new Report(
+        run,
+        ENGINE,
+        trace.processNames().size(),
+        trace.events().count(),
+        trace.sealed(),
+        trace.warnings(),
+        verdicts,
+        Map.of());
+  }
+
+  /** Reads what {@link #toBytes} wrote. */
+  public static Report parse(byte[] json) throws IOException {
+    if (RunResult.parse(json) instanceof Report report) {
+      return report;
+    }
+    throw new IOException("the run was rejected, and has no verdicts");
+  }
+
+  /** Whether nothing in it is still running. */
+  public boolean isFinal() {
+    return verdicts.stream().noneMatch(verdict -> verdict.status() == Status.RUNNING);
+  }
+
+  public Report withRun(String name) {
+    return new Report(name, engine, processes, events, sealed, warnings, verdicts, stats);
+  }
+
+  public Report withVerdicts(List<Verdict> newVerdicts) {
+    return new Report(run, engine, processes, events, sealed, warnings, newVerdicts, stats);
+  }
+
+  public Report withStats(Map<String, Long> newStats) {
+    return new Report(run, engine, processes, events, sealed, warnings, verdicts, newStats);
+  }
+
+  /** The part that is the same in every execution. */
+  public Report withoutStats() {
+    return withVerdicts(verdicts.stream().map(Verdict::withoutStats).toList()).withStats(Map.of());
+  }
+
+  @Override
+  public void write(JsonGenerator json) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("run", run);
+    json.writeStringField("engine", engine);
+    json.writeNumberField("processes", processes);
+    json.writeNumberField("events", events);
+    json.writeBooleanField("sealed", sealed);
+    VerdictJson.writeWarnings(warnings, json);
+    json.writeArrayFieldStart("verdicts");
+    for (Verdict verdict : verdicts) {
+      verdict.write(json);
+    }
+    json.writeEndArray();
+    VerdictJson.writeStats(stats, json);
+    json.writeEndObject();
+  }
+}

@@ -1,0 +1,135 @@
+package io.cutcheck.query;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.dataformat.toml.TomlFactory;
+import io.cutcheck.trace.ValueType;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** The questions that are asked of a run, in the order in which they are answered. */
+public record Suite(List<Question> questions) {
+  /** The longest suite, in characters. */
+  public static final int MAX_LENGTH = 1 << 22;
+
+  private static final List<String> KEYS = List.of("query", "expect", "budget", "unset");
+
+  public Suite {
+    questions = List.copyOf(questions);
+  }
+
+  /** Parses a suite's TOML. One fault anywhere refuses all of it. */
+  public static Suite parse(String toml) throws SuiteError {
+    if (toml.length() > MAX_LENGTH) {
+      throw new SuiteError("the suite is longer than " + MAX_LENGTH + " characters");
+    }
+    String text = toml.startsWith("\uFEFF") ? toml.substring(1) : toml;
+    List<Question> questions = new ArrayList<>();
+    try (JsonParser parser = new TomlFactory().createParser(text)) {
+      parser.nextToken();
+      for (String name; (name = parser.nextFieldName()) != null; ) {
+        questions.add(question(name, parser));
+      }
+    } catch (JacksonException e) {
+      String line = e.getLocation() == null ? "" : "line " + e.getLocation().getLineNr() + ": ";
+      throw new SuiteError(line + "not TOML: " + e.getOriginalMessage());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (questions.isEmpty()) {
+      throw new SuiteError("no queries; write a [table] for each, with query = 'possibly ...'");
+    }
+    return new Suite(questions);
+  }
+
+  private static Question question(String name, JsonParser parser) throws IOException, SuiteError {
+    require(
+        parser.nextToken() == JsonToken.START_OBJECT,
+        name,
+        "must be a table: write [name], and under it query = 'possibly ...'");
+    Query query = null;
+    String expect = null;
+    OptionalLong budget = OptionalLong.empty();
+    Map<String, ValueType> unset = Map.of();
+    for (String key; (key = parser.nextFieldName()) != null; ) {
+      parser.nextToken();
+      switch (key) {
+        case "query" -> query = query(name, string(name, parser));
+        case "expect" -> expect = string(name, parser);
+        case "budget" -> budget = OptionalLong.of(budget(name, parser));
+        case "unset" -> unset = unset(name, parser);
+        default ->
+            throw new SuiteError(name + ": unknown key " + Json.quote(key) + Near.hint(key, KEYS));
+      }
+    }
+    require(query != null, name, "has no query");
+    Status status = expect == null ? Question.of(name, query).expect() : expect(name, expect, query);
+    return new Question(name, query, status, budget, unset);
+  }
+
+  private static Query query(String name, String text) throws SuiteError {
+    try {
+      return Queries.parse(text);
+    } catch (QueryError e) {
+      throw new SuiteError(name + ": " + e.getMessage() + "\n" + e.span().underline(text));
+    }
+  }
+
+  private static Status expect(String name, String word, Query query) throws SuiteError {
+    Status other = query.modality() == Modality.POSSIBLY ? Status.NEVER_HELD : Status.AVOIDABLE;
+    require(
+        word.equals(Status.HELD.word()) || word.equals(other.word()),
+        name,
+        "expect must be \"held\" or \"" + other.word() + "\" for this query");
+    return Status.of(word);
+  }
+
+  private static long budget(String name, JsonParser parser) throws IOException, SuiteError {
+    require(
+        parser.currentToken() == JsonToken.VALUE_NUMBER_INT
+            && parser.getBigIntegerValue().bitLength() < Long.SIZE
+            && parser.getLongValue() >= 0,
+        name,
+        "budget must be a number of steps, such as 100_000_000");
+    return parser.getLongValue();
+  }
+
+  private static Map<String, ValueType> unset(String name, JsonParser parser)
+      throws IOException, SuiteError {
+    String advice = "unset gives each name its type's zero, as in { a = 0, b = false, c = \"\" }";
+    require(parser.currentToken() == JsonToken.START_OBJECT, name, advice);
+    Map<String, ValueType> types = new HashMap<>();
+    for (String key; (key = parser.nextFieldName()) != null; ) {
+      ValueType type =
+          switch (parser.nextToken()) {
+            case VALUE_FALSE -> ValueType.BOOLEAN;
+            case VALUE_NUMBER_INT -> parser.getText().equals("0") ? ValueType.INTEGER : null;
+            case VALUE_STRING -> parser.getText().isEmpty() ? ValueType.STRING : null;
+            default -> null;
+          };
+      require(type != null, name, advice);
+      types.put(key, type);
+    }
+    return types;
+  }
+
+  private static String string(String name, JsonParser parser) throws IOException, SuiteError {
+    require(
+        parser.currentToken() == JsonToken.VALUE_STRING,
+        name,
+        parser.currentName() + " must be a string");
+    return parser.getText();
+  }
+
+  private static void require(boolean condition, String name, String message) throws SuiteError {
+    if (!condition) {
+      throw new SuiteError(name + ": " + message);
+    }
+  }
+}

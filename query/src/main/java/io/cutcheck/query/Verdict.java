@@ -1,0 +1,76 @@
+package io.cutcheck.query;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The answer to one question about one run. All but {@code stats} is a pure function of the logs,
+ * the question and the engine's version.
+ *
+ * @param details further keys of the JSON object, in order, such as a reason or a proof. After
+ *     {@link #parse} they are {@link Json.Raw}, so a verdict passes unchanged through any reader.
+ */
+public record Verdict(
+    String name,
+    String query,
+    Status expect,
+    Outcome outcome,
+    List<String> warnings,
+    Map<String, Json> details,
+    Map<String, Long> stats)
+    implements Json {
+  public Verdict {
+    warnings = List.copyOf(warnings);
+    details = Collections.unmodifiableMap(new LinkedHashMap<>(details));
+    stats = Collections.unmodifiableMap(new TreeMap<>(stats));
+  }
+
+  public static Verdict of(Question question, Outcome outcome, List<String> warnings) {
+    String text = question.query().text();
+    return new Verdict(
+        question.name(), text, question.expect(), outcome, warnings, Map.of(), Map.of());
+  }
+
+  public static Verdict running(Question question, String progress) {
+    return of(question, new Outcome.Running(progress), List.of());
+  }
+
+  /** Reads what {@link #toBytes} wrote. */
+  public static Verdict parse(byte[] json) throws IOException {
+    return JsonReader.parse(json, VerdictJson::read);
+  }
+
+  public Status status() {
+    return outcome.status();
+  }
+
+  /** Whether it is decided, and not in the way that the suite expects. */
+  public boolean isUnexpected() {
+    return status().isDecided() && status() != expect;
+  }
+
+  public Verdict withDetail(String key, Json value) {
+    Map<String, Json> more = new LinkedHashMap<>(details);
+    more.put(key, value);
+    return new Verdict(name, query, expect, outcome, warnings, more, stats);
+  }
+
+  public Verdict withStats(Map<String, Long> newStats) {
+    return new Verdict(name, query, expect, outcome, warnings, details, newStats);
+  }
+
+  /** The part that is the same in every execution. */
+  public Verdict withoutStats() {
+    return withStats(Map.of());
+  }
+
+  @Override
+  public void write(JsonGenerator json) throws IOException {
+    VerdictJson.write(this, json);
+  }
+}

@@ -1,0 +1,180 @@
+package io.cutcheck.query;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.cutcheck.query.Outcome.NamedSchedule;
+import io.cutcheck.query.Outcome.Witness;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A verdict's JSON, both ways. An instance holds the keys that have been read so far. */
+final class VerdictJson {
+  private String name = "";
+  private String query;
+  private Status status;
+  private Status expect;
+  private String method = "";
+  private String coverage = "";
+  private String progress = "";
+  private long suggestedBudget;
+  private Witness witness;
+  private NamedSchedule schedule;
+  private Outcome.Invalid error;
+  private List<String> warnings = List.of();
+  private Map<String, Long> stats = Map.of();
+  private final Map<String, Json> details = new LinkedHashMap<>();
+
+  private VerdictJson() {}
+
+  static void write(Verdict verdict, JsonGenerator json) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("name", verdict.name());
+    json.writeStringField("query", verdict.query());
+    json.writeStringField("status", verdict.status().word());
+    json.writeStringField("expect", verdict.expect().word());
+    if (!verdict.outcome().method().isEmpty()) {
+      json.writeStringField("method", verdict.outcome().method());
+    }
+    writeOutcome(verdict.outcome(), json);
+    if (!verdict.warnings().isEmpty()) {
+      writeWarnings(verdict.warnings(), json);
+    }
+    for (Map.Entry<String, Json> detail : verdict.details().entrySet()) {
+      json.writeFieldName(detail.getKey());
+      detail.getValue().write(json);
+    }
+    writeStats(verdict.stats(), json);
+    json.writeEndObject();
+  }
+
+  private static void writeOutcome(Outcome outcome, JsonGenerator json) throws IOException {
+    switch (outcome) {
+      case Outcome.Held(_, Witness(List<String> processes, List<Integer> states)) -> {
+        json.writeObjectFieldStart("witness");
+        json.writeObjectFieldStart("cut");
+        for (int process = 0; process < processes.size(); process++) {
+          json.writeNumberField(processes.get(process), states.get(process));
+        }
+        json.writeEndObject();
+        json.writeEndObject();
+      }
+      case Outcome.NeverHeld never -> json.writeStringField("coverage", never.coverage());
+      case Outcome.Avoidable avoidable -> {
+        if (avoidable.schedule().isPresent()) {
+          writeSchedule(avoidable.schedule().get(), json);
+        }
+      }
+      case Outcome.Incomplete incomplete -> {
+        json.writeStringField("coverage", incomplete.coverage());
+        json.writeNumberField("suggested_budget", incomplete.suggestedBudget());
+      }
+      case Outcome.Invalid(String message, Span span) -> {
+        json.writeObjectFieldStart("error");
+        json.writeStringField("message", message);
+        json.writeNumberField("position", span.start());
+        json.writeNumberField("end", span.end());
+        json.writeEndObject();
+      }
+      case Outcome.Running running -> json.writeStringField("progress", running.progress());
+    }
+  }
+
+  private static void writeSchedule(NamedSchedule schedule, JsonGenerator json) throws IOException {
+    json.writeArrayFieldStart("schedule");
+    for (int turn = 0; turn < schedule.turns().turns(); turn++) {
+      json.writeStartArray();
+      json.writeString(schedule.processes().get(schedule.turns().process(turn)));
+      json.writeNumber(schedule.turns().length(turn));
+      json.writeEndArray();
+    }
+    json.writeEndArray();
+  }
+
+  static void writeWarnings(List<String> warnings, JsonGenerator json) throws IOException {
+    json.writeFieldName("warnings");
+    json.writeArray(warnings.toArray(String[]::new), 0, warnings.size());
+  }
+
+  static void writeStats(Map<String, Long> stats, JsonGenerator json) throws IOException {
+    if (!stats.isEmpty()) {
+      json.writeObjectFieldStart("stats");
+      for (Map.Entry<String, Long> stat : stats.entrySet()) {
+        json.writeNumberField(stat.getKey(), stat.getValue());
+      }
+      json.writeEndObject();
+    }
+  }
+
+  static Verdict read(JsonReader json) throws IOException {
+    VerdictJson keys = new VerdictJson();
+    json.object(key -> keys.readKey(key, json));
+    Outcome outcome =
+        switch (json.required(keys.status, "status")) {
+          case HELD -> new Outcome.Held(keys.method, json.required(keys.witness, "witness"));
+          case NEVER_HELD -> new Outcome.NeverHeld(keys.method, keys.coverage);
+          case AVOIDABLE -> new Outcome.Avoidable(keys.method, Optional.ofNullable(keys.schedule));
+          case INCOMPLETE ->
+              new Outcome.Incomplete(keys.method, keys.coverage, keys.suggestedBudget);
+          case INVALID -> json.required(keys.error, "error");
+          case RUNNING -> new Outcome.Running(keys.progress);
+        };
+    String query = json.required(keys.query, "query");
+    Status usual = query.strip().startsWith("definitely") ? Status.HELD : Status.NEVER_HELD;
+    Status expect = keys.expect == null ? usual : keys.expect;
+    return new Verdict(keys.name, query, expect, outcome, keys.warnings, keys.details, keys.stats);
+  }
+
+  private void readKey(String key, JsonReader json) throws IOException {
+    switch (key) {
+      case "name" -> name = json.string();
+      case "query" -> query = json.string();
+      case "status" -> status = Status.of(json.string());
+      case "expect" -> expect = Status.of(json.string());
+      case "method" -> method = json.string();
+      case "coverage" -> coverage = json.string();
+      case "progress" -> progress = json.string();
+      case "suggested_budget" -> suggestedBudget = json.number();
+      case "witness" -> json.object(inner -> readWitness(inner, json));
+      case "schedule" -> schedule = readSchedule(json);
+      case "error" -> error = readError(json);
+      case "warnings" -> warnings = json.list(JsonReader::string);
+      case "stats" -> stats = json.map(JsonReader::number);
+      default -> details.put(key, json.raw());
+    }
+  }
+
+  private void readWitness(String key, JsonReader json) throws IOException {
+    if (key.equals("cut")) {
+      Map<String, Integer> cut = json.map(JsonReader::integer);
+      witness = new Witness(List.copyOf(cut.keySet()), List.copyOf(cut.values()));
+    }
+  }
+
+  private static NamedSchedule readSchedule(JsonReader json) throws IOException {
+    Map<String, Integer> indexes = new LinkedHashMap<>();
+    Schedule.Builder turns = new Schedule.Builder();
+    json.startArray();
+    while (json.nextElement()) {
+      json.startArray();
+      json.nextElement();
+      int process = indexes.computeIfAbsent(json.string(), _ -> indexes.size());
+      json.nextElement();
+      int events = json.integer();
+      if (json.nextElement() || events < 0) {
+        throw json.error("a turn is a process and a number of events");
+      }
+      turns.run(process, events);
+    }
+    return new NamedSchedule(new ArrayList<>(indexes.keySet()), turns.build());
+  }
+
+  private static Outcome.Invalid readError(JsonReader json) throws IOException {
+    Map<String, String> keys = json.map(JsonReader::scalar);
+    int start = Integer.parseInt(keys.getOrDefault("position", "0"));
+    int end = Integer.parseInt(keys.getOrDefault("end", "0"));
+    return new Outcome.Invalid(json.required(keys.get("message"), "message"), new Span(start, end));
+  }
+}
