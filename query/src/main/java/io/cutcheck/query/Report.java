@@ -8,13 +8,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The verdicts of one suite on one valid run. What varies between executions is under stats. */
+/**
+ * The verdicts of one suite on one valid run. What varies between executions is under stats.
+ *
+ * @param proofs whether each verdict has all the evidence that its method can give
+ */
 public record Report(
     String run,
     String engine,
     int processes,
     int events,
     boolean sealed,
+    boolean proofs,
     List<String> warnings,
     List<Verdict> verdicts,
     Map<String, Long> stats)
@@ -35,6 +40,7 @@ public record Report(
         trace.processNames().size(),
         trace.events().count(),
         trace.sealed(),
+        false,
         trace.warnings(),
         verdicts,
         Map.of());
@@ -54,15 +60,19 @@ public record Report(
   }
 
   public Report withRun(String name) {
-    return new Report(name, engine, processes, events, sealed, warnings, verdicts, stats);
+    return new Report(name, engine, processes, events, sealed, proofs, warnings, verdicts, stats);
   }
 
   public Report withVerdicts(List<Verdict> newVerdicts) {
-    return new Report(run, engine, processes, events, sealed, warnings, newVerdicts, stats);
+    return new Report(run, engine, processes, events, sealed, proofs, warnings, newVerdicts, stats);
+  }
+
+  public Report withProofs(boolean full) {
+    return new Report(run, engine, processes, events, sealed, full, warnings, verdicts, stats);
   }
 
   public Report withStats(Map<String, Long> newStats) {
-    return new Report(run, engine, processes, events, sealed, warnings, verdicts, newStats);
+    return new Report(run, engine, processes, events, sealed, proofs, warnings, verdicts, newStats);
   }
 
   /** The part that is the same in every execution. */
@@ -78,6 +88,9 @@ public record Report(
     json.writeNumberField("processes", processes);
     json.writeNumberField("events", events);
     json.writeBooleanField("sealed", sealed);
+    if (proofs) {
+      json.writeBooleanField("proofs", true);
+    }
     VerdictJson.writeWarnings(warnings, json);
     json.writeArrayFieldStart("verdicts");
     for (Verdict verdict : verdicts) {

@@ -69,7 +69,8 @@ public record Suite(List<Question> questions) {
       }
     }
     require(query != null, name, "has no query");
-    Status status = expect == null ? Question.of(name, query).expect() : expect(name, expect, query);
+    Status status =
+        expect == null ? Question.of(name, query).expect() : expect(name, expect, query);
     return new Question(name, query, status, budget, unset);
   }
 

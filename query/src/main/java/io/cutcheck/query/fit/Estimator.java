@@ -59,7 +59,10 @@ final class Estimator {
 
   private Range variable(Expr.VariableOf read, Binding scope) {
     int process = Binding.process(read.process(), scope, trace);
-    int state = read.process() instanceof ProcessRef.Bound(String name) ? scope.find(name).state : Binding.OPEN;
+    int state =
+        read.process() instanceof ProcessRef.Bound(String name)
+            ? scope.find(name).state
+            : Binding.OPEN;
     Variable variable = trace.variables().get(read.variable());
     return state == Binding.OPEN || variable == null
         ? ranges.ofVariable(read.variable(), process)

@@ -33,7 +33,8 @@ final class GuardSolver {
     for (Guard guard : guards) {
       guard
           .reads()
-          .forEach((name, read) -> reads.computeIfAbsent(name, _ -> new LinkedHashSet<>()).addAll(read));
+          .forEach(
+              (name, read) -> reads.computeIfAbsent(name, _ -> new LinkedHashSet<>()).addAll(read));
     }
   }
 

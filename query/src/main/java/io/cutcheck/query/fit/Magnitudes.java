@@ -51,7 +51,8 @@ final class Magnitudes {
       case Expr.Negate negate -> add(0, bound(negate.operand(), scope), expr);
       case Expr.Abs abs -> add(0, bound(abs.operand(), scope), expr);
       case Expr.Arithmetic arithmetic -> arithmetic(arithmetic, scope);
-      case Expr.Aggregate aggregate -> aggregate(aggregate, Binding.enter(aggregate.domain(), scope));
+      case Expr.Aggregate aggregate ->
+          aggregate(aggregate, Binding.enter(aggregate.domain(), scope));
       default -> {
         long greatest = 0;
         for (Expr child : expr.children()) {

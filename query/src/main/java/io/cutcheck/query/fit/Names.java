@@ -27,7 +27,9 @@ final class Names {
 
   /** The variable's type, or null if it is neither in the run nor declared. */
   ValueType variableType(String name) {
-    return trace.variables().containsKey(name) ? trace.variables().get(name).type() : unset.get(name);
+    return trace.variables().containsKey(name)
+        ? trace.variables().get(name).type()
+        : unset.get(name);
   }
 
   /** The field's type, or null if it is neither in the run nor declared. */

@@ -164,7 +164,8 @@ final class Types {
   private QueryError absent(String kind, String name, String hint, Span read) {
     String wayOut =
         hint.isEmpty() ? "; if a healthy run may lack it, list it under the query's unset" : hint;
-    Span place = read.in(text).endsWith(name) ? new Span(read.end() - name.length(), read.end()) : read;
+    Span place =
+        read.in(text).endsWith(name) ? new Span(read.end() - name.length(), read.end()) : read;
     return new QueryError("no " + kind + " " + Json.quote(name) + " in this run" + wayOut, place);
   }
 

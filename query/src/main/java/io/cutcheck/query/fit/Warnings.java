@@ -179,7 +179,9 @@ final class Warnings {
     List<Guard> guards = new ArrayList<>();
     for (Place at = place; at != null; at = at.outer()) {
       for (Guard guard : at.guards()) {
-        guard.parts().stream().filter(part -> part.reads().containsKey(binding)).forEach(guards::add);
+        guard.parts().stream()
+            .filter(part -> part.reads().containsKey(binding))
+            .forEach(guards::add);
       }
     }
     GuardSolver solver = solver(guards);

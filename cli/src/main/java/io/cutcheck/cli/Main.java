@@ -1,0 +1,133 @@
+package io.cutcheck.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutcheck.query.Report;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.util.List;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/** The program: picks the subcommand, and turns every way of failing into its exit code. */
+@Command(
+    name = "cutcheck",
+    version = "cutcheck " + Report.ENGINE,
+    description = "Decides what could, or must, have held in a distributed run, from its logs.",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  cutcheck demo",
+      "  cutcheck check logs/ --query 'possibly count(p.leader for p in procs) >= 2'",
+      "  cutcheck check night/* --suite suite.toml --json",
+      "",
+      "Exit codes: 0 all as expected; 1 a verdict differs from its expect; 2 bad usage,",
+      "rejected logs or an invalid query; 3 incomplete; 4 the tool or cluster failed."
+    })
+public final class Main {
+  /** In the order of the help text. Each has a {@link Command} and returns its exit code. */
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          // Checking
+
+          // Verifying
+
+          // Making and importing runs
+
+          // The cluster
+
+          // The shell
+          Completion.class);
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  private boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the engine's version.")
+  private boolean version;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
+    PrintWriter err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
+    int exit = ExitCode.FAILED.number();
+    try {
+      exit = run(out, err, arguments);
+    } finally {
+      // Also if reporting a failure fails: the JVM's own code for that, 1, would mean a verdict.
+      System.exit(exit);
+    }
+  }
+
+  /** Runs one command line, and returns its exit code. Only results go to {@code out}. */
+  static int run(PrintWriter out, PrintWriter err, String... arguments) {
+    int exit;
+    try {
+      exit =
+          commandLine(arguments)
+              .setOut(out)
+              .setErr(err)
+              .setExpandAtFiles(false)
+              .setCaseInsensitiveEnumValuesAllowed(true)
+              .setParameterExceptionHandler((e, _) -> refuse(e, err))
+              .setExecutionExceptionHandler((e, _, _) -> Failures.report(e, err))
+              .execute(arguments);
+    } catch (RuntimeException | Error e) {
+      exit = Failures.report(e, err);
+    }
+    if (out.checkError()) {
+      err.println("cutcheck: could not write the results");
+      exit = ExitCode.FAILED.number();
+    }
+    err.flush();
+    return exit;
+  }
+
+  /** Reflecting on a command is slow, so where the arguments name one, the others are left out. */
+  private static CommandLine commandLine(String... arguments) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(type -> arguments.length > 0 && nameOf(type).equals(arguments[0]))
+            .toList();
+    CommandLine line = new CommandLine(new Main());
+    (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
+    return line;
+  }
+
+  private static String nameOf(Class<?> command) {
+    return command.getAnnotation(Command.class).name();
+  }
+
+  private static int refuse(ParameterException e, PrintWriter err) {
+    CommandLine line = e.getCommandLine();
+    if (!line.getSubcommands().isEmpty() && e.getMessage().startsWith("Missing required sub")) {
+      line.usage(err);
+    } else {
+      err.println("cutcheck: " + e.getMessage());
+      CommandLine.UnmatchedArgumentException.printSuggestions(e, err);
+      err.println("See: " + line.getCommandSpec().qualifiedName() + " --help");
+    }
+    return ExitCode.INVALID.number();
+  }
+
+  @Command(
+      name = "completion",
+      description = "Print a completion script for bash or zsh.",
+      footer = "%nExample:%n  source <(cutcheck completion)")
+  static final class Completion implements Runnable {
+    @CommandLine.Spec private CommandLine.Model.CommandSpec spec;
+
+    @Override
+    public void run() {
+      spec.commandLine().getOut().print(AutoComplete.bash("cutcheck", commandLine()));
+    }
+  }
+}

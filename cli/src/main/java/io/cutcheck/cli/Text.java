@@ -1,0 +1,26 @@
+package io.cutcheck.cli;
+
+import java.util.Locale;
+
+/** Wording that the commands share. */
+final class Text {
+  private Text() {}
+
+  /** Logs are not trusted: their control characters must never reach a terminal. */
+  static String printable(String text) {
+    StringBuilder safe = new StringBuilder(text.length());
+    for (char c : text.toCharArray()) {
+      safe.append(Character.isISOControl(c) && c != '\n' ? '\uFFFD' : c);
+    }
+    return safe.toString();
+  }
+
+  static String number(long value) {
+    return String.format(Locale.ROOT, "%,d", value);
+  }
+
+  /** As in "1 run" or "2,000 runs". */
+  static String count(long value, String noun) {
+    return number(value) + " " + noun + (value == 1 ? "" : noun.endsWith("s") ? "es" : "s");
+  }
+}
