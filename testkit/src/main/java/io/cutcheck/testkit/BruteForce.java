@@ -1,0 +1,119 @@
+package io.cutcheck.testkit;
+
+import io.cutcheck.query.Modality;
+import io.cutcheck.query.Query;
+import io.cutcheck.query.Schedule;
+import io.cutcheck.query.Status;
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.Trace;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** The contract's meaning, by visiting every consistent cut. For small lattices only. */
+public final class BruteForce {
+  private static final int MOST_CUTS = 2_000_000;
+
+  private final Trace trace;
+  private final Events events;
+  private List<int[]> cuts;
+
+  public BruteForce(Trace trace) {
+    this.trace = trace;
+    this.events = trace.events();
+  }
+
+  /** Every consistent cut, smaller ones first. */
+  public List<int[]> cuts() {
+    if (cuts == null) {
+      cuts = List.copyOf(reachable(_ -> true));
+    }
+    return cuts;
+  }
+
+  public boolean isConsistent(int[] cut) {
+    if (cut.length != events.processCount()) {
+      return false;
+    }
+    for (int process = 0; process < cut.length; process++) {
+      if (cut[process] < 0 || cut[process] > events.countOf(process)) {
+        return false;
+      }
+    }
+    Messages messages = trace.messages();
+    for (int message = 0; message < messages.count(); message++) {
+      int receive = messages.receiveEvent(message);
+      if (receive != Messages.LOST
+          && events.isIn(receive, cut)
+          && !events.isIn(messages.sendEvent(message), cut)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether the query's predicate is true at the cut. This works on a run of any size. */
+  public boolean isTrue(Query query, int[] cut) {
+    return new Evaluation(trace, cut).isTrue(query.predicate());
+  }
+
+  /** Whether the cut is consistent and the predicate is true at it. */
+  public boolean isWitness(Query query, int[] cut) {
+    return isConsistent(cut) && isTrue(query, cut);
+  }
+
+  public Status status(Query query) {
+    if (query.modality() == Modality.POSSIBLY) {
+      return cuts().stream().anyMatch(cut -> isTrue(query, cut)) ? Status.HELD : Status.NEVER_HELD;
+    }
+    int[] full = events.fullCut();
+    return reachable(cut -> !isTrue(query, cut)).stream().anyMatch(cut -> Arrays.equals(cut, full))
+        ? Status.AVOIDABLE
+        : Status.HELD;
+  }
+
+  /** Whether this is a schedule of the run, and the predicate is false all along it. */
+  public boolean avoids(Query query, Schedule schedule) {
+    int[] cut = new int[events.processCount()];
+    if (isTrue(query, cut)) {
+      return false;
+    }
+    for (int turn = 0; turn < schedule.turns(); turn++) {
+      for (int step = 0; step < schedule.length(turn); step++) {
+        cut[schedule.process(turn)]++;
+        if (!isConsistent(cut) || isTrue(query, cut)) {
+          return false;
+        }
+      }
+    }
+    return Arrays.equals(cut, events.fullCut());
+  }
+
+  /** The cuts that a schedule can reach through allowed cuts alone, breadth first. */
+  private List<int[]> reachable(Predicate<int[]> allowed) {
+    List<int[]> found = new ArrayList<>();
+    Set<IntArrayList> seen = new HashSet<>();
+    int[] empty = new int[events.processCount()];
+    if (allowed.test(empty)) {
+      found.add(empty);
+    }
+    for (int next = 0; next < found.size(); next++) {
+      for (int process = 0; process < empty.length; process++) {
+        int[] cut = found.get(next).clone();
+        cut[process]++;
+        if (isConsistent(cut) && seen.add(IntArrayList.wrap(cut)) && allowed.test(cut)) {
+          found.add(cut);
+        }
+      }
+      if (found.size() > MOST_CUTS) {
+        throw new IllegalStateException("more than " + MOST_CUTS + " cuts: take a smaller run");
+      }
+    }
+    return found;
+  }
+}

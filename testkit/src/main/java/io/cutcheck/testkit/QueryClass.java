@@ -1,0 +1,31 @@
+package io.cutcheck.testkit;
+
+/** The kinds of question that have a method of their own, and the rest. */
+public enum QueryClass {
+  /** Possibly: about one process, or any one process. */
+  LOCAL,
+  /** Possibly: a conjunction of locals. */
+  CONJUNCTIVE,
+  /** Possibly: a conjunction of locals and channel conditions. */
+  LINEAR,
+  /** Possibly: a disjunction of conjunctions and sums. */
+  DISJUNCTIVE,
+  /** Possibly: two intervals at once, by key or not. */
+  TWO_INTERVALS,
+  /** Possibly: a relation between two processes. */
+  PAIR,
+  /** Possibly: a linear sum or count, ordered against or different from a constant. */
+  SUM,
+  /** Possibly: a sum or count equal to a constant. */
+  SUM_EQUALS,
+  /** Possibly: a regular part and anything. */
+  SLICED,
+  /** Definitely: a conjunction of locals. */
+  DEFINITELY_CONJUNCTIVE,
+  /** Definitely: a disjunction of locals. */
+  DEFINITELY_DISJUNCTIVE,
+  /** Definitely: something that stays true once it is true. */
+  DEFINITELY_STABLE,
+  /** Either modality: arithmetic across processes that only a search decides. */
+  SEARCH
+}

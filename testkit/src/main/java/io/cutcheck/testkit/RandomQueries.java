@@ -1,0 +1,171 @@
+package io.cutcheck.testkit;
+
+/** A seeded stream of query texts, all of which fit every run of {@link RandomRuns}. */
+public final class RandomQueries {
+  private final Dice dice;
+  private final Expressions free;
+
+  public RandomQueries(long seed) {
+    dice = new Dice(seed);
+    free = new Expressions(dice);
+  }
+
+  /** Any query, with either modality. */
+  public String next() {
+    return dice.of("possibly ", "definitely ") + predicate();
+  }
+
+  /** A query of one class, in one of several spellings. */
+  public String next(QueryClass kind) {
+    return modality(kind) + predicate(kind);
+  }
+
+  /** Any predicate: half are drawn from the grammar, half from the classes. */
+  public String predicate() {
+    if (dice.chance(.5)) {
+      return free.truth(dice.between(2, 3));
+    }
+    String first = ofAnyClass();
+    return dice.make(
+        () -> first,
+        () -> first,
+        () -> "not (" + first + ")",
+        () -> "(%s) %s (%s)".formatted(first, dice.of("and", "or"), ofAnyClass()));
+  }
+
+  /** A predicate of one class, without its modality. */
+  public String predicate(QueryClass kind) {
+    return switch (kind) {
+      case LOCAL -> dice.make(() -> free.local(free.named()), this::anyLocal);
+      case CONJUNCTIVE, DEFINITELY_CONJUNCTIVE -> conjunction();
+      case LINEAR -> dice.make(this::channel, () -> conjunction() + " and " + channel());
+      case DISJUNCTIVE -> conjunction() + " or " + dice.make(this::conjunction, this::sum);
+      case TWO_INTERVALS -> twoIntervals();
+      case PAIR -> pair();
+      case SUM -> sum();
+      case SUM_EQUALS -> dice.make(this::unitTerm, this::unitTerm, this::term) + " == " + dice.between(0, 6);
+      case SLICED -> regular() + " and " + dice.make(this::sum, this::pair, this::twoIntervals, this::nonlinear);
+      case DEFINITELY_DISJUNCTIVE -> dice.make(this::anyLocal, () -> bothLocals("or"));
+      case DEFINITELY_STABLE -> stable();
+      case SEARCH -> nonlinear();
+    };
+  }
+
+  private String modality(QueryClass kind) {
+    return switch (kind) {
+      case DEFINITELY_CONJUNCTIVE, DEFINITELY_DISJUNCTIVE, DEFINITELY_STABLE -> "definitely ";
+      case SEARCH -> dice.of("possibly ", "definitely ");
+      default -> "possibly ";
+    };
+  }
+
+  private String ofAnyClass() {
+    return predicate(QueryClass.values()[dice.between(0, QueryClass.values().length - 1)]);
+  }
+
+  private String over() {
+    return " for p in " + free.group() + dice.of("", "", " if p.role == \"replica\"");
+  }
+
+  private String flying() {
+    return " for m in inflight" + (dice.chance(.5) ? " if " + free.messageTest("m") : "");
+  }
+
+  private String anyLocal() {
+    return dice.of("any(%s)", "count(%s) > 0", "not all(not %s)").formatted(free.local("p") + over());
+  }
+
+  private String bothLocals(String connective) {
+    return "(%s %s %s)".formatted(free.local("proc(\"n0\")"), connective, free.local("proc(\"n1\")"));
+  }
+
+  private String conjunction() {
+    return dice.make(
+        () -> bothLocals("and"),
+        () -> "all(%s%s)".formatted(free.local("p"), over()),
+        () -> "all(%s for p in procs if %s)".formatted(free.local("p"), free.local("p")),
+        () -> dice.of("not any(%s)", "count(%s) == 0").formatted(free.local("p") + over()),
+        () -> "min(p.%s%s) >= %d".formatted(dice.of("x", "up"), over(), dice.between(1, 2)));
+  }
+
+  private String quiet() {
+    return dice.of("not any(true%s)", "count(true%s) == 0", "all(false%s)").formatted(flying());
+  }
+
+  private String channel() {
+    return dice.make(
+        this::quiet,
+        () -> "count(src(m) == \"n0\" and dst(m) == \"n1\"%s) %s %d".formatted(flying(), dice.of(">=", "<="), dice.between(1, 2)));
+  }
+
+  private String regular() {
+    return dice.make(this::conjunction, this::quiet, () -> conjunction() + " and " + quiet());
+  }
+
+  private String twoIntervals() {
+    String holds = dice.chance(.6) ? "@.lease" : free.local("@");
+    String p = holds.replace("@", "p");
+    String q = holds.replace("@", "q");
+    return dice.make(
+        () -> "count(%s%s) %s".formatted(p, over(), dice.of(">= 2", "> 1")),
+        () -> "sum(1 for p in procs if %s) >= 2".formatted(p),
+        () -> "any(%s and %s for p, q in pairs(%s))".formatted(p, q, free.group()),
+        () -> "any(%s and %s and p.%3$s == q.%3$s for p, q in pairs(procs))".formatted(p, q, dice.of("term", "x", "mode")),
+        () -> "any(%s and %s and name(p) != name(q) for q in procs)".formatted(p, q).transform(inner -> "any(" + inner + " for p in procs)"),
+        () -> "any(%s for p in procs) and any(m.kind == \"lease\" for m in inflight)".formatted(p));
+  }
+
+  private String pair() {
+    String relation = dice.make(
+        () -> "p.up > q.up + " + dice.between(0, 3),
+        () -> "p.lease and q.term > p.term",
+        () -> "p.x %s q.x %s %d".formatted(dice.of("+", "-", "*"), free.relation(), dice.between(-4, 9)),
+        () -> "%s and %s and p.x %s q.up".formatted(free.local("p"), free.local("q"), free.relation()),
+        () -> "p.a and p.mode == q.mode and abs(p.x - q.x) > 2");
+    return dice.make(
+        () -> "any(%s for p, q in pairs(%s))".formatted(relation, free.group()),
+        () -> "(" + relation.replace("p.", "proc(\"n0\").").replace("q.", "proc(\"n1\").") + ")",
+        () -> "max(p.%1$s%2$s) - min(p.%1$s%2$s) > %3$d".formatted(dice.of("up", "x"), over(), dice.between(1, 5)));
+  }
+
+  private String sum() {
+    String total = dice.make(
+        this::term,
+        this::term,
+        () -> "%s %s %s".formatted(term(), dice.of("+", "-"), term()),
+        () -> "%d * %s - %s".formatted(dice.between(2, 3), term(), term()),
+        () -> "sum(p.balance - 10 for p in procs) + sum(m.credits" + flying() + ")");
+    return "%s %s %d".formatted(total, dice.of(">", ">", ">=", "<", "<=", "!="), dice.between(-2, 12));
+  }
+
+  private String term() {
+    return dice.make(
+        this::unitTerm,
+        () -> "sum(m.credits" + flying() + ")",
+        () -> "sum(p.x" + over() + ")",
+        () -> "sum(p.x * p.up for p in procs if " + free.local("p") + ")");
+  }
+
+  private String unitTerm() {
+    return dice.make(
+        () -> "count(" + free.local("p") + over() + ")",
+        () -> "sum(p.up" + over() + ")",
+        () -> "count(true" + flying() + ")");
+  }
+
+  private String stable() {
+    int least = dice.between(1, 4);
+    return dice.make(
+        () -> "%s(p.up >= %d%s)".formatted(dice.of("all", "any"), least, over()),
+        () -> "sum(p.up%s) > %d".formatted(over(), least),
+        () -> "count(lost(m)%s) >= %d".formatted(flying(), least));
+  }
+
+  private String nonlinear() {
+    return dice.make(
+        () -> "%s * %s == %d".formatted(term(), term(), dice.between(1, 12)),
+        () -> "(%s + %s) %% %d == %d".formatted(term(), term(), dice.between(5, 11), dice.between(0, 4)),
+        () -> "abs(%s - %s) * max(p.x%s) > %d".formatted(term(), term(), over(), dice.between(4, 30)),
+        () -> "any(p.a and count(dst(m) == name(p) for m in inflight) > p.up for p in procs)");
+  }
+}
