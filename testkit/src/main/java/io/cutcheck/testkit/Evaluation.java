@@ -63,23 +63,28 @@ final class Evaluation {
       case Expr.Not e -> flag(!truth(e.operand(), scope));
       case Expr.And e -> flag(e.operands().stream().allMatch(operand -> truth(operand, scope)));
       case Expr.Or e -> flag(e.operands().stream().anyMatch(operand -> truth(operand, scope)));
-      case Expr.Conditional e -> value(truth(e.condition(), scope) ? e.then() : e.otherwise(), scope);
+      case Expr.Conditional e ->
+          value(truth(e.condition(), scope) ? e.then() : e.otherwise(), scope);
       case Expr.Comparison e -> flag(compare(e, scope));
       case Expr.Membership e -> {
         Object value = value(e.value(), scope);
-        yield flag(e.negated() != e.literals().stream().anyMatch(l -> value.equals(value(l, scope))));
+        yield flag(
+            e.negated() != e.literals().stream().anyMatch(l -> value.equals(value(l, scope))));
       }
-      case Expr.Arithmetic e -> calculate(e.operator(), number(e.left(), scope), number(e.right(), scope));
+      case Expr.Arithmetic e ->
+          calculate(e.operator(), number(e.left(), scope), number(e.right(), scope));
       case Expr.Negate e -> Math.negateExact(number(e.operand(), scope));
       case Expr.Abs e -> Math.absExact(number(e.operand(), scope));
-      case Expr.Extreme e -> fold(
-          e.greatest() ? Expr.Fold.MAX : Expr.Fold.MIN,
-          e.operands().stream().mapToLong(operand -> number(operand, scope)));
-      case Expr.Aggregate e -> fold(
-          e.fold(),
-          scopes(e.domain(), scope).stream()
-              .filter(inner -> e.filter().map(filter -> truth(filter, inner)).orElse(true))
-              .mapToLong(inner -> number(e.body(), inner)));
+      case Expr.Extreme e ->
+          fold(
+              e.greatest() ? Expr.Fold.MAX : Expr.Fold.MIN,
+              e.operands().stream().mapToLong(operand -> number(operand, scope)));
+      case Expr.Aggregate e ->
+          fold(
+              e.fold(),
+              scopes(e.domain(), scope).stream()
+                  .filter(inner -> e.filter().map(filter -> truth(filter, inner)).orElse(true))
+                  .mapToLong(inner -> number(e.body(), inner)));
     };
   }
 
@@ -119,13 +124,22 @@ final class Evaluation {
   private List<Scope> scopes(Domain domain, Scope outer) {
     List<Scope> scopes = new ArrayList<>();
     switch (domain) {
-      case Domain.Processes d -> matching(d.glob()).forEach(p -> scopes.add(new Scope(d.name(), p, outer)));
-      case Domain.Pairs d -> matching(d.glob()).forEach(p -> matching(d.glob())
-          .filter(q -> q != p)
-          .forEach(q -> scopes.add(new Scope(d.second(), q, new Scope(d.first(), p, outer)))));
-      case Domain.InFlight d -> IntStream.range(0, messages.count())
-          .filter(this::isInFlight)
-          .forEach(m -> scopes.add(new Scope(d.name(), m, outer)));
+      case Domain.Processes d ->
+          matching(d.glob()).forEach(p -> scopes.add(new Scope(d.name(), p, outer)));
+      case Domain.Pairs d ->
+          matching(d.glob())
+              .forEach(
+                  p ->
+                      matching(d.glob())
+                          .filter(q -> q != p)
+                          .forEach(
+                              q ->
+                                  scopes.add(
+                                      new Scope(d.second(), q, new Scope(d.first(), p, outer)))));
+      case Domain.InFlight d ->
+          IntStream.range(0, messages.count())
+              .filter(this::isInFlight)
+              .forEach(m -> scopes.add(new Scope(d.name(), m, outer)));
     }
     return scopes;
   }

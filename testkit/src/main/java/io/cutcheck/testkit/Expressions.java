@@ -37,13 +37,14 @@ final class Expressions {
         () -> "(%s %s %s)".formatted(number(less), relation(), number(less)),
         () -> aggregate(dice.of("all", "any"), inner -> inner.truth(less), less),
         () -> aggregate(dice.of("all", "any"), inner -> inner.truth(less), less),
-        () -> dice.make(
-            () -> "(%s %s %s)".formatted(truth(less), dice.of("==", "!="), truth(less)),
-            () -> "(%s %s %s)".formatted(text(less), dice.of("==", "!="), text(less)),
-            () -> "(%s if %s else %s)".formatted(truth(less), truth(less), truth(0)),
-            () -> "(%s %s [%d, %d])".formatted(number(less), membership(), small(), small()),
-            () -> "(%s %s [\"idle\", \"n1\", \"pay\"])".formatted(text(less), membership()),
-            () -> dice.of("true", "false")));
+        () ->
+            dice.make(
+                () -> "(%s %s %s)".formatted(truth(less), dice.of("==", "!="), truth(less)),
+                () -> "(%s %s %s)".formatted(text(less), dice.of("==", "!="), text(less)),
+                () -> "(%s if %s else %s)".formatted(truth(less), truth(less), truth(0)),
+                () -> "(%s %s [%d, %d])".formatted(number(less), membership(), small(), small()),
+                () -> "(%s %s [\"idle\", \"n1\", \"pay\"])".formatted(text(less), membership()),
+                () -> dice.of("true", "false")));
   }
 
   String number(int depth) {
@@ -59,13 +60,16 @@ final class Expressions {
         () -> aggregate(dice.of("sum", "sum", "min", "max"), inner -> inner.number(0), less),
         () -> aggregate("count", inner -> inner.truth(less), less),
         () -> "(%s %s %s)".formatted(number(less), dice.of("+", "-", "+", "-", "*"), number(less)),
-        () -> dice.make(
-            () -> "(%d * %s + %d)".formatted(small(), number(less), small()),
-            () -> "(%s %s %d)".formatted(number(less), dice.of("//", "%"), dice.between(1, 3)),
-            () -> "%s(%s)".formatted(dice.of("abs", "-"), number(less)),
-            () -> "%s(%s, %s)".formatted(dice.of("min", "max"), number(less), number(less)),
-            () -> "%s(%s, %s, %d)".formatted(dice.of("min", "max"), number(less), number(0), small()),
-            () -> "(%s if %s else %d)".formatted(number(less), truth(less), small())));
+        () ->
+            dice.make(
+                () -> "(%d * %s + %d)".formatted(small(), number(less), small()),
+                () -> "(%s %s %d)".formatted(number(less), dice.of("//", "%"), dice.between(1, 3)),
+                () -> "%s(%s)".formatted(dice.of("abs", "-"), number(less)),
+                () -> "%s(%s, %s)".formatted(dice.of("min", "max"), number(less), number(less)),
+                () ->
+                    "%s(%s, %s, %d)"
+                        .formatted(dice.of("min", "max"), number(less), number(0), small()),
+                () -> "(%s if %s else %d)".formatted(number(less), truth(less), small())));
   }
 
   private String text(int depth) {
@@ -98,19 +102,21 @@ final class Expressions {
 
   /** A test of one process. */
   String local(String process) {
-    String form = dice.make(
-        () -> dice.of("@.a", "@.b", "(not @.a)", "@.lease"),
-        () -> dice.of("@.a", "@.b", "@.b", "(not @.lease)"),
-        () -> "(@.x " + relation() + " " + small() + ")",
-        () -> "(@.up >= " + dice.between(1, 2) + ")",
-        () -> dice.of(
-            "(@.a or @.x % 2 == 1)",
-            "(@.b and @.x * @.up < 4)",
-            "(@.mode == \"idle\")",
-            "(@.mode not in [\"down\", \"\"])",
-            "(@.role == \"replica\")",
-            "(@.a == @.b)",
-            "(@.balance < 9)"));
+    String form =
+        dice.make(
+            () -> dice.of("@.a", "@.b", "(not @.a)", "@.lease"),
+            () -> dice.of("@.a", "@.b", "@.b", "(not @.lease)"),
+            () -> "(@.x " + relation() + " " + small() + ")",
+            () -> "(@.up >= " + dice.between(1, 2) + ")",
+            () ->
+                dice.of(
+                    "(@.a or @.x % 2 == 1)",
+                    "(@.b and @.x * @.up < 4)",
+                    "(@.mode == \"idle\")",
+                    "(@.mode not in [\"down\", \"\"])",
+                    "(@.role == \"replica\")",
+                    "(@.a == @.b)",
+                    "(@.balance < 9)"));
     return form.replace("@", process);
   }
 
@@ -119,17 +125,18 @@ final class Expressions {
     if (!processes.isEmpty() && dice.chance(.4)) {
       return "(%s(%s) == name(%s))".formatted(dice.of("src", "dst"), message, dice.from(processes));
     }
-    String form = dice.of(
-        "true",
-        "@.urgent",
-        "lost(@)",
-        "(not lost(@))",
-        "(@.kind == \"pay\")",
-        "(@[\"kind\"] in [\"ping\", \"lease\"])",
-        "(@.credits > " + small() + ")",
-        "(dst(@) == \"n0\")",
-        "(src(@) != dst(@))",
-        "(src(@) == \"n1\" and dst(@) == \"n0\")");
+    String form =
+        dice.of(
+            "true",
+            "@.urgent",
+            "lost(@)",
+            "(not lost(@))",
+            "(@.kind == \"pay\")",
+            "(@[\"kind\"] in [\"ping\", \"lease\"])",
+            "(@.credits > " + small() + ")",
+            "(dst(@) == \"n0\")",
+            "(src(@) != dst(@))",
+            "(src(@) == \"n1\" and dst(@) == \"n0\")");
     return form.replace("@", message);
   }
 
@@ -138,7 +145,8 @@ final class Expressions {
   }
 
   String group() {
-    return dice.of("procs", "procs", "procs", "procs", "procs(\"n?\")", "procs(\"*\")", "procs(\"*1\")");
+    return dice.of(
+        "procs", "procs", "procs", "procs", "procs(\"n?\")", "procs(\"*\")", "procs(\"*1\")");
   }
 
   String relation() {

@@ -43,8 +43,12 @@ public final class RandomQueries {
       case TWO_INTERVALS -> twoIntervals();
       case PAIR -> pair();
       case SUM -> sum();
-      case SUM_EQUALS -> dice.make(this::unitTerm, this::unitTerm, this::term) + " == " + dice.between(0, 6);
-      case SLICED -> regular() + " and " + dice.make(this::sum, this::pair, this::twoIntervals, this::nonlinear);
+      case SUM_EQUALS ->
+          dice.make(this::unitTerm, this::unitTerm, this::term) + " == " + dice.between(0, 6);
+      case SLICED ->
+          regular()
+              + " and "
+              + dice.make(this::sum, this::pair, this::twoIntervals, this::nonlinear);
       case DEFINITELY_DISJUNCTIVE -> dice.make(this::anyLocal, () -> bothLocals("or"));
       case DEFINITELY_STABLE -> stable();
       case SEARCH -> nonlinear();
@@ -72,11 +76,13 @@ public final class RandomQueries {
   }
 
   private String anyLocal() {
-    return dice.of("any(%s)", "count(%s) > 0", "not all(not %s)").formatted(free.local("p") + over());
+    return dice.of("any(%s)", "count(%s) > 0", "not all(not %s)")
+        .formatted(free.local("p") + over());
   }
 
   private String bothLocals(String connective) {
-    return "(%s %s %s)".formatted(free.local("proc(\"n0\")"), connective, free.local("proc(\"n1\")"));
+    return "(%s %s %s)"
+        .formatted(free.local("proc(\"n0\")"), connective, free.local("proc(\"n1\")"));
   }
 
   private String conjunction() {
@@ -95,7 +101,9 @@ public final class RandomQueries {
   private String channel() {
     return dice.make(
         this::quiet,
-        () -> "count(src(m) == \"n0\" and dst(m) == \"n1\"%s) %s %d".formatted(flying(), dice.of(">=", "<="), dice.between(1, 2)));
+        () ->
+            "count(src(m) == \"n0\" and dst(m) == \"n1\"%s) %s %d"
+                .formatted(flying(), dice.of(">=", "<="), dice.between(1, 2)));
   }
 
   private String regular() {
@@ -110,32 +118,46 @@ public final class RandomQueries {
         () -> "count(%s%s) %s".formatted(p, over(), dice.of(">= 2", "> 1")),
         () -> "sum(1 for p in procs if %s) >= 2".formatted(p),
         () -> "any(%s and %s for p, q in pairs(%s))".formatted(p, q, free.group()),
-        () -> "any(%s and %s and p.%3$s == q.%3$s for p, q in pairs(procs))".formatted(p, q, dice.of("term", "x", "mode")),
-        () -> "any(%s and %s and name(p) != name(q) for q in procs)".formatted(p, q).transform(inner -> "any(" + inner + " for p in procs)"),
+        () ->
+            "any(%s and %s and p.%3$s == q.%3$s for p, q in pairs(procs))"
+                .formatted(p, q, dice.of("term", "x", "mode")),
+        () ->
+            "any(%s and %s and name(p) != name(q) for q in procs)"
+                .formatted(p, q)
+                .transform(inner -> "any(" + inner + " for p in procs)"),
         () -> "any(%s for p in procs) and any(m.kind == \"lease\" for m in inflight)".formatted(p));
   }
 
   private String pair() {
-    String relation = dice.make(
-        () -> "p.up > q.up + " + dice.between(0, 3),
-        () -> "p.lease and q.term > p.term",
-        () -> "p.x %s q.x %s %d".formatted(dice.of("+", "-", "*"), free.relation(), dice.between(-4, 9)),
-        () -> "%s and %s and p.x %s q.up".formatted(free.local("p"), free.local("q"), free.relation()),
-        () -> "p.a and p.mode == q.mode and abs(p.x - q.x) > 2");
+    String relation =
+        dice.make(
+            () -> "p.up > q.up + " + dice.between(0, 3),
+            () -> "p.lease and q.term > p.term",
+            () ->
+                "p.x %s q.x %s %d"
+                    .formatted(dice.of("+", "-", "*"), free.relation(), dice.between(-4, 9)),
+            () ->
+                "%s and %s and p.x %s q.up"
+                    .formatted(free.local("p"), free.local("q"), free.relation()),
+            () -> "p.a and p.mode == q.mode and abs(p.x - q.x) > 2");
     return dice.make(
         () -> "any(%s for p, q in pairs(%s))".formatted(relation, free.group()),
         () -> "(" + relation.replace("p.", "proc(\"n0\").").replace("q.", "proc(\"n1\").") + ")",
-        () -> "max(p.%1$s%2$s) - min(p.%1$s%2$s) > %3$d".formatted(dice.of("up", "x"), over(), dice.between(1, 5)));
+        () ->
+            "max(p.%1$s%2$s) - min(p.%1$s%2$s) > %3$d"
+                .formatted(dice.of("up", "x"), over(), dice.between(1, 5)));
   }
 
   private String sum() {
-    String total = dice.make(
-        this::term,
-        this::term,
-        () -> "%s %s %s".formatted(term(), dice.of("+", "-"), term()),
-        () -> "%d * %s - %s".formatted(dice.between(2, 3), term(), term()),
-        () -> "sum(p.balance - 10 for p in procs) + sum(m.credits" + flying() + ")");
-    return "%s %s %d".formatted(total, dice.of(">", ">", ">=", "<", "<=", "!="), dice.between(-2, 12));
+    String total =
+        dice.make(
+            this::term,
+            this::term,
+            () -> "%s %s %s".formatted(term(), dice.of("+", "-"), term()),
+            () -> "%d * %s - %s".formatted(dice.between(2, 3), term(), term()),
+            () -> "sum(p.balance - 10 for p in procs) + sum(m.credits" + flying() + ")");
+    return "%s %s %d"
+        .formatted(total, dice.of(">", ">", ">=", "<", "<=", "!="), dice.between(-2, 12));
   }
 
   private String term() {
@@ -164,8 +186,11 @@ public final class RandomQueries {
   private String nonlinear() {
     return dice.make(
         () -> "%s * %s == %d".formatted(term(), term(), dice.between(1, 12)),
-        () -> "(%s + %s) %% %d == %d".formatted(term(), term(), dice.between(5, 11), dice.between(0, 4)),
-        () -> "abs(%s - %s) * max(p.x%s) > %d".formatted(term(), term(), over(), dice.between(4, 30)),
+        () ->
+            "(%s + %s) %% %d == %d"
+                .formatted(term(), term(), dice.between(5, 11), dice.between(0, 4)),
+        () ->
+            "abs(%s - %s) * max(p.x%s) > %d".formatted(term(), term(), over(), dice.between(4, 30)),
         () -> "any(p.a and count(dst(m) == name(p) for m in inflight) > p.up for p in procs)");
   }
 }

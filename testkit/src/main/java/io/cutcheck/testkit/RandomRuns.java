@@ -13,10 +13,10 @@ import java.util.stream.Stream;
  * Seeded runs of many shapes, each of which fits every query of {@link RandomQueries}.
  *
  * <p>Processes are {@code n0}, {@code n1}, and so on. Variables: booleans {@code a} and {@code b};
- * {@code lease}, a token that is passed on and now and then forged; integers {@code x} (any), {@code
- * up} (never falls, steps of 1), {@code term} (the lease's) and {@code balance} (less the credits
- * sent, plus those received); strings {@code role} (constant) and {@code mode}. Fields: {@code
- * credits}, {@code kind} and {@code urgent}.
+ * {@code lease}, a token that is passed on and now and then forged; integers {@code x} (any),
+ * {@code up} (never falls, steps of 1), {@code term} (the lease's) and {@code balance} (less the
+ * credits sent, plus those received); strings {@code role} (constant) and {@code mode}. Fields:
+ * {@code credits}, {@code kind} and {@code urgent}.
  */
 public final class RandomRuns {
   private record Message(String id, int to, int credits, int leaseTerm) {}
@@ -198,7 +198,8 @@ public final class RandomRuns {
     if (!dice.chance(loss)) {
       wire.add(message);
     }
-    return "{\"id\":\"%s\",\"to\":\"n%d\",\"data\":%s}".formatted(message.id(), message.to(), object(data));
+    return "{\"id\":\"%s\",\"to\":\"n%d\",\"data\":%s}"
+        .formatted(message.id(), message.to(), object(data));
   }
 
   private int anyActive() {
@@ -210,7 +211,8 @@ public final class RandomRuns {
   }
 
   private static String object(Map<String, Object> entries) {
-    Stream<String> members = entries.entrySet().stream().map(e -> quoted(e.getKey()) + ":" + e.getValue());
+    Stream<String> members =
+        entries.entrySet().stream().map(e -> quoted(e.getKey()) + ":" + e.getValue());
     return members.collect(joining(",", "{", "}"));
   }
 }

@@ -1,0 +1,38 @@
+package io.cutcheck.generate;
+
+import io.cutcheck.generate.log.Logs;
+import io.cutcheck.generate.payments.PaymentCluster;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+
+/** Makes runs whose verdicts are known from how they were built. */
+public final class Generator {
+  private Generator() {}
+
+  /**
+   * Makes the run, in memory.
+   *
+   * @throws IllegalArgumentException if a hot region of the size asked for does not fit the run
+   */
+  public static GeneratedRun generate(Recipe recipe) {
+    Logs logs = new Logs(recipe.processes(), recipe.compress());
+    SplittableRandom random = new SplittableRandom(recipe.seed());
+    List<Claim> claims;
+    OptionalLong cuts = OptionalLong.empty();
+    if (recipe.shape() == Shape.HOT) {
+      HotRegion region = new HotRegion(logs, recipe, random);
+      claims = region.write();
+      cuts = OptionalLong.of(region.cuts());
+    } else {
+      claims = PaymentCluster.simulate(logs, recipe.shape(), recipe.events(), random);
+    }
+    recipe.damage().ifPresent(damage -> damage.inflict(logs));
+    SortedMap<String, byte[]> files = logs.seal();
+    if (recipe.damage().orElse(null) == Damage.EMPTY_RUN) {
+      files.clear();
+    }
+    return new GeneratedRun(recipe, files, claims, cuts);
+  }
+}

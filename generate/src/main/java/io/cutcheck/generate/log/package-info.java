@@ -1,0 +1,2 @@
+/** Writes simulated events straight into the bytes of their logs. */
+package io.cutcheck.generate.log;

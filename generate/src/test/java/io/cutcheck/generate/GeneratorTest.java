@@ -1,0 +1,189 @@
+package io.cutcheck.generate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.query.Queries;
+import io.cutcheck.query.Query;
+import io.cutcheck.query.Status;
+import io.cutcheck.testkit.BruteForce;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Traces;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class GeneratorTest {
+  private static final Pattern TIMESTAMP = Pattern.compile("\"ts\":(\\d+)");
+
+  @Test
+  void plantedTruthIsWhatBruteForceFinds() throws Exception {
+    Set<String> seen = new HashSet<>();
+    for (long seed = 0; seed < 150; seed++) {
+      SplittableRandom size = new SplittableRandom(seed);
+      int processes = size.nextInt(2, 5);
+      GeneratedRun run =
+          agreeWithBruteForce(Recipe.of(seed, processes, size.nextInt(1, 300 / processes)));
+      run.claims().forEach(claim -> seen.add(claim.name() + "=" + claim.held()));
+    }
+    for (String planted :
+        List.of(
+            "two_leases",
+            "two_leases_one_term",
+            "stale_holder",
+            "credits_over_limit",
+            "credits_at_limit",
+            "batch_7",
+            "replica_lag",
+            "channel_backlog",
+            "mostly_busy",
+            "everyone_backed_up",
+            "zone_a_stalled",
+            "paused_and_quiet",
+            "barrier_while_idle")) {
+      assertThat(seen).contains(planted + "=true", planted + "=false");
+    }
+  }
+
+  @Test
+  void longRunsOfTwoProcessesKeepTheirInvariants() throws Exception {
+    for (long seed = 0; seed < 4; seed++) {
+      agreeWithBruteForce(Recipe.of(seed, 2, 900));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOPSIDED", "CHAIN", "SILENT", "FLOOD"})
+  void extremeShapesHaveTheirTruthToo(Shape shape) throws Exception {
+    for (int seed = 0; seed < 12; seed++) {
+      agreeWithBruteForce(Recipe.of(seed, 2 + seed % 3, 1 + 2 * seed).shaped(shape));
+    }
+  }
+
+  @Test
+  void aChainHasOneCutAnEventAndAFloodHasHalfItsEventsInFlight() throws Exception {
+    assertThat(
+            new BruteForce(read(Generator.generate(Recipe.of(1, 9, 200).shaped(Shape.CHAIN))))
+                .cuts())
+        .hasSize(201);
+    GeneratedRun flood = Generator.generate(Recipe.of(1, 9, 200).shaped(Shape.FLOOD));
+    assertThat(showsInTimestampOrder(flood, "possibly count(true for m in inflight) == 100"))
+        .isTrue();
+  }
+
+  @Test
+  void timestampOrderHidesEveryViolation() throws Exception {
+    for (long seed = 0; seed < 20; seed++) {
+      GeneratedRun run = Generator.generate(Recipe.of(seed, 12, 1_000));
+      for (Claim claim : run.claims()) {
+        if (Set.of("two_leases", "credits_over_limit", "batch_7").contains(claim.name())) {
+          assertThat(showsInTimestampOrder(run, claim.query()))
+              .as("%s in %s", claim.name(), run.recipe())
+              .isEqualTo(claim.heldWhenHealthy());
+        }
+      }
+    }
+  }
+
+  @Test
+  void hotRunsHaveTheCutsAndTheNeedleThatTheyClaim() throws Exception {
+    for (int seed = 0; seed < 16; seed++) {
+      GeneratedRun run =
+          agreeWithBruteForce(Recipe.of(seed, 2 + seed % 14, 120 + seed).hot(2_000, seed % 2 == 0));
+      BruteForce lattice = new BruteForce(read(run));
+      Query exact = Queries.parse(run.claims().getFirst().query());
+      assertThat(lattice.cuts()).hasSize((int) run.cuts().orElseThrow());
+      assertThat(lattice.cuts().stream().filter(cut -> lattice.isTrue(exact, cut)))
+          .hasSize(1 - seed % 2);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aBrokenRunIsRejectedWithItsCode(Damage damage) {
+    GeneratedRun run = Generator.generate(Recipe.of(3, 4, 100).broken(damage));
+    assertThatThrownBy(() -> read(run))
+        .isInstanceOfSatisfying(
+            RejectedRun.class,
+            rejected ->
+                assertThat(rejected.problems().getFirst().code().toString())
+                    .isEqualToIgnoringCase(damage.code()));
+  }
+
+  @Test
+  void largeRunsShareOneSuiteAndReadBackFromFolderAndTar(@TempDir Path scratch) throws Exception {
+    GeneratedRun run = Generator.generate(Recipe.of(5, 40, 200_000));
+    assertThat(run.claims()).hasSize(32);
+    assertThat(run.suite()).isEqualTo(Generator.generate(Recipe.of(6, 4, 10)).suite());
+    assertThat(Generator.generate(run.recipe()).logs())
+        .usingRecursiveComparison()
+        .isEqualTo(run.logs());
+    for (Path path :
+        List.of(run.writeTo(scratch.resolve("run")), run.writeTar(scratch.resolve("run.tar")))) {
+      Trace trace = Traces.read(RunSource.of(path));
+      assertThat(trace.events().count()).isEqualTo(200_000);
+      assertThat(trace.sealed()).isTrue();
+      assertThat(trace.warnings()).isEmpty();
+    }
+  }
+
+  private static GeneratedRun agreeWithBruteForce(Recipe recipe) throws Exception {
+    GeneratedRun run = Generator.generate(recipe);
+    Trace trace = read(run);
+    assertThat(trace.processNames()).as("%s", recipe).hasSize(recipe.processes());
+    assertThat(trace.events().count()).as("%s", recipe).isEqualTo(recipe.events());
+    BruteForce bruteForce = new BruteForce(trace);
+    for (Claim claim : run.claims()) {
+      Status found = bruteForce.status(Queries.parse(claim.query()));
+      assertThat(claim.truth()).as("%s in %s", claim.name(), recipe).isEqualTo(found);
+    }
+    return run;
+  }
+
+  private static boolean showsInTimestampOrder(GeneratedRun run, String text) throws Exception {
+    Map<Long, Integer> processAt = new TreeMap<>();
+    Trace trace = read(run);
+    texts(run)
+        .forEach(
+            (file, log) ->
+                TIMESTAMP
+                    .matcher(log)
+                    .results()
+                    .forEach(
+                        found ->
+                            processAt.put(
+                                Long.valueOf(found.group(1)),
+                                trace.processNamed(file.replace(".jsonl", "")))));
+    List<int[]> cuts = new ArrayList<>(List.of(new int[trace.processNames().size()]));
+    for (int process : processAt.values()) {
+      cuts.add(cuts.getLast().clone());
+      cuts.getLast()[process]++;
+    }
+    Query query = Queries.parse(text);
+    BruteForce bruteForce = new BruteForce(trace);
+    return cuts.stream().anyMatch(cut -> bruteForce.isTrue(query, cut));
+  }
+
+  private static Trace read(GeneratedRun run) throws Exception {
+    return Traces.read(RunSource.ofLogs("generated", texts(run)));
+  }
+
+  private static Map<String, String> texts(GeneratedRun run) {
+    Map<String, String> texts = new TreeMap<>();
+    run.logs().forEach((file, bytes) -> texts.put(file, new String(bytes, UTF_8)));
+    return texts;
+  }
+}
