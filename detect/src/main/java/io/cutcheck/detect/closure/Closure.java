@@ -1,68 +1,103 @@
 package io.cutcheck.detect.closure;
 
-import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.Order;
-import io.cutcheck.trace.Events;
 import java.util.Optional;
 
 /**
- * How much the open events of a cut can weigh (Picard 1976; Chase and Garg 1998). Work is done only
- * as far as a question needs it, and kept for the next. No answer depends on earlier questions. Not
- * safe to share between threads.
+ * How much the open events of a cut can weigh (Picard 1976; Chase and Garg 1998).
+ *
+ * <p>The order's own sweep is a lower bound and the {@link Ceiling} an upper one. Flows are solved
+ * only for a bound between the two, and only in the boxes where it could be reached. Work is kept
+ * for the next question, but no answer depends on earlier ones. Not safe to share between threads.
  */
 public final class Closure {
   private final Order order;
   private final long[] weightOfEvent;
-  private Shape shape;
-  private Contraction contraction;
+  private final Tuning tuning;
+  private Peaks peaks;
+  private Peaks.Peak highest;
+
+  /** No cut weighs more than this. */
+  private long upperBound = Long.MAX_VALUE;
+
+  /** No cut of the sweep weighs more than this. */
+  private long sweepBound = Long.MAX_VALUE;
 
   /**
    * The weights are kept, not copied: don't change them afterwards. Their magnitudes must add up to
    * less than 2^62.
    */
   public Closure(Order order, long[] weightOfEvent) {
-    this.order = order;
-    this.weightOfEvent = weightOfEvent;
+    this(order, weightOfEvent, Tuning.DEFAULT);
   }
 
-  /** A cut whose open events weigh at least the bound, or empty if there is none. */
+  Closure(Order order, long[] weightOfEvent, Tuning tuning) {
+    this.order = order;
+    this.weightOfEvent = weightOfEvent;
+    this.tuning = tuning;
+  }
+
+  /** An early cut whose open events weigh at least the bound, or empty if there is none. */
   public Optional<int[]> cutWeighingAtLeast(long bound) {
-    return firstInSweep(bound)
-        .or(() -> maximum() >= bound ? Optional.of(heaviestCut()) : Optional.empty());
+    Optional<int[]> cut = firstInSweep(bound, Math.min(tuning.glanceEvents(), order.openCount()));
+    if (cut.isPresent() || bound > upperBound()) {
+      return cut;
+    }
+    cut =
+        firstInSweep(bound, order.openCount())
+            .or(() -> peaks().firstReaching(bound).map(peak -> peak.cut().clone()));
+    if (cut.isEmpty()) {
+      upperBound = bound - 1;
+    }
+    return cut;
   }
 
   public long maximum() {
-    return solved().surplus();
+    if (highest == null) {
+      highest = peaks().highest();
+      upperBound = highest.weight();
+    }
+    return highest.weight();
   }
 
   /** The least cut that weighs the {@link #maximum}. */
   public int[] heaviestCut() {
-    boolean[] closed = solved().reachOfSurplus();
-    return trimmed(contraction.cutOf(closed));
+    maximum();
+    return highest.cut().clone();
   }
 
   /** A flow that proves that no cut weighs as much as the bound. */
   public Flow flow(long bound) {
-    if (maximum() >= bound) {
+    Box box = Box.of(order);
+    Contraction contraction = new Contraction(box, weightOfEvent);
+    SlidingWindow.solve(contraction.network, bound, tuning);
+    if (contraction.network.surplus() >= bound) {
       throw new IllegalArgumentException("a cut weighs at least " + bound);
     }
-    return Expansion.of(order, shape, contraction, weightOfEvent);
+    return Expansion.of(box, contraction, weightOfEvent);
   }
 
-  private Network solved() {
-    if (contraction == null) {
-      shape = new Shape(order);
-      contraction = new Contraction(order, shape, weightOfEvent);
-      new PushRelabel(contraction.network).solve();
+  private long upperBound() {
+    return Math.min(peaks().upperBound(), upperBound);
+  }
+
+  private Peaks peaks() {
+    if (peaks == null) {
+      peaks = new Peaks(order, weightOfEvent, tuning);
     }
-    return contraction.network;
+    return peaks;
   }
 
-  private Optional<int[]> firstInSweep(long bound) {
+  /** The first cut of the sweep that reaches the bound, if that takes at most so many events. */
+  private Optional<int[]> firstInSweep(long bound, int events) {
+    if (bound > sweepBound) {
+      return Optional.empty();
+    }
     long weight = 0;
     int done = 0;
     while (weight < bound || (done > 0 && !order.endsGroup(done - 1))) {
-      if (done == order.openCount()) {
+      if (done == events) {
+        sweepBound = events == order.openCount() ? bound - 1 : sweepBound;
         return Optional.empty();
       }
       weight += weightOfEvent[order.eventAt(done++)];
@@ -71,32 +106,6 @@ public final class Closure {
     for (int rank = 0; rank < done; rank++) {
       cut[order.events().processOf(order.eventAt(rank))]++;
     }
-    return Optional.of(cut);
-  }
-
-  /** Drops the last events of each process where nothing needs them and they add no weight. */
-  private int[] trimmed(int[] cut) {
-    Events events = order.events();
-    Edges needs = order.needs();
-    int[] needed = order.least();
-    for (int process = 0; process < cut.length; process++) {
-      int end = needs.first(events.first(process) + cut[process]);
-      for (int edge = needs.first(shape.from[process]); edge < end; edge++) {
-        int target = needs.target(edge);
-        int other = events.processOf(target);
-        needed[other] = Math.max(needed[other], events.numberOf(target));
-      }
-    }
-    for (int process = 0; process < cut.length; process++) {
-      long dropped = 0;
-      for (int state = cut[process]; state > needed[process]; state--) {
-        dropped += weightOfEvent[events.event(process, state)];
-        if (dropped <= 0) {
-          cut[process] = state - 1;
-          dropped = 0;
-        }
-      }
-    }
-    return cut;
+    return Optional.of(Box.of(order).trim(cut, weightOfEvent));
   }
 }

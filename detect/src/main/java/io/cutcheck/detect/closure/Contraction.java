@@ -1,12 +1,12 @@
 package io.cutcheck.detect.closure;
 
 import io.cutcheck.detect.order.Edges;
-import io.cutcheck.detect.order.Order;
+import io.cutcheck.trace.Events;
 import java.util.Arrays;
 
 /**
- * An order as a {@link Network} with a node for each group and for each other of its {@link
- * Segments}. Nodes are numbered as the sweep meets them, so neighbours lie close in memory.
+ * A box as a {@link Network}, with a node for each group and for each other of its {@link
+ * Segments}. Nodes are numbered by rank, so that neighbours lie close in memory.
  */
 final class Contraction {
   final Network network;
@@ -14,77 +14,98 @@ final class Contraction {
   /** For each arc, the edge that it stands for, or {@code ~e} for the one from e to e - 1. */
   final int[] origin;
 
-  private final Order order;
-  private final Shape shape;
-  private final Segments segments;
-  private final EventSet.Numbering segmentOf;
+  private final Box box;
+  private final Events events;
+  private final int[] firstSegment;
+  private final int[] segmentStart;
+  private final Bits.Numbering segmentOf;
   private final int[] nodeOfSegment;
 
-  Contraction(Order order, Shape shape, long[] weightOfEvent) {
-    this.order = order;
-    this.shape = shape;
-    segments = new Segments(shape, weightOfEvent);
-    EventSet starts = new EventSet(order.events().count());
-    EventSet anchors = new EventSet(order.events().count());
+  Contraction(Box box, long[] weightOfEvent) {
+    this.box = box;
+    events = box.order().events();
+    Segments segments = new Segments(box, weightOfEvent);
+    firstSegment = segments.first;
+    segmentStart = segments.start;
+    int[] rankOf = box.order().ranks();
+    Bits starts = new Bits(events.count());
+    Bits ranks = new Bits(box.order().openCount());
     for (int segment = 0; segment < segments.count; segment++) {
       starts.add(segments.start[segment]);
-      anchors.add(segments.anchor[segment]);
+      ranks.add(rankOf[segments.anchor[segment]]);
     }
     segmentOf = starts.numbering();
+    Bits.Numbering nodeOfRank = ranks.numbering();
     nodeOfSegment = new int[segments.count];
-    int[] swept = sweep(anchors);
-    origin = new int[order.needs().count() + segments.count];
-    network = link(swept, number(swept));
+    Arrays.setAll(nodeOfSegment, segment -> nodeOfRank.floor(rankOf[segments.anchor[segment]]));
+    origin = new int[edgeCount() + segments.count];
+    network = link(segments, nodeOfRank.count());
   }
 
-  /** The ranks of the anchors, ascending. */
-  private int[] sweep(EventSet anchors) {
-    int[] ranks = new int[segments.count + 1];
-    int found = 0;
-    for (int rank = 0; rank < order.openCount(); rank++) {
-      ranks[found] = rank;
-      found += anchors.bit(order.eventAt(rank));
+  int nodeOf(int eventInBox) {
+    return nodeOfSegment[segmentOf.floor(eventInBox)];
+  }
+
+  /** The cut that a closed set of nodes stands for. */
+  int[] cutOf(boolean[] closed) {
+    int[] cut = new int[box.processCount()];
+    for (int process = 0; process < cut.length; process++) {
+      int segment = firstSegment[process];
+      while (segment < firstSegment[process + 1] && closed[nodeOfSegment[segment]]) {
+        segment++;
+      }
+      int end = segment < firstSegment[process + 1] ? segmentStart[segment] : box.to(process);
+      cut[process] = end - events.first(process);
     }
-    return ranks;
+    return cut;
   }
 
-  /** Numbers the nodes, and turns each rank into its segment. */
-  private int number(int[] swept) {
-    int nodes = 0;
-    for (int i = 0; i < segments.count; i++) {
-      int rank = swept[i];
-      swept[i] = segmentOf.floor(order.eventAt(rank));
-      nodeOfSegment[swept[i]] = nodes;
-      nodes += order.endsGroup(rank) ? 1 : 0;
+  private int edgeCount() {
+    Edges needs = box.order().needs();
+    int count = 0;
+    for (int process = 0; process < box.processCount(); process++) {
+      count += needs.first(box.to(process)) - needs.first(box.from(process));
     }
-    return nodes;
+    return count;
   }
 
-  private Network link(int[] swept, int nodes) {
-    Edges needs = order.needs();
+  private int[] segmentsByNode(int nodes) {
+    int[] next = new int[nodes + 1];
+    for (int node : nodeOfSegment) {
+      next[node + 1]++;
+    }
+    for (int node = 0; node < nodes; node++) {
+      next[node + 1] += next[node];
+    }
+    int[] sorted = new int[nodeOfSegment.length];
+    for (int segment = 0; segment < sorted.length; segment++) {
+      sorted[next[nodeOfSegment[segment]]++] = segment;
+    }
+    return sorted;
+  }
+
+  private Network link(Segments segments, int nodes) {
+    Edges needs = box.order().needs();
     long[] weight = new long[nodes];
     int[] firstOut = new int[nodes + 1];
     int[] head = new int[origin.length];
-    int[] lastTail = new int[nodes];
-    Arrays.setAll(lastTail, node -> node);
+    int[] lastTail = new int[nodes]; // Keeps out loops and parallel arcs.
     int arcs = 0;
-    for (int i = 0; i < segments.count; i++) {
-      int segment = swept[i];
+    for (int segment : segmentsByNode(nodes)) {
       int node = nodeOfSegment[segment];
       int start = segments.start[segment];
       weight[node] += segments.weight[segment];
-      if (start > shape.from[order.events().processOf(start)]) {
-        int before = nodeOfSegment[segment - 1];
-        if (lastTail[before] != node) {
-          lastTail[before] = node;
-          origin[arcs] = ~start;
-          head[arcs++] = before;
-        }
+      lastTail[node] = node;
+      int before = start > box.from(events.processOf(start)) ? nodeOfSegment[segment - 1] : node;
+      if (lastTail[before] != node) {
+        lastTail[before] = node;
+        origin[arcs] = ~start;
+        head[arcs++] = before;
       }
       int end = needs.first(segments.anchor[segment] + 1);
       for (int edge = needs.first(start); edge < end; edge++) {
         int target = needs.target(edge);
-        int other = shape.open.contains(target) ? nodeOf(target) : node;
+        int other = box.holdsNeeded(target) ? nodeOf(target) : node;
         if (lastTail[other] != node) {
           lastTail[other] = node;
           origin[arcs] = edge;
@@ -94,24 +115,5 @@ final class Contraction {
       firstOut[node + 1] = arcs;
     }
     return new Network(nodes, weight, firstOut, head);
-  }
-
-  int nodeOf(int openEvent) {
-    return nodeOfSegment[segmentOf.floor(openEvent)];
-  }
-
-  /** The cut that a closed set of nodes stands for. */
-  int[] cutOf(boolean[] closed) {
-    int[] cut = order.greatest();
-    for (int process = 0; process < cut.length; process++) {
-      int segment = segments.first[process];
-      while (segment < segments.first[process + 1] && closed[nodeOfSegment[segment]]) {
-        segment++;
-      }
-      if (segment < segments.first[process + 1]) {
-        cut[process] = segments.start[segment] - order.events().first(process);
-      }
-    }
-    return cut;
   }
 }

@@ -1,24 +1,18 @@
 package io.cutcheck.detect.closure;
 
 /**
- * A non-negative flow on an order's own edges, from open events to open events that they need. No
- * cut weighs more than the sum, over the open events, of {@code max(0, weight + inflow - outflow)}.
+ * A non-negative flow on an order's {@code needs} edges, between open events. Take each amount from
+ * the weight of the event that needs, and add it to that of the one needed: no cut gets lighter. So
+ * no cut weighs more than the sum, over the processes, of the heaviest start of their open events.
+ * (That last step stands for the best flow along each process, which is therefore not listed.)
  */
 public final class Flow {
-  private final long[] toPredecessor;
   private final long[] alongEdge;
 
-  Flow(long[] toPredecessor, long[] alongEdge) {
-    this.toPredecessor = toPredecessor;
+  Flow(long[] alongEdge) {
     this.alongEdge = alongEdge;
   }
 
-  /** What the event passes to the one before it in its process. */
-  public long toPredecessor(int event) {
-    return toPredecessor[event];
-  }
-
-  /** What passes along this one of the order's {@code needs} edges. */
   public long alongEdge(int edge) {
     return alongEdge[edge];
   }

@@ -27,6 +27,7 @@ public final class Order {
   private final BitSet tiedToSuccessor;
   private Edges neededBy;
   private int[] ranks;
+  private Timeline timeline;
 
   private Order(Trace trace, Edges needs, int[] sweep) {
     this.trace = trace;
@@ -135,6 +136,13 @@ public final class Order {
       neededBy = needs.reversed();
     }
     return neededBy;
+  }
+
+  public synchronized Timeline timeline() {
+    if (timeline == null) {
+      timeline = new Timeline(this);
+    }
+    return timeline;
   }
 
   public int[] least() {

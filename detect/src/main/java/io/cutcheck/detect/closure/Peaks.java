@@ -1,0 +1,132 @@
+package io.cutcheck.detect.closure;
+
+import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.order.Timeline;
+import java.util.Optional;
+
+/**
+ * Solves exactly only where the {@link Ceiling} reaches the bound: each stretch of such ticks is a
+ * box, and a small flow problem of its own.
+ *
+ * <p>Boxes overlap by the events that are open at a single tick. A stretch ends only where the next
+ * starts at least that many events later, so all boxes together hold at most about twice the order.
+ */
+final class Peaks {
+  private static final int SIZE_TO_OVERLAP = 6;
+
+  /** The least of the heaviest cuts of a box. */
+  record Peak(long weight, int[] cut) {}
+
+  private record Stretch(int firstTick, int lastTick) {}
+
+  private final Order order;
+  private final Timeline timeline;
+  private final long[] weightOfEvent;
+  private final Tuning tuning;
+  private final Ceiling ceiling;
+
+  // Where the hub is of no help there is one box for every bound, and it is solved only once.
+  private Stretch lastStretch;
+  private Optional<Peak> lastPeak;
+
+  // What the open events of the cut weigh. It follows the boxes, so that each costs only its size.
+  private final int[] cursor;
+  private long weightAtCursor;
+
+  Peaks(Order order, long[] weightOfEvent, Tuning tuning) {
+    this.order = order;
+    this.weightOfEvent = weightOfEvent;
+    this.tuning = tuning;
+    timeline = order.timeline();
+    ceiling = new Ceiling(order, weightOfEvent);
+    cursor = order.least();
+  }
+
+  long upperBound() {
+    return ceiling.at(ceiling.highestTick());
+  }
+
+  /** The peak of the earliest box that has a cut of at least this weight. */
+  Optional<Peak> firstReaching(long bound) {
+    for (Stretch next = stretch(0, bound); next != null; next = stretch(next.lastTick + 1, bound)) {
+      Optional<Peak> peak = peakOf(next).filter(found -> found.weight >= bound);
+      if (peak.isPresent()) {
+        return peak;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The least of the heaviest cuts. No other of them has an earlier tick. */
+  Peak highest() {
+    int likeliest = ceiling.highestTick();
+    long bound = peakOf(new Stretch(likeliest, likeliest)).map(Peak::weight).orElse(0L);
+    Peak best = null;
+    for (Stretch next = stretch(0, bound); next != null; next = stretch(next.lastTick + 1, bound)) {
+      Peak peak = peakOf(next).orElse(null);
+      if (peak != null && peak.weight >= bound) {
+        best = peak;
+        bound = peak.weight + 1;
+      }
+    }
+    return best;
+  }
+
+  /** The next stretch from this tick on, or null where the ceiling stays below the bound. */
+  private Stretch stretch(int first, long bound) {
+    while (first <= timeline.lastTick() && ceiling.at(first) < bound) {
+      first++;
+    }
+    if (first > timeline.lastTick()) {
+      return null;
+    }
+    int overlap = timeline.eventsOpenDuring(first, first);
+    long limit = Math.max(tuning.boxEvents(), (long) SIZE_TO_OVERLAP * overlap);
+    int last = first;
+    for (int tick = first + 1; tick <= timeline.lastTick(); tick++) {
+      int size = timeline.eventsOpenDuring(first, tick);
+      int gap = size - timeline.eventsOpenDuring(first, last);
+      if (size > limit || gap > Math.max(overlap, tuning.boxEvents() / 2)) {
+        break;
+      }
+      last = ceiling.at(tick) >= bound ? tick : last;
+    }
+    return new Stretch(first, last);
+  }
+
+  private Optional<Peak> peakOf(Stretch stretch) {
+    if (!stretch.equals(lastStretch)) {
+      int[] least = timeline.leastFrom(stretch.firstTick);
+      Box box = new Box(order, least, timeline.greatestUpTo(stretch.lastTick));
+      lastPeak = box.isEmpty() ? Optional.empty() : Optional.of(solve(box, weightOf(least)));
+      lastStretch = stretch;
+    }
+    return lastPeak;
+  }
+
+  private Peak solve(Box box, long weightBelow) {
+    Contraction contraction = new Contraction(box, weightOfEvent);
+    Network network = contraction.network;
+    SlidingWindow.solve(network, Long.MIN_VALUE, tuning);
+    int[] cut = contraction.cutOf(network.reachOfSurplus());
+    return new Peak(weightBelow + network.surplus(), box.trim(cut, weightOfEvent));
+  }
+
+  private long weightOf(int[] cut) {
+    for (int process = 0; process < cut.length; process++) {
+      int first = order.events().first(process);
+      weightAtCursor += sum(first + cursor[process], first + cut[process]);
+      weightAtCursor -= sum(first + cut[process], first + cursor[process]);
+      cursor[process] = cut[process];
+    }
+    return weightAtCursor;
+  }
+
+  private long sum(int from, int to) {
+    long sum = 0;
+    for (int event = from; event < to; event++) {
+      sum += weightOfEvent[event];
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,188 @@
+package io.cutcheck.detect.order;
+
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Messages;
+import java.util.function.IntPredicate;
+
+/**
+ * Dates every cut of an order by how far the best connected process, the <em>hub</em>, has come in
+ * it. The hub's states are divided evenly into <em>ticks</em>. An open event can be done only
+ * {@link #since} the last tick that it has heard of, and undone only {@link #until} the hub hears
+ * of it. So the cuts of a few ticks all lie in a box that is small wherever news travels fast.
+ *
+ * <p>These are one column of the vector clocks and one of their mirror image. Cost: two sweeps, and
+ * four bytes an event.
+ */
+public final class Timeline {
+  private static final int MAX_TICKS = 1 << 16;
+  private static final int SAMPLES = 1 << 16;
+
+  private final Order order;
+  private final int lastTick;
+  private final char[] since;
+
+  /** Ticks counted back from the last, so that 0 says nothing in either array. */
+  private final char[] untilFromEnd;
+
+  private final int[] begunBy;
+  private final int[] doneBefore;
+
+  Timeline(Order order) {
+    this.order = order;
+    Events events = order.events();
+    since = new char[events.count()];
+    untilFromEnd = new char[events.count()];
+    int hub = hub();
+    int first = events.first(hub) + order.least()[hub];
+    int length = order.greatest()[hub] - order.least()[hub];
+    int statesInTick = length / MAX_TICKS + 1;
+    lastTick = length / statesInTick;
+    for (int state = 0; state < length; state++) {
+      since[first + state] = (char) ((state + 1) / statesInTick);
+      untilFromEnd[first + state] = (char) (lastTick - state / statesInTick);
+    }
+    sweepForward();
+    sweepBackward();
+    begunBy = new int[lastTick + 2];
+    doneBefore = new int[lastTick + 2];
+    countSample();
+  }
+
+  public int lastTick() {
+    return lastTick;
+  }
+
+  /** No cut of an earlier tick holds this open event. */
+  public int since(int event) {
+    return since[event];
+  }
+
+  /** Every cut of a later tick holds this open event. */
+  public int until(int event) {
+    return lastTick - untilFromEnd[event];
+  }
+
+  /** A cut that lies below all of this tick and of later ones. */
+  public int[] leastFrom(int tick) {
+    return cutOf(event -> until(event) < tick);
+  }
+
+  /** A cut that lies above all of this tick and of earlier ones. */
+  public int[] greatestUpTo(int tick) {
+    return cutOf(event -> since(event) <= tick);
+  }
+
+  /** About how many events lie between {@link #leastFrom} and {@link #greatestUpTo}. */
+  public int eventsOpenDuring(int firstTick, int finalTick) {
+    return Math.max(0, begunBy[finalTick] - doneBefore[firstTick]);
+  }
+
+  /** News must flow both ways, so a process counts as its sends or receipts, whichever are fewer. */
+  private int hub() {
+    Events events = order.events();
+    Messages messages = order.trace().messages();
+    int[] least = order.least();
+    int[] greatest = order.greatest();
+    int hub = 0;
+    int most = -1;
+    for (int process = 0; process < least.length; process++) {
+      int from = events.first(process) + least[process];
+      int to = events.first(process) + greatest[process];
+      int traffic =
+          Math.min(
+              messages.firstSent(to) - messages.firstSent(from),
+              messages.firstReceipt(to) - messages.firstReceipt(from));
+      if (traffic > most) {
+        most = traffic;
+        hub = process;
+      }
+    }
+    return hub;
+  }
+
+  private void sweepForward() {
+    Events events = order.events();
+    Edges needs = order.needs();
+    int[] latest = new int[events.processCount()];
+    int groupStart = 0;
+    int tick = 0;
+    for (int rank = 0; rank < order.openCount(); rank++) {
+      int event = order.eventAt(rank);
+      int process = events.processOf(event);
+      tick = Math.max(tick, Math.max(latest[process], since[event]));
+      for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
+        tick = Math.max(tick, since[needs.target(edge)]);
+      }
+      if (order.endsGroup(rank)) {
+        latest[process] = since[event] = (char) tick;
+        for (; groupStart < rank; groupStart++) {
+          int member = order.eventAt(groupStart);
+          latest[events.processOf(member)] = since[member] = (char) tick;
+        }
+        groupStart++;
+        tick = 0;
+      }
+    }
+  }
+
+  private void sweepBackward() {
+    Events events = order.events();
+    int[] latest = new int[events.processCount()];
+    int groupEnd = order.openCount() - 1;
+    int ticks = 0;
+    for (int rank = groupEnd; rank >= 0; rank--) {
+      int event = order.eventAt(rank);
+      int process = events.processOf(event);
+      ticks = Math.max(ticks, Math.max(latest[process], untilFromEnd[event]));
+      if (rank == 0 || order.endsGroup(rank - 1)) {
+        latest[process] = ticks;
+        passBack(event, ticks);
+        for (; groupEnd > rank; groupEnd--) {
+          int member = order.eventAt(groupEnd);
+          latest[events.processOf(member)] = ticks;
+          passBack(member, ticks);
+        }
+        groupEnd--;
+        ticks = 0;
+      }
+    }
+  }
+
+  private void passBack(int event, int ticks) {
+    Edges needs = order.needs();
+    untilFromEnd[event] = (char) ticks;
+    for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
+      int target = needs.target(edge);
+      untilFromEnd[target] = (char) Math.max(untilFromEnd[target], ticks);
+    }
+  }
+
+  private void countSample() {
+    int stride = order.openCount() / SAMPLES + 1;
+    for (int rank = 0; rank < order.openCount(); rank += stride) {
+      begunBy[since(order.eventAt(rank))] += stride;
+      doneBefore[until(order.eventAt(rank)) + 1] += stride;
+    }
+    for (int tick = 0; tick <= lastTick; tick++) {
+      begunBy[tick + 1] += begunBy[tick];
+      doneBefore[tick + 1] += doneBefore[tick];
+    }
+  }
+
+  /** The test must hold for the first few open events of each process, and for no others. */
+  private int[] cutOf(IntPredicate done) {
+    int[] cut = order.least();
+    int[] high = order.greatest();
+    for (int process = 0; process < cut.length; process++) {
+      while (cut[process] < high[process]) {
+        int middle = (cut[process] + high[process]) >>> 1;
+        if (done.test(order.events().first(process) + middle)) {
+          cut[process] = middle + 1;
+        } else {
+          high[process] = middle;
+        }
+      }
+    }
+    return cut;
+  }
+}
