@@ -177,6 +177,10 @@ public final class Order {
     return sweep[rank];
   }
 
+  public boolean hasGroups() {
+    return !joinsNext.isEmpty();
+  }
+
   /** Whether the least cut and the events up to this rank, itself included, make a cut. */
   public boolean endsGroup(int rank) {
     return !joinsNext.get(rank);

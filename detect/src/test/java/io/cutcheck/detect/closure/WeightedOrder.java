@@ -1,0 +1,128 @@
+package io.cutcheck.detect.closure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.detect.order.Edges;
+import io.cutcheck.detect.order.Implications;
+import io.cutcheck.detect.order.Order;
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.Trace;
+import java.util.SplittableRandom;
+
+/** A random closure problem, and the plainest checks of answers to it. */
+record WeightedOrder(Order order, long[] weights, Tuning tuning) {
+  static WeightedOrder random(Trace trace, SplittableRandom random) {
+    Order order = Order.of(trace);
+    for (int slices = random.nextInt(3); slices > 0; slices--) {
+      order = order.slice(implications(order, random)).orElse(order);
+    }
+    Tuning small =
+        new Tuning(
+            random.nextInt(4),
+            1 << random.nextInt(9),
+            1 << random.nextInt(7),
+            random.nextInt(40),
+            random.nextInt(1, 4));
+    return new WeightedOrder(
+        order, weights(trace, random), random.nextInt(4) == 0 ? Tuning.DEFAULT : small);
+  }
+
+  private static Implications implications(Order order, SplittableRandom random) {
+    Trace trace = order.trace();
+    Events events = trace.events();
+    Implications implications = new Implications(events);
+    int edges = random.nextInt(2 + events.count() / (4 << random.nextInt(5)));
+    for (; edges > 0; edges--) {
+      int rank = random.nextInt(events.count());
+      int event = trace.eventAt(rank);
+      int nearby = Math.clamp(rank + random.nextInt(-12, 13), 0, events.count() - 1);
+      boolean last = events.numberOf(event) == events.countOf(events.processOf(event));
+      implications.add(event, last || random.nextBoolean() ? trace.eventAt(nearby) : event + 1);
+    }
+    int process = random.nextInt(events.processCount());
+    int margin = random.nextInt(events.countOf(process) / 3 + 1);
+    implications.atLeast(process, random.nextBoolean() ? margin : 0);
+    implications.atMost(process, events.countOf(process) - (random.nextBoolean() ? margin : 0));
+    return implications;
+  }
+
+  /** Noise, or amounts in flight; dense or sparse; with many ties or near the limit on size. */
+  private static long[] weights(Trace trace, SplittableRandom random) {
+    long[] weights = new long[trace.events().count()];
+    Messages messages = trace.messages();
+    long[] sizes = {1, 1, 100, (1L << 62) / (weights.length + 2L * messages.count() + 1)};
+    long size = sizes[random.nextInt(sizes.length)];
+    int oneIn = random.nextBoolean() ? 1 : random.nextInt(2, 12);
+    int kind = random.nextInt(3);
+    for (int event = 0; kind != 0 && event < weights.length; event++) {
+      weights[event] = random.nextInt(oneIn) == 0 ? random.nextLong(-size, size + 1) : 0;
+    }
+    for (int message = 0; kind != 1 && message < messages.count(); message++) {
+      if (messages.receiveEvent(message) != Messages.LOST && random.nextInt(oneIn) == 0) {
+        long amount = random.nextLong(size + 1);
+        weights[messages.sendEvent(message)] += amount;
+        weights[messages.receiveEvent(message)] -= amount;
+      }
+    }
+    return weights;
+  }
+
+  Closure closure() {
+    return new Closure(order, weights, tuning);
+  }
+
+  boolean isCut(int[] cut) {
+    Events events = order.events();
+    for (int process = 0; process < cut.length; process++) {
+      if (cut[process] < order.least()[process] || cut[process] > order.greatest()[process]) {
+        return false;
+      }
+    }
+    Edges needs = order.needs();
+    for (int event = 0; event < weights.length; event++) {
+      for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
+        if (events.isIn(event, cut) && !events.isIn(needs.target(edge), cut)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  long weightOf(int[] cut) {
+    long sum = 0;
+    for (int event = 0; event < weights.length; event++) {
+      sum += order.isOpen(event) && order.events().isIn(event, cut) ? weights[event] : 0;
+    }
+    return sum;
+  }
+
+  long boundProvedBy(Flow flow) {
+    long[] shifted = weights.clone();
+    Edges needs = order.needs();
+    for (int event = 0; event < weights.length; event++) {
+      for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
+        long amount = flow.alongEdge(edge);
+        if (amount != 0) {
+          assertThat(amount > 0 && order.isOpen(event) && order.isOpen(needs.target(edge)))
+              .as("a flow of %d on edge %d is allowed", amount, edge)
+              .isTrue();
+          shifted[event] -= amount;
+          shifted[needs.target(edge)] += amount;
+        }
+      }
+    }
+    long bound = 0;
+    for (int process = 0; process < order.events().processCount(); process++) {
+      long sum = 0;
+      long most = 0;
+      for (int state = order.least()[process]; state < order.greatest()[process]; state++) {
+        sum = Math.addExact(sum, shifted[order.events().event(process, state + 1)]);
+        most = Math.max(most, sum);
+      }
+      bound = Math.addExact(bound, most);
+    }
+    return bound;
+  }
+}
