@@ -53,7 +53,9 @@ final class Box {
     return false;
   }
 
-  /** The cut, less the last events of each process where nothing needs them and they add nothing. */
+  /**
+   * The cut, less the last events of each process where nothing needs them and they add nothing.
+   */
   int[] trim(int[] cut, long[] weightOfEvent) {
     Edges needs = order.needs();
     int[] needed = least.clone();

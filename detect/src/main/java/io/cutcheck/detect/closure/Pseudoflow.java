@@ -5,12 +5,12 @@ import static io.cutcheck.detect.closure.Forest.NONE;
 import java.util.Arrays;
 
 /**
- * Highest-label pseudoflow (Hochbaum 2008; Chandran and Hochbaum 2009) on a range of nodes, starting
- * from whatever flow the network has.
+ * Highest-label pseudoflow (Hochbaum 2008; Chandran and Hochbaum 2009) on a range of nodes,
+ * starting from whatever flow the network has.
  *
- * <p>Nodes form trees with all excess at the roots. A tree with a surplus looks for an open arc to a
- * node labelled one less, hangs itself there, and pushes its surplus to the new root, splitting at
- * arcs that fill up. Where it finds none, its lowest labels rise.
+ * <p>Nodes form trees with all excess at the roots. A tree with a surplus looks for an open arc to
+ * a node labelled one less, hangs itself there, and pushes its surplus to the new root, splitting
+ * at arcs that fill up. Where it finds none, its lowest labels rise.
  *
  * <p>Invariant: a label falls by at most 1 along an open arc, never falls from parent to child, and
  * is 0 at a deficit. So a tree above a label that no node has can reach no deficit, and is done.
@@ -52,8 +52,8 @@ final class Pseudoflow {
 
   /**
    * Moves flow among these nodes until no surplus there can reach a deficit there. Labels that rise
-   * one at a time can cost quadratic time, so it starts afresh from true distances after a number of
-   * steps that doubles each time.
+   * one at a time can cost quadratic time, so it starts afresh from true distances after a number
+   * of steps that doubles each time.
    */
   void solve(int from, int to, int stepsPerNode) {
     long allowed = (long) stepsPerNode * (to - from);

@@ -77,7 +77,9 @@ public final class Timeline {
     return Math.max(0, begunBy[finalTick] - doneBefore[firstTick]);
   }
 
-  /** News must flow both ways, so a process counts as its sends or receipts, whichever are fewer. */
+  /**
+   * News must flow both ways, so a process counts as its sends or receipts, whichever are fewer.
+   */
   private int hub() {
     Events events = order.events();
     Messages messages = order.trace().messages();

@@ -15,18 +15,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import net.jqwik.api.EdgeCasesMode;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
 import net.jqwik.api.ShrinkingMode;
 
-@PropertyDefaults(shrinking = ShrinkingMode.OFF)
+@PropertyDefaults(shrinking = ShrinkingMode.OFF, edgeCases = EdgeCasesMode.NONE)
 class ClosureTest {
   @Property(tries = 3000)
   void findsTheLeastHeaviestCutThatBruteForceFinds(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    Trace trace = (random.nextInt(20) == 0 ? RandomRuns.small(seed) : RandomRuns.tiny(seed)).trace();
+    Trace trace =
+        (random.nextInt(20) == 0 ? RandomRuns.small(seed) : RandomRuns.tiny(seed)).trace();
     WeightedOrder problem = WeightedOrder.random(trace, random);
     List<int[]> cuts = new BruteForce(trace).cuts().stream().filter(problem::isCut).toList();
     long maximum = cuts.stream().mapToLong(problem::weightOf).max().orElseThrow();
@@ -69,13 +71,21 @@ class ClosureTest {
   private static void assertAnswers(WeightedOrder problem, long maximum, SplittableRandom random) {
     Closure asked = problem.closure();
     long[] bounds = {
-      maximum, maximum + 1, maximum - 1, maximum / 2, maximum * 2 + 1, Long.MIN_VALUE, Long.MAX_VALUE
+      maximum,
+      maximum + 1,
+      maximum - 1,
+      maximum / 2,
+      maximum * 2 + 1,
+      Long.MIN_VALUE,
+      Long.MAX_VALUE
     };
     int first = random.nextInt(bounds.length);
     for (int i = 0; i < bounds.length; i++) {
       long bound = bounds[(first + i) % bounds.length];
       Optional<int[]> cut = asked.cutWeighingAtLeast(bound);
-      assertThat(cut.isPresent()).as("a cut of %d, at most %d", bound, maximum).isEqualTo(bound <= maximum);
+      assertThat(cut.isPresent())
+          .as("a cut of %d, at most %d", bound, maximum)
+          .isEqualTo(bound <= maximum);
       if (cut.isPresent()) {
         assertThat(problem.isCut(cut.get())).isTrue();
         assertThat(problem.weightOf(cut.get())).isGreaterThanOrEqualTo(bound);
