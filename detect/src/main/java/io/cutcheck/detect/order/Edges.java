@@ -8,7 +8,8 @@ public final class Edges {
   private final int[] first;
   private final int[] targets;
 
-  Edges(int[] first, int[] targets) {
+  /** Takes the arrays over. */
+  public Edges(int[] first, int[] targets) {
     this.first = first;
     this.targets = targets;
   }
@@ -25,7 +26,7 @@ public final class Edges {
     return targets[edge];
   }
 
-  Edges reversed() {
+  public Edges reversed() {
     int events = first.length - 1;
     int[] ends = new int[events + 1];
     for (int edge = 0; edge < count(); edge++) {

@@ -1,0 +1,77 @@
+package io.cutcheck.detect.search;
+
+import io.cutcheck.detect.Decision;
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.search.boxes.Seeker;
+import io.cutcheck.detect.search.ledger.Ledger;
+import io.cutcheck.detect.search.levels.Levels;
+import io.cutcheck.detect.search.program.Program;
+import io.cutcheck.detect.search.program.Tracks;
+import io.cutcheck.detect.search.program.ValueSets;
+import io.cutcheck.detect.search.walk.Sweeps;
+import java.util.Locale;
+
+/**
+ * Decides any formula, given steps enough. It looks only at the events that can change the formula.
+ * A step is about what it costs to visit one cut: a few nanoseconds.
+ */
+public final class Search {
+  /** Several seconds on one core. */
+  public static final long DEFAULT_BUDGET = 1_000_000_000;
+
+  private static final String METHOD = "search";
+  private static final long LEAST_SUGGESTION = 1_000_000;
+
+  private Search() {}
+
+  public static Decision possibly(Order order, Formula formula, long budget, Workers workers) {
+    Program program = Program.compile(order, formula).projected();
+    Tracks tracks = new Tracks(program);
+    if (ValueSets.ruleOut(tracks)) {
+      return new Decision.NeverHeld(METHOD, "no values that its terms can have make it true");
+    }
+    BoxSearch search =
+        BoxSearch.run(program.space(), () -> new Seeker(program, tracks), budget, workers);
+    Ledger ledger = search.ledger();
+    String work =
+        text(
+            "%,d cuts visited and %,d boxes of cuts ruled out by bounds, in %,d steps",
+            ledger.tally().cuts(), ledger.tally().dropped(), ledger.tally().steps());
+    return switch (search.result()) {
+      case Ledger.Witness witness ->
+          new Decision.Held(METHOD, program.space().cutAt(witness.positions()));
+      case Ledger.AllCovered _ -> new Decision.NeverHeld(METHOD, "the whole space: " + work);
+      case Ledger.OutOfBudget _ -> incomplete(ledger.share(), "of the space: " + work, budget);
+    };
+  }
+
+  /** The order must be that of a whole run. */
+  public static Decision definitely(Order order, Formula formula, long budget, Workers workers) {
+    Program program = Program.compile(order, formula);
+    return switch (new Levels(program.projected(), budget).search(workers)) {
+      case Levels.Unavoidable _ -> new Decision.Held(METHOD, Sweeps.plain(program).orElseThrow());
+      case Levels.Avoided avoided -> new Decision.Avoidable(METHOD, avoided.schedule());
+      case Levels.OutOfBudget(int levels, int allLevels, long cuts) ->
+          incomplete(
+              (double) levels / allLevels,
+              text(
+                  "of the way: it can be avoided for the first %,d of the %,d events that could"
+                      + " make it true, through %,d cuts",
+                  levels, allLevels, cuts),
+              budget);
+    };
+  }
+
+  /** Suggests twice what the share promises, but from 4 to 100 times the budget. */
+  private static Decision incomplete(double share, String rest, long budget) {
+    long suggestion = (long) (budget * Math.clamp(Math.ceil(2 / share), 4, 100));
+    String amount = share < 0.001 ? "less than 0.1%" : text("about %.1f%%", 100 * share);
+    return new Decision.Incomplete(
+        METHOD, amount + " " + rest, Math.max(LEAST_SUGGESTION, suggestion));
+  }
+
+  private static String text(String format, Object... values) {
+    return String.format(Locale.ROOT, format, values);
+  }
+}

@@ -1,0 +1,43 @@
+package io.cutcheck.detect.search;
+
+/** Where the units of searches run. */
+public interface Workers {
+  /**
+   * Runs the units of one search: a pure function, safe to call from many threads. Any machine that
+   * puts the same question to the same run gets the same function.
+   */
+  interface Task {
+    byte[] run(byte[] unit);
+  }
+
+  Crew hire(Task task);
+
+  default Spill spill() {
+    return Spill.inMemory();
+  }
+
+  /** Each unit runs on the searching thread, when its outcome is wanted. */
+  static Workers inline() {
+    return task -> unit -> () -> task.run(unit);
+  }
+
+  /** So many threads, shared by all searches. They end by themselves when there is no work. */
+  static Workers threads(int count) {
+    return count == 1 ? inline() : new Threads(count);
+  }
+
+  default Workers spillingTo(Spill spill) {
+    Workers workers = this;
+    return new Workers() {
+      @Override
+      public Crew hire(Task task) {
+        return workers.hire(task);
+      }
+
+      @Override
+      public Spill spill() {
+        return spill;
+      }
+    };
+  }
+}

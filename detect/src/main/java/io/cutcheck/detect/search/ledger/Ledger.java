@@ -1,0 +1,166 @@
+package io.cutcheck.detect.search.ledger;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SequencedCollection;
+import java.util.TreeMap;
+
+/**
+ * The state of one search over boxes: what is covered, and a queue of open units.
+ *
+ * <p>Outcomes may arrive in any order and any number of times, but they are <em>booked</em> in the
+ * order of the queue, and only booking spends the budget, accepts a witness or makes new units. So
+ * the sequence of ledgers depends on nothing but the question, and every open unit is one that a
+ * single thread would run too: all of them can run at once. What a unit leaves is divided only
+ * while the queue is short. Cold regions drain from the queue, the hot one divides to fill it, and
+ * memory stays flat.
+ *
+ * <p>Invariant: the covered stretches and the open units tile the space.
+ */
+public final class Ledger {
+  private static final long FORMAT = 1;
+  private static final int MAX_OPEN_UNITS = 256;
+  private static final int MAX_NEW_BOXES = 3;
+  private static final long STEPS_OF_A_LARGE_UNIT = 1 << 24;
+
+  /** Units start small and grow with the steps spent, so that a small budget is used well too. */
+  private static final int SPENT_PER_UNIT_STEP = 128;
+
+  private final long leastStepLimit;
+  private final NavigableMap<Long, Unit> open = new TreeMap<>();
+  private final Map<Long, Outcome> arrived = new HashMap<>();
+  private final Tiling covered;
+  private Tally tally;
+  private long nextSerial;
+
+  public Ledger(long leastStepLimit) {
+    this(leastStepLimit, new Tiling(), Tally.NOTHING, 0);
+    enqueue(Path.ROOT, 0);
+  }
+
+  private Ledger(long leastStepLimit, Tiling covered, Tally tally, long nextSerial) {
+    this.leastStepLimit = leastStepLimit;
+    this.covered = covered;
+    this.tally = tally;
+    this.nextSerial = nextSerial;
+  }
+
+  /** Why a search is over. */
+  public sealed interface Result {}
+
+  public record Witness(int[] positions) implements Result {}
+
+  public record AllCovered() implements Result {}
+
+  public record OutOfBudget() implements Result {}
+
+  /** The open units with at least this serial number, in order. */
+  public SequencedCollection<Unit> openFrom(long serial) {
+    return open.tailMap(serial, true).sequencedValues();
+  }
+
+  public Tally tally() {
+    return tally;
+  }
+
+  /** About how much is covered, if each split is taken to halve its box. */
+  public double share() {
+    return covered.share();
+  }
+
+  /** Keeps the outcome until its turn, unless its unit is not open. */
+  public void receive(Outcome outcome) {
+    if (open.containsKey(outcome.serial())) {
+      arrived.putIfAbsent(outcome.serial(), outcome);
+    }
+  }
+
+  /**
+   * Books all that has arrived and whose turn it is. A unit that overruns the budget stays open.
+   */
+  public Optional<Result> book(long budget) {
+    while (!open.isEmpty()) {
+      Outcome outcome = arrived.get(open.firstKey());
+      if (outcome == null) {
+        return Optional.empty();
+      }
+      if (outcome.tally().steps() > budget - tally.steps()) {
+        return Optional.of(new OutOfBudget());
+      }
+      if (outcome.end() instanceof Outcome.Found found) {
+        return Optional.of(new Witness(found.positions()));
+      }
+      book(open.pollFirstEntry().getValue(), arrived.remove(outcome.serial()));
+    }
+    checkTiling();
+    return Optional.of(new AllCovered());
+  }
+
+  private void book(Unit unit, Outcome outcome) {
+    tally = tally.plus(outcome.tally());
+    if (outcome.end() instanceof Outcome.Stopped(Path stop)) {
+      if (!stop.follows(unit.path(), unit.floor())) {
+        throw new IllegalStateException("unit " + unit.serial() + " stopped outside its boxes");
+      }
+      covered.add(unit.start(), Point.start(stop));
+      divide(stop, unit.floor());
+    } else {
+      covered.add(unit.start(), unit.end());
+    }
+  }
+
+  /** The largest boxes that are left become units, and the rest goes on as one. */
+  private void divide(Path stop, int floor) {
+    int boxes = Math.min(MAX_NEW_BOXES, MAX_OPEN_UNITS - 1 - open.size());
+    for (int depth = floor; depth < stop.depth() && boxes > 0; depth++) {
+      if (!Path.isWith(stop.splitAt(depth))) {
+        floor = depth + 1;
+        enqueue(stop.sibling(depth), floor);
+        boxes--;
+      }
+    }
+    enqueue(stop, floor);
+  }
+
+  private void enqueue(Path path, int floor) {
+    long grown = Math.min(STEPS_OF_A_LARGE_UNIT, tally.steps() / SPENT_PER_UNIT_STEP);
+    open.put(nextSerial, new Unit(nextSerial, path, floor, Math.max(leastStepLimit, grown)));
+    nextSerial++;
+  }
+
+  private void checkTiling() {
+    Tiling all = covered.copy();
+    open.values().forEach(unit -> all.add(unit.start(), unit.end()));
+    if (!all.isWhole()) {
+      throw new IllegalStateException("the units of a search leave a gap");
+    }
+  }
+
+  /** A checkpoint of all that is booked. */
+  public byte[] toBytes() {
+    Wire wire = new Wire().put(FORMAT).put(leastStepLimit);
+    covered.write(wire);
+    tally.write(wire);
+    wire.put(nextSerial);
+    open.values().forEach(unit -> wire.put(unit.toBytes()));
+    return wire.toBytes();
+  }
+
+  /** Refuses a checkpoint whose units do not tile the space. */
+  public static Ledger of(byte[] checkpoint) {
+    ByteBuffer in = ByteBuffer.wrap(checkpoint);
+    if (in.getLong() != FORMAT) {
+      throw new IllegalArgumentException("not the checkpoint of a ledger");
+    }
+    Ledger ledger = new Ledger(in.getLong(), Tiling.read(in), Tally.read(in), in.getLong());
+    while (in.hasRemaining()) {
+      Unit unit = Unit.of(Wire.bytes(in));
+      ledger.open.put(unit.serial(), unit);
+    }
+    ledger.checkTiling();
+    return ledger;
+  }
+}

@@ -1,0 +1,28 @@
+package io.cutcheck.detect.search.ledger;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Some boxes, to be searched for so many steps: that of the path, and all that follow it within the
+ * box to which the path's first {@code floor} splits lead.
+ *
+ * @param serial the unit's place in the fixed order of its search
+ */
+public record Unit(long serial, Path path, int floor, long stepLimit) {
+  public byte[] toBytes() {
+    return new Wire().put(serial).put(path.splits()).put(floor).put(stepLimit).toBytes();
+  }
+
+  public static Unit of(byte[] bytes) {
+    ByteBuffer in = ByteBuffer.wrap(bytes);
+    return new Unit(in.getLong(), new Path(Wire.ints(in)), (int) in.getLong(), in.getLong());
+  }
+
+  Point start() {
+    return Point.start(path);
+  }
+
+  Point end() {
+    return Point.end(path, floor);
+  }
+}

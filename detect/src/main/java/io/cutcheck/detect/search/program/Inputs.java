@@ -1,0 +1,83 @@
+package io.cutcheck.detect.search.program;
+
+import io.cutcheck.detect.formula.Flight;
+import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.formula.Term.Addend;
+import io.cutcheck.detect.order.Order;
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Messages;
+import java.util.List;
+
+/** Turns a sum of steps and flights into an input: a value at the least cut, and effects. */
+final class Inputs {
+  private final Events events;
+  private final Messages messages;
+  private final int[] least;
+  private final int[] greatest;
+  private final Nodes.Builder nodes;
+  private final Effects.Builder effects = new Effects.Builder();
+  private long initial;
+
+  Inputs(Order order, Nodes.Builder nodes) {
+    this.events = order.events();
+    this.messages = order.trace().messages();
+    this.least = order.least();
+    this.greatest = order.greatest();
+    this.nodes = nodes;
+  }
+
+  int add(long constant, List<Addend> leaves) {
+    initial = constant;
+    Range range = Range.of(constant);
+    for (Addend leaf : leaves) {
+      Range own =
+          leaf.term() instanceof Steps steps
+              ? add(leaf.factor(), steps)
+              : add(leaf.factor(), (Flight) leaf.term());
+      range = range.plus(own.times(leaf.factor()));
+    }
+    return nodes.input(initial, range);
+  }
+
+  Effects effects() {
+    return effects.build(events.count());
+  }
+
+  private Range add(long factor, Steps steps) {
+    int process = steps.process();
+    int step = steps.stepAt(least[process]);
+    long low = steps.value(step);
+    long high = low;
+    initial += factor * low;
+    while (++step < steps.size() && steps.start(step) <= greatest[process]) {
+      long value = steps.value(step);
+      int event = events.event(process, steps.start(step));
+      effects.add(event, nodes.next(), factor * (value - steps.value(step - 1)));
+      low = Math.min(low, value);
+      high = Math.max(high, value);
+    }
+    return new Range(low, high);
+  }
+
+  private Range add(long factor, Flight flight) {
+    Range range = Range.of(0);
+    for (int entry = 0; entry < flight.size(); entry++) {
+      int message = flight.message(entry);
+      long weight = flight.weight(entry);
+      add(messages.sendEvent(message), factor * weight);
+      if (messages.receiveEvent(message) != Messages.LOST) {
+        add(messages.receiveEvent(message), -factor * weight);
+      }
+      range = range.plus(new Range(Math.min(weight, 0), Math.max(weight, 0)));
+    }
+    return range;
+  }
+
+  private void add(int event, long amount) {
+    if (events.isIn(event, least)) {
+      initial += amount;
+    } else if (events.isIn(event, greatest)) {
+      effects.add(event, nodes.next(), amount);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.cutcheck.detect.search.program;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.search.space.Projection;
+import io.cutcheck.detect.search.space.Space;
+import java.util.stream.IntStream;
+
+/** A formula on a space: its nodes, and what each move does to their inputs. Immutable. */
+public final class Program {
+  private final Space space;
+  private final Nodes nodes;
+  private final Effects effects;
+
+  Program(Space space, Nodes nodes, Effects effects) {
+    this.space = space;
+    this.nodes = nodes;
+    this.effects = effects;
+  }
+
+  /** Every event of the order is a move. */
+  public static Program compile(Order order, Formula formula) {
+    return new Compiler(order).compile(formula);
+  }
+
+  /** A program just compiled, on only the events that have an effect, where that pays. */
+  public Program projected() {
+    int[] relevant = IntStream.range(0, space.moves()).filter(effects::any).toArray();
+    Space smaller = Projection.of(space.order(), relevant);
+    return new Program(smaller, nodes, effects.renumbered(smaller.moves(), smaller::eventOf));
+  }
+
+  public Space space() {
+    return space;
+  }
+
+  public Effects effects() {
+    return effects;
+  }
+
+  /** What it costs to look at all of the formula once. */
+  public int size() {
+    return nodes.count() + nodes.firstOperand(nodes.count());
+  }
+
+  Nodes nodes() {
+    return nodes;
+  }
+}

@@ -1,0 +1,121 @@
+package io.cutcheck.detect.search.walk;
+
+import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.search.program.Leanings;
+import io.cutcheck.detect.search.program.Program;
+import io.cutcheck.detect.search.space.Space;
+import io.cutcheck.query.Schedule;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Looks greedily for a schedule that avoids a formula. Harmless events run at once, risky ones in a
+ * planned order, and one that would make the formula true waits until others have made it safe.
+ */
+public final class Steering {
+  private static final long WORK_PER_EVENT = 64;
+  private static final long LEAST_WORK = 1 << 22;
+
+  private final Space space;
+  private final Stepper stepper;
+  private final int[] due;
+  private final IntArrayList waiting = new IntArrayList();
+  private final IntArrayList stepped = new IntArrayList();
+  private long tries;
+
+  private Steering(Program program, BitSet risky) {
+    space = program.space();
+    stepper = new Stepper(program, risky);
+    due = space.least();
+  }
+
+  /** The program must not be projected. */
+  public static Optional<Supplier<Schedule>> avoid(Program program) {
+    Leanings leanings = new Leanings(program);
+    BitSet risky = leanings.risky();
+    Order order = program.space().order();
+    int[] lanes = new Steering(program, risky).follow(asSwept(order, risky));
+    if (lanes == null) {
+      lanes = new Steering(program, risky).follow(asNeeded(order, risky, leanings));
+    }
+    return Optional.ofNullable(lanes).map(found -> () -> Schedules.replay(program, risky, found));
+  }
+
+  private static IntArrayList asSwept(Order order, BitSet risky) {
+    IntArrayList plan = new IntArrayList();
+    for (int rank = 0; rank < order.openCount(); rank++) {
+      if (risky.get(order.eventAt(rank))) {
+        plan.add(order.eventAt(rank));
+      }
+    }
+    return plan;
+  }
+
+  /** Each risky event as late as it can be: when one that leads away from true needs it. */
+  private static IntArrayList asNeeded(Order order, BitSet risky, Leanings leanings) {
+    IntArrayList plan = new IntArrayList();
+    Schedules lazy =
+        new Schedules(
+            order,
+            event -> {
+              if (risky.get(event)) {
+                plan.add(event);
+              }
+            });
+    for (int rank = 0; rank < order.openCount(); rank++) {
+      if (leanings.mayMakeFalse(order.eventAt(rank))) {
+        lazy.runThrough(order.eventAt(rank));
+      }
+    }
+    lazy.finish();
+    return plan;
+  }
+
+  /** The lanes that were stepped, or null if no way was found. */
+  private int[] follow(IntArrayList plan) {
+    if (!stepper.start()) {
+      return null;
+    }
+    Walker walker = stepper.walker();
+    long limit = LEAST_WORK + WORK_PER_EVENT * space.moves();
+    for (int index = 0; index < plan.size() && walker.work() + tries < limit; index++) {
+      int move = plan.getInt(index);
+      int lane = space.laneOf(move);
+      boolean waits = isBehind(lane);
+      due[lane] = move + 1;
+      if (!waits && step(lane)) {
+        while (retry() && walker.work() + tries < limit) {
+          waiting.removeIf((int other) -> !isBehind(other));
+        }
+      } else if (!waits) {
+        waiting.add(lane);
+      }
+    }
+    return Arrays.equals(walker.positions(), space.greatest()) ? stepped.toIntArray() : null;
+  }
+
+  private boolean retry() {
+    boolean moved = false;
+    for (int index = 0; index < waiting.size(); index++) {
+      moved |= step(waiting.getInt(index));
+    }
+    return moved;
+  }
+
+  private boolean isBehind(int lane) {
+    return stepper.walker().position(lane) < due[lane];
+  }
+
+  private boolean step(int lane) {
+    tries++;
+    boolean moved = stepper.step(lane);
+    if (moved) {
+      stepped.add(lane);
+      stepper.walker().forget();
+    }
+    return moved;
+  }
+}

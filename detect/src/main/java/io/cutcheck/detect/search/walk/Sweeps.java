@@ -1,0 +1,55 @@
+package io.cutcheck.detect.search.walk;
+
+import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.search.program.Leanings;
+import io.cutcheck.detect.search.program.Program;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+
+/** Looks for a true cut along a few ways through an order. The program must not be projected. */
+public final class Sweeps {
+  private static final long WORK_PER_EVENT = 64;
+  private static final long LEAST_WORK = 1 << 22;
+
+  private Sweeps() {}
+
+  /** The first true cut of the order's own sweep, whatever it costs. */
+  public static Optional<int[]> plain(Program program) {
+    return sweep(program, true, program.effects()::any, Long.MAX_VALUE);
+  }
+
+  /**
+   * The order's own sweep; then one that puts off all events that can't make the formula true; then
+   * one backwards that keeps those events in for as long as it can.
+   */
+  public static Optional<int[]> several(Program program) {
+    long limit = LEAST_WORK + WORK_PER_EVENT * program.space().moves();
+    Leanings leanings = new Leanings(program);
+    return sweep(program, true, program.effects()::any, limit)
+        .or(() -> sweep(program, true, leanings::mayMakeTrue, limit))
+        .or(() -> sweep(program, false, leanings::mayMakeFalse, limit));
+  }
+
+  private static Optional<int[]> sweep(
+      Program program, boolean forwards, IntPredicate chosen, long limit) {
+    Order order = program.space().order();
+    Walker walker = new Walker(program);
+    if (!forwards) {
+      int[] greatest = program.space().greatest();
+      for (int lane = 0; lane < greatest.length; lane++) {
+        walker.place(lane, greatest[lane]);
+      }
+    }
+    int count = order.openCount();
+    boolean found = walker.isTrue();
+    for (int index = 0; index < count && !found && walker.work() < limit; index++) {
+      int event = order.eventAt(forwards ? index : count - 1 - index);
+      if (chosen.test(event) && walker.has(event) != forwards) {
+        walker.reach(event, forwards);
+        walker.forget();
+        found = walker.isTrue();
+      }
+    }
+    return found ? Optional.of(program.space().cutAt(walker.positions())) : Optional.empty();
+  }
+}

@@ -1,0 +1,82 @@
+package io.cutcheck.detect.search.walk;
+
+import io.cutcheck.detect.search.program.Evaluator;
+import io.cutcheck.detect.search.program.Program;
+import io.cutcheck.detect.search.space.Cursor;
+
+/** A cut that moves, from the least one, and the formula's value there. */
+public final class Walker {
+  private final Cursor cursor;
+  private final Evaluator evaluator;
+  private final int[] evaluated;
+
+  public Walker(Program program) {
+    cursor = Cursor.atLeast(program.space());
+    evaluator = new Evaluator(program);
+    evaluated = cursor.positions();
+  }
+
+  public int position(int lane) {
+    return cursor.position(lane);
+  }
+
+  public int[] positions() {
+    return cursor.positions();
+  }
+
+  public boolean isTrue() {
+    return evaluator.isTrue();
+  }
+
+  /** See {@link Cursor#place}. */
+  public void place(int lane, int position) {
+    cursor.place(lane, position);
+    follow(lane);
+  }
+
+  public int mark() {
+    return cursor.mark();
+  }
+
+  public void undo(int mark) {
+    for (int change = mark() - 1; change >= mark; change--) {
+      int lane = cursor.laneOfChange(change);
+      cursor.undo(change);
+      follow(lane);
+    }
+  }
+
+  public void forget() {
+    cursor.forget();
+  }
+
+  public long work() {
+    return cursor.work() + evaluator.work();
+  }
+
+  boolean has(int move) {
+    return cursor.has(move);
+  }
+
+  boolean allows(int move) {
+    return cursor.allows(move);
+  }
+
+  /** Goes to the nearest cut that has the move, or to the nearest that lacks it. */
+  void reach(int move, boolean with) {
+    int mark = mark();
+    if (with) {
+      cursor.include(move);
+    } else {
+      cursor.exclude(move);
+    }
+    for (int change = mark; change < mark(); change++) {
+      follow(cursor.laneOfChange(change));
+    }
+  }
+
+  private void follow(int lane) {
+    evaluator.shift(evaluated[lane], cursor.position(lane));
+    evaluated[lane] = cursor.position(lane);
+  }
+}
