@@ -37,6 +37,8 @@ public final class Main {
           // Verifying
 
           // Making and importing runs
+          GenerateCommand.class,
+          ImportCommand.class,
 
           // The cluster
 

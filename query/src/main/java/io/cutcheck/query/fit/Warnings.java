@@ -9,6 +9,7 @@ import io.cutcheck.query.Near;
 import io.cutcheck.query.Query;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
+import io.cutcheck.trace.importing.Imported;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -106,6 +107,12 @@ final class Warnings {
   }
 
   private void visitAggregate(Expr.Aggregate aggregate, Place place) {
+    if (aggregate.domain() instanceof Domain.InFlight
+        && names.trace().variables().containsKey(Imported.INFERRED_MESSAGES)) {
+      found.add(
+          "this run was imported, and its messages only stand for known order: real ones may be"
+              + " missing, so an answer about inflight can't be trusted");
+    }
     Binding scope = Binding.enter(aggregate.domain(), place.scope());
     Place inside = new Place(scope, place, List.of(), false);
     List<Guard> filter = aggregate.filter().stream().map(f -> new Guard(f, true, scope)).toList();

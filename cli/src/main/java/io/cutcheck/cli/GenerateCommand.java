@@ -1,0 +1,110 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.generate.Damage;
+import io.cutcheck.generate.GeneratedRun;
+import io.cutcheck.generate.Generator;
+import io.cutcheck.generate.Recipe;
+import io.cutcheck.generate.Shape;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "generate",
+    description = "Write a seeded run, its suite.toml, and its planted truth as expected.json.",
+    sortOptions = false,
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  cutcheck generate --seed 7 --processes 512 --events 2000000 --out r7",
+      "  cutcheck generate --shape hot --cuts 1000000000 --processes 8 --out hard",
+      "  cutcheck generate --broken causal_cycle --out bad.tar"
+    })
+final class GenerateCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "S",
+      description = "Decides the traffic, and what is planted. Default: 1.")
+  private long seed = 1;
+
+  @Option(names = "--processes", paramLabel = "N", description = "Default: 16.")
+  private int processes = 16;
+
+  @Option(names = "--events", paramLabel = "E", description = "Default: 10000.")
+  private int events = 10_000;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "DIR",
+      description = "A new folder, or a file that ends in .tar.")
+  private Path out;
+
+  @Option(
+      names = "--shape",
+      description =
+          "payments (the default); the extremes lopsided, chain, silent and flood; or hot, which"
+              + " has 90%% of its cuts in one region and needs a search.")
+  private Shape shape = Shape.PAYMENTS;
+
+  @Option(
+      names = "--cuts",
+      paramLabel = "C",
+      description = "About how many cuts a hot run has; the exact number is printed.")
+  private Long cuts;
+
+  @Option(names = "--needle", description = "Make a hot run's queries hold, at one cut.")
+  private boolean needle;
+
+  @Option(
+      names = "--broken",
+      paramLabel = "CODE",
+      description = "Damage the logs, so that they are rejected with this code.")
+  private Damage damage;
+
+  @Option(
+      names = "--zstd",
+      negatable = true,
+      description = "Compress the logs. Default: above 100000 events.")
+  private Boolean compress;
+
+  @Override
+  public Integer call() throws IOException {
+    if (shape != Shape.HOT && (needle || cuts != null)) {
+      throw new UsageError("--cuts and --needle go with --shape hot");
+    }
+    boolean asTar = out.toString().endsWith(".tar");
+    if (!asTar) {
+      OutputFolder.requireEmpty(out);
+    }
+    GeneratedRun run;
+    try {
+      run = Generator.generate(recipe());
+    } catch (IllegalArgumentException e) {
+      throw new UsageError("generate: " + e.getMessage());
+    }
+    Path written = asTar ? run.writeTar(out) : run.writeTo(out);
+    spec.commandLine().getErr().printf("%s: %d processes, %d events%n", written, processes, events);
+    run.cuts().ifPresent(spec.commandLine().getOut()::println);
+    return ExitCode.OK.number();
+  }
+
+  private Recipe recipe() {
+    Recipe usual = Recipe.of(seed, processes, events);
+    return new Recipe(
+        seed,
+        processes,
+        events,
+        shape,
+        compress == null ? usual.compress() : compress,
+        cuts == null ? usual.cuts() : cuts,
+        needle,
+        Optional.ofNullable(damage));
+  }
+}

@@ -1,0 +1,119 @@
+package io.cutcheck.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutcheck.trace.importing.ImportError;
+import io.cutcheck.trace.importing.Imported;
+import io.cutcheck.trace.importing.Otlp;
+import io.cutcheck.trace.importing.ShiViz;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "import",
+    description = "Turn another tool's logs into a run.",
+    subcommands = {ImportCommand.FromShiViz.class, ImportCommand.FromOtlp.class})
+final class ImportCommand {
+  private abstract static class Importer implements Callable<Integer> {
+    @Spec private CommandSpec spec;
+
+    @Option(
+        names = "--out",
+        required = true,
+        paramLabel = "DIR",
+        description = "A new folder. Several executions get a folder each inside it.")
+    private Path out;
+
+    abstract Imported read() throws ImportError, IOException;
+
+    @Override
+    public Integer call() throws IOException {
+      OutputFolder.requireEmpty(out);
+      Imported imported;
+      try {
+        imported = read();
+      } catch (ImportError e) {
+        throw new UsageError(Text.printable(e.getMessage()));
+      }
+      PrintWriter err = spec.commandLine().getErr();
+      imported.notes().forEach(note -> err.println("note: " + Text.printable(note)));
+      for (Imported.Run run : imported.runs()) {
+        Path folder = imported.runs().size() == 1 ? out : out.resolve(run.name());
+        run.writeTo(folder);
+        spec.commandLine()
+            .getOut()
+            .printf("%s: %d processes, %d events%n", folder, run.logs().size(), run.events());
+      }
+      return ExitCode.OK.number();
+    }
+
+    /** Bytes that are not UTF-8 are replaced: other tools' logs often have a few. */
+    static String text(Path file) throws IOException {
+      if (Files.isDirectory(file)) {
+        throw new UsageError(file + ": a folder; name a file");
+      }
+      return new String(Files.readAllBytes(file), UTF_8);
+    }
+  }
+
+  @Command(
+      name = "shiviz",
+      description = "Import a ShiViz or GoVector log, which has a vector clock on each event.",
+      footerHeading = "%nExample:%n",
+      footer =
+          "  cutcheck import shiviz app.log --out run \\%n    --pattern '(?<event>.*)\\n"
+              + "(?<host>\\S*) (?<clock>{.*})'")
+  static final class FromShiViz extends Importer {
+    @Parameters(paramLabel = "FILE")
+    private Path file;
+
+    @Option(
+        names = "--pattern",
+        paramLabel = "REGEX",
+        description =
+            "Matches one event, as in JavaScript, with the groups host and clock. Other named"
+                + " groups become variables. Default: GoVector's.")
+    private String pattern = ShiViz.GOVECTOR_PATTERN;
+
+    @Option(
+        names = "--delimiter",
+        paramLabel = "REGEX",
+        description = "Parts executions; its group trace names the next. Default: ${DEFAULT-VALUE}")
+    private String delimiter = ShiViz.USUAL_DELIMITER;
+
+    @Override
+    Imported read() throws ImportError, IOException {
+      return ShiViz.read(file.toString(), text(file), pattern, delimiter);
+    }
+  }
+
+  @Command(
+      name = "otlp",
+      description = "Import OpenTelemetry traces in OTLP's JSON encoding, as one run.",
+      footerHeading = "%nExample:%n",
+      footer = "  cutcheck import otlp traces.json --out run")
+  static final class FromOtlp extends Importer {
+    @Parameters(paramLabel = "FILE", arity = "1..*")
+    private List<Path> files;
+
+    @Override
+    Imported read() throws ImportError, IOException {
+      Map<String, String> texts = new LinkedHashMap<>();
+      for (Path file : files) {
+        texts.put(file.toString(), text(file));
+      }
+      return Otlp.read(texts);
+    }
+  }
+}

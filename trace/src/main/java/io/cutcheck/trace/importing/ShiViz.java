@@ -1,0 +1,172 @@
+package io.cutcheck.trace.importing;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Imports the vector-clock logs that ShiViz reads and GoVector writes. */
+public final class ShiViz {
+  public static final String GOVECTOR_PATTERN = "(?<host>\\S*) (?<clock>{.*})\\n(?<event>.*)";
+  public static final String USUAL_DELIMITER = "^=== (?<trace>.*) ===$";
+
+  private static final ObjectMapper JSON =
+      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+  private static final Pattern LIKE_A_CLOCK =
+      Pattern.compile("\\{\\s*\"[^\"\\n]+\"\\s*:\\s*\\d+\\s*(,[\"\\w\\s:,.@-]*)?}");
+  private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]");
+  private static final Pattern INTEGER = Pattern.compile("0|-?[1-9]\\d{0,18}");
+
+  private final String file;
+  private final String text;
+  private final JsPattern pattern;
+  private final int[] lineEnds;
+  private final List<Integer> skippedLines = new ArrayList<>();
+
+  /**
+   * Makes a run of each execution in the text.
+   *
+   * @param file the text's name in messages
+   * @param pattern matches one event, with the groups {@code host} and {@code clock}
+   * @param delimiter matches what parts executions; its group {@code trace} names the next
+   */
+  public static Imported read(String file, String text, String pattern, String delimiter)
+      throws ImportError, IOException {
+    try {
+      return new ShiViz(file, text, new JsPattern(pattern)).executions(new JsPattern(delimiter));
+    } catch (StackOverflowError e) {
+      throw new ImportError(
+          file + ": the pattern repeats a group too often for this text; write [^]* for (.|\\n)*");
+    }
+  }
+
+  private ShiViz(String file, String text, JsPattern pattern) throws ImportError {
+    if (!pattern.groupNames().containsAll(List.of("host", "clock"))) {
+      throw new ImportError("the pattern needs the groups (?<host>...) and (?<clock>...)");
+    }
+    this.file = file;
+    this.text = text.replace("\r\n", "\n").replaceFirst("\\A\uFEFF", "");
+    this.pattern = pattern;
+    lineEnds =
+        IntStream.range(0, this.text.length()).filter(at -> this.text.charAt(at) == '\n').toArray();
+  }
+
+  private Imported executions(JsPattern delimiter) throws ImportError, IOException {
+    List<MatchResult> delimiters =
+        delimiter.matcher(text).results().filter(found -> found.end() > found.start()).toList();
+    List<Imported.Run> runs = new ArrayList<>();
+    List<String> notes = new ArrayList<>();
+    SafeNames names = new SafeNames();
+    for (int index = 0; index <= delimiters.size(); index++) {
+      MatchResult before = index == 0 ? null : delimiters.get(index - 1);
+      int end = index == delimiters.size() ? text.length() : delimiters.get(index).start();
+      ClockedEvents events = events(before == null ? 0 : before.end(), end);
+      if (!events.isEmpty()) {
+        String title = before == null ? null : delimiter.group(before, "trace");
+        String name =
+            title == null || title.isBlank() ? "execution-" + (runs.size() + 1) : title.strip();
+        runs.add(events.toDraft().finish(names.claim(name), notes));
+      }
+    }
+    if (runs.isEmpty()) {
+      throw new ImportError(file + ": the pattern matches nothing");
+    }
+    if (!skippedLines.isEmpty()) {
+      notes.add(
+          "%s:%d: skipped text that the pattern does not match (%d in all)"
+              .formatted(file, skippedLines.getFirst(), skippedLines.size()));
+    }
+    notes.add(
+        "clocks hide any message that tells its receiver nothing new, so this can't answer"
+            + " questions about inflight");
+    return new Imported(runs, notes);
+  }
+
+  private ClockedEvents events(int start, int end) throws ImportError {
+    ClockedEvents events = new ClockedEvents(file);
+    int read = start;
+    for (Matcher match = pattern.matcher(text).region(start, end);
+        match.find();
+        read = match.end()) {
+      skip(read, match.start());
+      events.add(entry(match));
+    }
+    skip(read, end);
+    return events;
+  }
+
+  /** Real logs have other output between their events, but a skipped clock is a lost event. */
+  private void skip(int start, int end) throws ImportError {
+    Matcher clock = LIKE_A_CLOCK.matcher(text).region(start, end);
+    if (clock.find()) {
+      throw new ImportError(
+          file,
+          lineAt(clock.start()),
+          "the pattern does not match this text, which has a clock: " + clock.group());
+    }
+    Matcher word = WORD.matcher(text).region(start, end);
+    if (word.find()) {
+      skippedLines.add(lineAt(word.start()));
+    }
+  }
+
+  private ClockedEvents.Entry entry(MatchResult match) throws ImportError {
+    int line = lineAt(match.start());
+    Map<String, Object> variables = new LinkedHashMap<>();
+    for (String name : pattern.groupNames()) {
+      String value = pattern.group(match, name);
+      if (value != null && !name.equals("host") && !name.equals("clock")) {
+        variables.put(name, typed(value));
+      }
+    }
+    String host = pattern.group(match, "host");
+    String clock = pattern.group(match, "clock");
+    if (host == null || clock == null) {
+      throw new ImportError(file, line, "the pattern matches here without a host or a clock");
+    }
+    return new ClockedEvents.Entry(
+        host, clock(clock, line), line, pattern.group(match, "event"), variables);
+  }
+
+  private Map<String, Long> clock(String source, int line) throws ImportError {
+    try {
+      // Some loggers write the clock inside a string, with its quotes escaped.
+      JsonNode json =
+          JSON.readTree(source.startsWith("{\\\"") ? source.replace("\\\"", "\"") : source);
+      if (json.isObject()
+          && json.valueStream().allMatch(count -> count.isInt() && count.asInt() >= 0)) {
+        Map<String, Long> clock = new LinkedHashMap<>();
+        json.forEachEntry((host, count) -> clock.put(host, count.asLong()));
+        return clock;
+      }
+    } catch (JsonProcessingException e) {
+      throw new ImportError(
+          file, line, "the clock " + source + " is not JSON: " + e.getOriginalMessage());
+    }
+    throw new ImportError(file, line, "the clock " + source + " is not an object of counts");
+  }
+
+  /** Only text that the value spells back exactly, so that a mixed variable loses nothing. */
+  private static Object typed(String value) {
+    if (INTEGER.matcher(value).matches() && new BigInteger(value).bitLength() < Long.SIZE) {
+      return Long.valueOf(value);
+    }
+    return value.equals("true") || value.equals("false") ? Boolean.valueOf(value) : value;
+  }
+
+  private int lineAt(int offset) {
+    int found = Arrays.binarySearch(lineEnds, offset);
+    return found >= 0 ? found + 1 : -found;
+  }
+}
