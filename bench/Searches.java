@@ -1,0 +1,60 @@
+import io.cutcheck.detect.Decision;
+import io.cutcheck.detect.bind.Binder;
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.Formulas;
+import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.search.Search;
+import io.cutcheck.detect.search.Trials;
+import io.cutcheck.detect.search.Workers;
+import io.cutcheck.query.Modality;
+import io.cutcheck.query.Queries;
+import io.cutcheck.query.Query;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Traces;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * Times the trial schedules and the plain search, with no planner before them, on any run.
+ *
+ * <p>{@code java [-Dthreads=N] [-Dbudget=STEPS] -cp cli/target/cutcheck.jar bench/Searches.java RUN
+ * QUERY...}
+ */
+final class Searches {
+  public static void main(String[] arguments) throws Exception {
+    Trace trace = Traces.read(RunSource.of(Path.of(arguments[0])));
+    Order order = Order.of(trace);
+    Workers workers = Workers.threads(Integer.getInteger("threads", 1));
+    long budget = Long.getLong("budget", Search.DEFAULT_BUDGET);
+    for (int index = 1; index < arguments.length; index++) {
+      Query query = Queries.parse(arguments[index]);
+      Formula formula = Binder.bind(query.predicate(), trace, new Formulas());
+      boolean possibly = query.modality() == Modality.POSSIBLY;
+      System.out.println(query.text());
+      long start = System.nanoTime();
+      Trials trials = new Trials(order, formula);
+      Optional<? extends Decision> tried = possibly ? trials.witness() : trials.avoid();
+      print("trials", start, tried.map(Searches::told).orElse("nothing"));
+      start = System.nanoTime();
+      Decision decision =
+          possibly
+              ? Search.possibly(order, formula, budget, workers)
+              : Search.definitely(order, formula, budget, workers);
+      print("search", start, told(decision));
+    }
+  }
+
+  private static void print(String what, long start, String result) {
+    System.out.printf("  %s %7.2f s  %s%n", what, (System.nanoTime() - start) / 1e9, result);
+  }
+
+  private static String told(Decision decision) {
+    return switch (decision) {
+      case Decision.Held _ -> "held";
+      case Decision.Avoidable _ -> "avoidable";
+      case Decision.NeverHeld never -> "never held; " + never.coverage();
+      case Decision.Incomplete incomplete -> "incomplete; " + incomplete.coverage();
+    };
+  }
+}

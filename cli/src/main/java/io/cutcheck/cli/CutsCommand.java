@@ -1,0 +1,54 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.detect.search.Cuts;
+import io.cutcheck.detect.search.Workers;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.Traces;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "cuts",
+    description = "Count a run's consistent cuts, the empty one included.",
+    footer = "%nExample:%n  cutcheck cuts logs/ --budget 1000000000")
+final class CutsCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(paramLabel = "RUN", description = "A folder of logs, or a tar of one.")
+  private Path run;
+
+  @Option(
+      names = "--budget",
+      paramLabel = "STEPS",
+      description = "Give up, with exit code 3, after so many steps. The default is no limit.")
+  private long budget = Long.MAX_VALUE;
+
+  @Option(names = "--threads", paramLabel = "N", description = "The default is one a core.")
+  private int threads = Runtime.getRuntime().availableProcessors();
+
+  @Override
+  public Integer call() throws IOException, RejectedRun {
+    if (budget < 0 || threads < 1) {
+      throw new UsageError("--budget must be at least 0, and --threads at least 1");
+    }
+    Cuts cuts = Cuts.count(Traces.read(Inputs.run(run)), budget, Workers.threads(threads));
+    if (!cuts.complete()) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              Locale.ROOT,
+              "cutcheck: the budget ran out after %,d cuts; try a larger --budget, or none%n",
+              cuts.count());
+      return ExitCode.INCOMPLETE.number();
+    }
+    spec.commandLine().getOut().println(cuts.count());
+    return ExitCode.OK.number();
+  }
+}
