@@ -42,6 +42,7 @@ public final class Main {
           ImportCommand.class,
 
           // The cluster
+          ClusterCommand.class,
 
           // The shell
           Completion.class);

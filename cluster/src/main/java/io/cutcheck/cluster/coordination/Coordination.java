@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.coordination;
 
 import io.cutcheck.cluster.keeper.Keeper;
+import io.cutcheck.cluster.keeper.KeeperOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -21,6 +22,7 @@ public final class Coordination implements AutoCloseable {
   private final CuratorFramework curator;
   private final Members members = new Members();
   private final Roll roll;
+  private final Optional<Thread> enrolling;
 
   private Coordination(CoordinationOptions options, Optional<Keeper> keeper) {
     this.keeper = keeper;
@@ -38,6 +40,11 @@ public final class Coordination implements AutoCloseable {
     Member self = new Member(options.id(), 0, options.url(), options.zone(), keeper.isPresent());
     roll = new Roll(curator, members, self);
     curator.start();
+    enrolling =
+        options
+            .keeper()
+            .flatMap(KeeperOptions::enrolment)
+            .map(enrolment -> Thread.startVirtualThread(() -> enrolment.carryOut(curator)));
   }
 
   /** Returns at once, without waiting for the other nodes. */
@@ -57,7 +64,12 @@ public final class Coordination implements AutoCloseable {
 
   /** Whether the node is connected and a member, and its keeper, if it has one, has caught up. */
   public boolean ready() {
-    return roll.isPresent() && keeper.map(Keeper::isServing).orElse(true);
+    return roll.isPresent() && keeper.map(Keeper::isSettled).orElse(true);
+  }
+
+  /** Whether this node's keeper leads ZooKeeper just now. For display only. */
+  public boolean leadsKeepers() {
+    return keeper.map(Keeper::isLeader).orElse(false);
   }
 
   /** This node as it last joined. Its incarnation is 0 until it first has. */
@@ -86,6 +98,7 @@ public final class Coordination implements AutoCloseable {
 
   @Override
   public void close() {
+    enrolling.ifPresent(Thread::interrupt);
     roll.close();
     members.close();
     curator.close();

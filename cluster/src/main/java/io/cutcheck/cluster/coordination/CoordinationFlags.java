@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.coordination;
 
+import io.cutcheck.cluster.keeper.Enrolment;
 import io.cutcheck.cluster.keeper.KeeperAddress;
 import io.cutcheck.cluster.keeper.KeeperOptions;
 import io.cutcheck.cluster.security.Credentials;
@@ -52,6 +53,15 @@ public final class CoordinationFlags {
       description = "The first of a keeper's four ports (default: ${DEFAULT-VALUE}).")
   private int keeperPort = KeeperAddress.DEFAULT_PORT;
 
+  @Option(
+      names = "--replace-keeper",
+      paramLabel = "HOST[:PORT]",
+      description = "Become a keeper of the running cluster, in place of this one.")
+  private String replaceKeeper;
+
+  @Option(names = "--add-keeper", description = "Become one more keeper of the running cluster.")
+  private boolean addKeeper;
+
   @Option(names = "--no-keeper", description = "Not a keeper, though one is on this machine.")
   private boolean noKeeper;
 
@@ -103,11 +113,20 @@ public final class CoordinationFlags {
         credentials == null ? Optional.empty() : Optional.of(Credentials.read(credentials));
     String name = advertisedHost(address);
     List<KeeperAddress> founders = founders(name);
+    Optional<Enrolment> enrolment = enrolment(name);
     Optional<KeeperOptions> keeper =
-        ownAddress(founders, name, address)
+        enrolment
+            .map(Enrolment::newcomer)
+            .or(() -> ownAddress(founders, name, address))
             .map(
                 self ->
-                    new KeeperOptions(data.resolve("keeper"), self, address, founders, secrets));
+                    new KeeperOptions(
+                        data.resolve("keeper"), self, address, founders, enrolment, secrets));
+    require(
+        keeper.isEmpty()
+            || address.isAnyLocalAddress()
+            || reaches(keeper.get().self().host(), address),
+        "a keeper's --host must be a name for its --listen address");
     return new CoordinationOptions(
         id != null ? id : name + ":" + httpPort,
         URI.create((secrets.isPresent() ? "https://" : "http://") + name + ":" + httpPort),
@@ -138,6 +157,17 @@ public final class CoordinationFlags {
         keepers.stream().map(keeper -> KeeperAddress.parse(keeper, keeperPort)).toList();
     require(founders.stream().distinct().count() == founders.size(), "--keepers names one twice");
     return founders;
+  }
+
+  private Optional<Enrolment> enrolment(String name) {
+    if (!addKeeper && replaceKeeper == null) {
+      return Optional.empty();
+    }
+    require(!keepers.isEmpty(), "a new keeper needs --keepers, to find the present ones");
+    return Optional.of(
+        new Enrolment(
+            new KeeperAddress(name, keeperPort),
+            Optional.ofNullable(replaceKeeper).map(old -> KeeperAddress.parse(old, keeperPort))));
   }
 
   private Optional<KeeperAddress> ownAddress(

@@ -1,54 +1,174 @@
 package io.cutcheck.cluster.keeper;
 
+import io.cutcheck.cluster.keeper.Standing.Phase;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.util.Properties;
-import org.apache.zookeeper.server.ServerCnxnFactory;
-import org.apache.zookeeper.server.quorum.QuorumPeer;
-import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
-import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.zookeeper.util.ServiceUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One embedded ZooKeeper server. */
+/**
+ * One embedded ZooKeeper server, at most one a process. Each of its lives reads the disk, compares
+ * it with the other keepers', and serves until something fails. Then it begins again, so a disk
+ * that was full or failing needs no restart of the node.
+ */
 public final class Keeper implements AutoCloseable {
   public static final int MAX_PACKET_BYTES = 16 << 20;
 
-  private final QuorumPeer peer;
+  private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
+  private static final Duration STOP_WAIT = Duration.ofSeconds(10);
+  private static final int POLLS_BETWEEN_PURGES = 300;
 
-  private Keeper(QuorumPeer peer) {
-    this.peer = peer;
+  private final KeeperOptions options;
+  private final Ensemble founders;
+  private final Standings standings;
+  private final ServerSocket standingPort;
+  private final Thread thread = Thread.ofPlatform().name("keeper").daemon().unstarted(this::run);
+  private volatile Supplier<Standing> standing = () -> null;
+  private volatile boolean outsider;
+  private volatile boolean closed;
+  private String lastSaid = "";
+
+  private Keeper(KeeperOptions options) throws IOException {
+    this.options = options;
+    founders = Ensemble.foundedBy(options.founders());
+    standings = new Standings(options.credentials());
+    standingPort =
+        standings.serve(
+            new InetSocketAddress(options.listen(), options.self().standingPort()), this::standing);
   }
 
+  /** Returns at once. The keeper joins the others in the background. */
   public static Keeper start(KeeperOptions options) throws IOException {
-    System.setProperty("zookeeper.admin.enableServer", "false");
-    Properties servers = new Properties();
-    for (KeeperAddress k : options.founders()) {
-      servers.put(
-          "server." + (servers.size() + 1),
-          k.host() + ":" + k.quorumPort() + ":" + k.electionPort());
-    }
-    var folder = Files.createDirectories(options.folder()).toFile();
-    var clients =
-        ServerCnxnFactory.createFactory(
-            new InetSocketAddress(options.listen(), options.self().port()), 0);
-    long id = options.founders().indexOf(options.self()) + 1;
+    ServerSettings.applyToProcess(options);
+    Keeper keeper = new Keeper(options);
+    keeper.thread.start();
+    return keeper;
+  }
+
+  /** Whether it has caught up with a quorum, or has learnt that it is not one of the keepers. */
+  public boolean isSettled() {
+    return outsider
+        || standing().filter(s -> s.phase().compareTo(Phase.FOLLOWING) >= 0).isPresent();
+  }
+
+  public boolean isLeader() {
+    return standing().filter(s -> s.phase() == Phase.LEADING).isPresent();
+  }
+
+  private Optional<Standing> standing() {
+    return Optional.ofNullable(standing.get());
+  }
+
+  private void run() {
     try {
-      var members = new QuorumMaj(servers).getAllMembers();
-      var peer = new QuorumPeer(members, folder, folder, 3, id, 500, 60, 6, 6, clients);
-      peer.initialize();
-      peer.start();
-      return new Keeper(peer);
-    } catch (QuorumPeerConfig.ConfigException e) {
-      throw new IOException(e);
+      while (!closed) {
+        try (Disk disk = openOrReplace()) {
+          serve(disk, awaitAdmission(() -> disk.standing(Phase.WAITING)));
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+          LOG.error("the keeper stopped, and will start again: {}", e.toString());
+          LOG.debug("the keeper's failure", e);
+          Thread.sleep(PAUSE_AFTER_FAILURE);
+        }
+      }
+    } catch (InterruptedException e) {
+      LOG.debug("the keeper was closed");
     }
   }
 
-  public boolean isServing() {
-    return peer.getActiveServer() != null && peer.getActiveServer().isRunning();
+  private Disk openOrReplace() throws IOException, InterruptedException {
+    standing = () -> null;
+    try {
+      return Disk.open(options.folder(), founders);
+    } catch (IOException damage) {
+      LOG.error("the keeper's disk is damaged: {}", damage.getMessage());
+      awaitAdmission(() -> new Standing(Phase.DAMAGED, 0, 0, founders, founders, 0));
+      Disk.setAside(options.folder());
+      return Disk.open(options.folder(), founders);
+    }
+  }
+
+  private Comparison awaitAdmission(Supplier<Standing> own) throws InterruptedException {
+    standing = own;
+    while (true) {
+      Comparison comparison = standings.compare(options.self(), own.get(), options.founders());
+      outsider = comparison.ensemble().idOf(options.self()).isEmpty();
+      Optional<String> obstacle =
+          outsider
+              ? Optional.of("it is not among " + comparison.ensemble().addresses())
+              : comparison.obstacle();
+      if (obstacle.isEmpty()) {
+        return comparison;
+      }
+      say("waits: " + obstacle.get());
+      Thread.sleep(outsider ? POLL.multipliedBy(5) : POLL);
+    }
+  }
+
+  private void serve(Disk disk, Comparison comparison) throws IOException, InterruptedException {
+    say(
+        "is at 0x%x, and needs a leader at 0x%x or later"
+            .formatted(comparison.own().position(), comparison.floor()));
+    disk.prepare(comparison);
+    ServiceUtils.setSystemExitProcedure(
+        code -> {
+          IllegalStateException fatal = new IllegalStateException("ZooKeeper's error " + code);
+          disk.fail(fatal);
+          throw fatal;
+        });
+    Peer peer = new Peer(disk, standings, comparison);
+    ServerSettings.apply(peer, options);
+    try {
+      peer.start();
+      standing = peer::standing;
+      watch(peer, disk);
+    } finally {
+      Standing last = disk.standing(Phase.WAITING);
+      standing = () -> last;
+      peer.shutdown();
+      peer.join(); // However long a hung disk takes: two servers must never share the folder.
+    }
+  }
+
+  private void watch(Peer peer, Disk disk) throws IOException, InterruptedException {
+    for (int polls = 1; peer.isAlive() && disk.failure().isEmpty(); polls++) {
+      Standing now = peer.standing();
+      if (now.committed().idOf(options.self()).isEmpty()) {
+        throw new IOException("another node has taken its place");
+      }
+      say("is %s in epoch %d".formatted(now.phase(), disk.seal().currentEpoch()));
+      if (polls % POLLS_BETWEEN_PURGES == 0) {
+        disk.purge();
+      }
+      Thread.sleep(POLL);
+    }
+    throw new IOException(disk.failure().map(Object::toString).orElse("ZooKeeper ended"));
+  }
+
+  private void say(String state) {
+    if (!state.equals(lastSaid)) {
+      LOG.info("the keeper {}", state);
+      lastSaid = state;
+    }
   }
 
   @Override
   public void close() {
-    peer.shutdown();
+    closed = true;
+    thread.interrupt();
+    try {
+      thread.join(STOP_WAIT);
+      standingPort.close();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (IOException e) {
+      LOG.debug("could not close the keeper's port", e);
+    }
   }
 }

@@ -9,6 +9,7 @@ public record KeeperAddress(String host, int port) {
   public static final int PORTS = 4;
 
   public KeeperAddress {
+    host = host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host;
     if (host.isBlank() || port < 1 || port + PORTS > 65536) {
       throw new IllegalArgumentException("\"" + host + ":" + port + "\" is no keeper's address");
     }

@@ -12,12 +12,14 @@ import java.util.Optional;
  * @param self where the others reach it
  * @param listen the interface that it binds
  * @param founders the keepers of a new cluster; later on, only where to ask who the keepers are
+ * @param enrolment present if it is to join the keepers of a running cluster
  */
 public record KeeperOptions(
     Path folder,
     KeeperAddress self,
     InetAddress listen,
     List<KeeperAddress> founders,
+    Optional<Enrolment> enrolment,
     Optional<Credentials> credentials) {
   public KeeperOptions {
     founders = List.copyOf(founders);

@@ -1,0 +1,155 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.cluster.local.LocalCluster;
+import io.cutcheck.cluster.local.LocalNode;
+import io.cutcheck.cluster.local.Plan;
+import io.cutcheck.cluster.local.Probe;
+import io.cutcheck.cluster.security.Credentials;
+import io.cutcheck.cluster.security.Role;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "cluster",
+    description = "Run a cluster on this machine, or make a cluster's credentials.",
+    subcommands = {
+      ClusterCommand.Up.class,
+      ClusterCommand.Status.class,
+      ClusterCommand.Down.class,
+      ClusterCommand.MakeCredentials.class
+    },
+    footerHeading = "%nExample:%n",
+    footer = {
+      "  cutcheck cluster up --nodes 3 --dir /tmp/cluster --port 7070",
+      "  cutcheck submit runs/* --server http://127.0.0.1:7070 --suite suite.toml --wait",
+      "  cutcheck cluster down --dir /tmp/cluster"
+    })
+final class ClusterCommand {
+  private abstract static class InFolder implements Callable<Integer> {
+    @Spec CommandSpec spec;
+
+    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The folder.")
+    Path folder;
+
+    PrintWriter out() {
+      return spec.commandLine().getOut();
+    }
+  }
+
+  @Command(
+      name = "up",
+      description =
+          "Start node processes, and print their URLs once all are ready. A folder that already"
+              + " holds a cluster is started again, with its data.")
+  static final class Up extends InFolder {
+    @Option(
+        names = "--nodes",
+        paramLabel = "N",
+        description = "How many (default: 3, or as before).")
+    private Integer nodes;
+
+    @Option(
+        names = "--port",
+        paramLabel = "P",
+        description = "Node i serves HTTP on P+i (default: 7070, or as before).")
+    private Integer port;
+
+    @Option(
+        names = "--secure",
+        description = "Make DIR/credentials, and demand them on every port.")
+    private boolean secure;
+
+    @Parameters(paramLabel = "-- FLAG", description = "Further flags for each `cutcheck node`.")
+    private List<String> nodeArguments = List.of();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      Optional<LocalCluster> old =
+          LocalCluster.existsIn(folder) ? Optional.of(LocalCluster.read(folder)) : Optional.empty();
+      try {
+        Plan plan =
+            new Plan(
+                folder,
+                nodes != null ? nodes : old.map(c -> c.nodes().size()).orElse(3),
+                port != null ? port : old.map(c -> c.urls().getFirst().getPort()).orElse(7070),
+                secure || old.map(LocalCluster::credentials).isPresent(),
+                Main.class.getName(),
+                nodeArguments);
+        LocalCluster cluster = LocalCluster.up(plan);
+        out().println(cluster.urls().stream().map(URI::toString).collect(Collectors.joining(",")));
+        return ExitCode.OK.number();
+      } catch (IllegalArgumentException e) {
+        throw new UsageError("cutcheck: " + e.getMessage());
+      }
+    }
+  }
+
+  @Command(name = "status", description = "Show each node. Exits with 4 unless all are ready.")
+  static final class Status extends InFolder {
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      LocalCluster cluster = LocalCluster.read(folder);
+      ExitCode exit = ExitCode.OK;
+      try (Probe probe = new Probe(cluster.readCredentials())) {
+        for (LocalNode node : cluster.nodes()) {
+          Optional<ProcessHandle> process = node.process();
+          boolean ready = process.isPresent() && probe.isReady(node.url());
+          exit = ready ? exit : ExitCode.FAILED;
+          out()
+              .printf(
+                  "%s  %-9s  %-6s  %-11s  %s%n",
+                  node.url(),
+                  ready ? "ready" : process.isPresent() ? "not ready" : "down",
+                  node.keeper() ? "keeper" : "",
+                  process.map(running -> "pid " + running.pid()).orElse(""),
+                  node.log());
+        }
+      }
+      return exit.number();
+    }
+  }
+
+  @Command(name = "down", description = "Stop the nodes. Their data stays.")
+  static final class Down extends InFolder {
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      LocalCluster.read(folder).down();
+      return ExitCode.OK.number();
+    }
+  }
+
+  @Command(name = "credentials", description = "Make a cluster's certificate and tokens.")
+  static final class MakeCredentials extends InFolder {
+    @Option(
+        names = "--hosts",
+        split = ",",
+        paramLabel = "NAME",
+        description = "Names that curl and browsers will use, such as *.ci.example.com.")
+    private List<String> hosts = List.of();
+
+    @Override
+    public Integer call() throws IOException {
+      try {
+        Credentials made = Credentials.create(folder, hosts);
+        out().println("Each node needs the whole folder: cutcheck node --credentials " + folder);
+        out().println("Each client needs " + made.authorityFile() + ", and one of");
+        out().println("  " + made.tokenFile(Role.READ) + "\n  " + made.tokenFile(Role.WRITE));
+        return ExitCode.OK.number();
+      } catch (FileAlreadyExistsException e) {
+        throw new UsageError("cutcheck: " + e.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.cluster.local.LocalCluster;
+import io.cutcheck.cluster.local.Plan;
+import io.cutcheck.cluster.local.Ports;
+import io.cutcheck.cluster.local.Probe;
+import io.cutcheck.cluster.security.Credentials;
+import io.cutcheck.testkit.Eventually;
+import io.cutcheck.testkit.Machine;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Real nodes, started as {@code cluster up} starts them. Closing it kills them. */
+final class TestCluster implements AutoCloseable {
+  private final LocalCluster cluster;
+  private final List<Machine> machines;
+  private final Probe probe;
+
+  private TestCluster(Path folder, int nodes, boolean secure, String... flags) throws Exception {
+    cluster =
+        LocalCluster.up(
+            new Plan(
+                folder,
+                nodes,
+                Ports.freeBlock(nodes),
+                secure,
+                Main.class.getName(),
+                List.of(flags)));
+    machines =
+        cluster.nodes().stream()
+            .map(n -> new Machine(n.command(), Path.of(n.data()), Path.of(n.log())).adopt(n.pid()))
+            .toList();
+    probe = new Probe(cluster.readCredentials());
+  }
+
+  static TestCluster up(Path folder, int nodes, String... nodeFlags) throws Exception {
+    return new TestCluster(folder, nodes, false, nodeFlags);
+  }
+
+  static TestCluster secured(Path folder, int nodes, String... nodeFlags) throws Exception {
+    return new TestCluster(folder, nodes, true, nodeFlags);
+  }
+
+  /** The first 1, 3 or 5 are the keepers. */
+  Machine node(int index) {
+    return machines.get(index);
+  }
+
+  URI url(int index) {
+    return urls().get(index);
+  }
+
+  List<URI> urls() {
+    return cluster.urls();
+  }
+
+  /** As {@code --server} takes them. */
+  String servers() {
+    return urls().stream().map(URI::toString).collect(Collectors.joining(","));
+  }
+
+  int keeperPort() {
+    return cluster.keeperPort();
+  }
+
+  Credentials credentials() throws IOException {
+    return cluster.readCredentials().orElseThrow();
+  }
+
+  boolean isReady(int index) throws InterruptedException {
+    return probe.isReady(url(index));
+  }
+
+  void awaitReady(int... indexes) {
+    for (int index : indexes) {
+      Eventually.holds("node " + index + " to be ready", () -> isReady(index));
+    }
+  }
+
+  @Override
+  public void close() {
+    machines.forEach(Machine::kill);
+    probe.close();
+  }
+}

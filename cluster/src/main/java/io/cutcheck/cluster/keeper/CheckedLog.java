@@ -1,0 +1,158 @@
+package io.cutcheck.cluster.keeper;
+
+import static org.apache.zookeeper.server.util.ZxidUtils.getCounterFromZxid;
+import static org.apache.zookeeper.server.util.ZxidUtils.getEpochFromZxid;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.apache.jute.Record;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.txn.TxnHeader;
+
+/**
+ * ZooKeeper's snapshots and logs, made to notice what is missing. ZooKeeper checks each record, but
+ * steps silently over a log that ends early or is gone, and then has the right last zxid and a hole
+ * before it. This also knows the last synced zxid, and reports every failure of the disk.
+ */
+final class CheckedLog extends FileTxnSnapLog {
+  private final Consumer<Exception> onFailure;
+  private volatile long synced;
+  private long appended;
+  private boolean startsFile = true;
+  private volatile long holeBefore;
+
+  CheckedLog(Path folder, Consumer<Exception> onFailure) throws IOException {
+    super(folder.toFile(), folder.toFile());
+    this.onFailure = onFailure;
+  }
+
+  long syncedZxid() {
+    return synced;
+  }
+
+  @Override
+  public long restore(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener)
+      throws IOException {
+    // Across epochs zxids can't show a hole, but the digest in the first transaction does.
+    tree.addDigestWatcher(
+        mismatch -> {
+          if (getCounterFromZxid(mismatch) == 1) {
+            holeBefore = mismatch;
+          }
+        });
+    return replay(() -> super.restore(tree, sessions, listener));
+  }
+
+  @Override
+  public long fastForwardFromEdits(
+      DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener) throws IOException {
+    return replay(() -> super.fastForwardFromEdits(tree, sessions, listener));
+  }
+
+  @Override
+  public void processTransaction(
+      TxnHeader header, DataTree tree, Map<Long, Integer> sessions, Record transaction)
+      throws KeeperException.NoNodeException {
+    long zxid = header.getZxid();
+    boolean sameEpoch = getEpochFromZxid(zxid) == getEpochFromZxid(tree.lastProcessedZxid);
+    if (zxid > tree.lastProcessedZxid + 1 && (sameEpoch || getCounterFromZxid(zxid) > 1)) {
+      holeBefore = zxid;
+    }
+    super.processTransaction(header, tree, sessions, transaction);
+  }
+
+  private long replay(Io<Long> replay) throws IOException {
+    return reporting(
+        () -> {
+          long expected = synced;
+          long reached = replay.run();
+          if (holeBefore != 0) {
+            throw new IOException("transactions are missing before 0x%x".formatted(holeBefore));
+          }
+          if (reached < expected) {
+            throw new IOException("the log ends at 0x%x, not 0x%x".formatted(reached, expected));
+          }
+          if (expected == 0) {
+            synced = reached;
+          }
+          return reached;
+        });
+  }
+
+  @Override
+  public synchronized boolean append(Request request) throws IOException {
+    boolean logged = reporting(() -> super.append(request));
+    if (logged) {
+      appended = request.getHdr().getZxid();
+    }
+    return logged;
+  }
+
+  @Override
+  public synchronized void rollLog() throws IOException {
+    startsFile = true;
+    reporting(
+        () -> {
+          super.rollLog();
+          return null;
+        });
+  }
+
+  @Override
+  public synchronized void commit() throws IOException {
+    reporting(
+        () -> {
+          super.commit();
+          if (startsFile && appended > synced) {
+            Seal.syncFolder(getDataLogDir().toPath()); // ZooKeeper syncs only the file.
+            startsFile = false;
+          }
+          return synced = Math.max(synced, appended);
+        });
+  }
+
+  /** A snapshot is synced only when it came from the leader, and then it replaces everything. */
+  @Override
+  public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync)
+      throws IOException {
+    long zxid = tree.lastProcessedZxid;
+    File file = reporting(() -> super.save(tree, sessions, sync));
+    if (sync) {
+      Seal.syncFolder(getSnapDir().toPath());
+      rewind(zxid);
+    }
+    return file;
+  }
+
+  @Override
+  public boolean truncateLog(long zxid) {
+    rewind(Math.min(synced, zxid));
+    return super.truncateLog(zxid);
+  }
+
+  private synchronized void rewind(long zxid) {
+    synced = zxid;
+    appended = zxid;
+    startsFile = true;
+  }
+
+  private <T> T reporting(Io<T> io) throws IOException {
+    try {
+      return io.run();
+    } catch (IOException | RuntimeException e) {
+      onFailure.accept(e);
+      throw e;
+    }
+  }
+
+  private interface Io<T> {
+    T run() throws IOException;
+  }
+}

@@ -1,0 +1,136 @@
+package io.cutcheck.cluster.keeper;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.Vote;
+import org.apache.zookeeper.server.quorum.flexible.QuorumVerifier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * ZooKeeper's server, with two changes. Until it has caught up once, it accepts the result of an
+ * election only if the winner has reached the floor of a {@link Comparison}. And it keeps its
+ * epochs and ensemble in the {@link Seal}.
+ */
+final class Peer extends QuorumPeer {
+  private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+
+  private final Disk disk;
+  private final Standings standings;
+  private volatile Comparison comparison;
+  private volatile boolean caughtUp;
+
+  Peer(Disk disk, Standings standings, Comparison comparison) throws IOException {
+    this.disk = disk;
+    this.standings = standings;
+    this.comparison = comparison;
+    setDaemon(true);
+    setMyid(comparison.ensemble().idOf(comparison.self()).orElseThrow());
+    setTxnFactory(disk.log());
+    setZKDatabase(disk.database());
+    super.setQuorumVerifier(disk.seal().committed().verifier(), false);
+    super.setLastSeenQuorumVerifier(disk.seal().proposed().verifier(), false);
+  }
+
+  Standing standing() {
+    if (getZabState() != ZabState.BROADCAST) {
+      return disk.standing(Standing.Phase.JOINING);
+    }
+    return disk.standing(leader != null ? Standing.Phase.LEADING : Standing.Phase.FOLLOWING);
+  }
+
+  @Override
+  protected Election makeLEStrategy() {
+    Election election = super.makeLEStrategy();
+    return new Election() {
+      @Override
+      public Vote lookForLeader() throws InterruptedException {
+        Vote winner = election.lookForLeader();
+        if (winner == null || disk.failure().isEmpty() && (caughtUp || accepts(winner.getId()))) {
+          return winner;
+        }
+        Thread.sleep(getTickTime());
+        throw new IllegalStateException("refused the winner"); // ZooKeeper holds another election.
+      }
+
+      @Override
+      public void shutdown() {
+        election.shutdown();
+      }
+    };
+  }
+
+  private boolean accepts(long winner) {
+    Ensemble known = disk.seal().proposed();
+    Optional<Standing> standing =
+        winner == getMyId()
+            ? Optional.of(standing())
+            : Optional.ofNullable(known.keepers().get(winner))
+                .or(() -> Optional.ofNullable(disk.seal().committed().keepers().get(winner)))
+                .flatMap(standings::ask);
+    long floor = comparison.floor();
+    if (standing.isPresent() && standing.get().position() >= floor) {
+      return true;
+    }
+    LOG.warn(
+        "keeper {} won an election, but may lack writes up to 0x{}",
+        winner,
+        Long.toHexString(floor));
+    // The floor may have been an uncommitted tail that is gone by now. Any full comparison will do.
+    Comparison again = standings.compare(comparison.self(), standing(), known.addresses());
+    if (again.heardEnough()) {
+      comparison = again;
+    }
+    return false;
+  }
+
+  @Override
+  public void setZabState(ZabState state) {
+    super.setZabState(state);
+    caughtUp |= state == ZabState.BROADCAST;
+  }
+
+  @Override
+  public int getInitLimit() {
+    return ServerSettings.catchUpTicks(
+        Math.max(comparison.znodes(), disk.database().getNodeCount()));
+  }
+
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    disk.reseal(seal -> seal.inEpoch(epoch, disk.log().syncedZxid()));
+    super.setCurrentEpoch(epoch);
+  }
+
+  @Override
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    disk.reseal(seal -> seal.accepting(epoch));
+    super.setAcceptedEpoch(epoch);
+  }
+
+  @Override
+  public QuorumVerifier setQuorumVerifier(QuorumVerifier verifier, boolean writeToDisk) {
+    QuorumVerifier previous = super.setQuorumVerifier(verifier, false);
+    sealEnsembles();
+    return previous;
+  }
+
+  @Override
+  public void setLastSeenQuorumVerifier(QuorumVerifier verifier, boolean writeToDisk) {
+    super.setLastSeenQuorumVerifier(verifier, false);
+    sealEnsembles();
+  }
+
+  private void sealEnsembles() {
+    Ensemble committed = Ensemble.of(getQuorumVerifier());
+    Ensemble proposed = Ensemble.of(getLastSeenQuorumVerifier());
+    try {
+      disk.reseal(seal -> seal.among(seal.committed().orNewer(committed), proposed));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.cutcheck.cluster.keeper;
+
+import io.cutcheck.cluster.coordination.Coordination;
+import io.cutcheck.cluster.coordination.CoordinationFlags;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/** A node with nothing but its coordination: the data folder, then the usual flags. */
+final class BareNode {
+  private BareNode() {}
+
+  public static void main(String[] arguments) throws Exception {
+    var flags = CoordinationFlags.parse(Arrays.copyOfRange(arguments, 1, arguments.length));
+    Coordination.start(flags.resolve(Path.of(arguments[0]), 1));
+    ProcessHandle.current().parent().orElseThrow().onExit().join();
+    Runtime.getRuntime().halt(0);
+  }
+}
