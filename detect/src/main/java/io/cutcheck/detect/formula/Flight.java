@@ -1,10 +1,13 @@
 package io.cutcheck.detect.formula;
 
+import io.cutcheck.query.Relation;
+
 /** The total weight of those of some messages that are in flight. No weight is 0. */
 public final class Flight implements Term {
   private final int[] messages;
   private final long[] weights;
   private final Range range;
+  private final long lightest;
 
   /** Takes the arrays over. No message may occur twice. */
   public Flight(int[] messages, long[] weights) {
@@ -12,10 +15,13 @@ public final class Flight implements Term {
     this.weights = weights;
     long least = 0;
     long greatest = 0;
+    long smallest = Long.MAX_VALUE;
     for (long weight : weights) {
+      smallest = Math.min(smallest, weight);
       least += Math.min(weight, 0);
       greatest += Math.max(weight, 0);
     }
+    this.lightest = smallest;
     this.range = new Range(least, greatest);
   }
 
@@ -29,6 +35,29 @@ public final class Flight implements Term {
 
   public long weight(int entry) {
     return weights[entry];
+  }
+
+  public long lightest() {
+    return lightest;
+  }
+
+  /** The messages of which the formula says that one is in flight, or null if it says otherwise. */
+  public static Flight someIn(Formula formula) {
+    return tested(formula, Relation.AT_LEAST);
+  }
+
+  /** The messages of which the formula says that none is in flight, or null. */
+  public static Flight noneIn(Formula formula) {
+    return tested(formula, Relation.LESS);
+  }
+
+  private static Flight tested(Formula formula, Relation wanted) {
+    return formula instanceof Formula.Compare(Relation relation, Flight flight, Term.Constant bound)
+            && relation == wanted
+            && bound.value() == 1
+            && flight.lightest > 0
+        ? flight
+        : null;
   }
 
   public Range range() {

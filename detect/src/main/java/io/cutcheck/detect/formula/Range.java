@@ -8,9 +8,9 @@ public record Range(long least, long greatest) {
     return new Range(value, value);
   }
 
-  /** Whether no value is as far as 2^60 from 0, so that a few such can be added freely. */
-  public boolean isModest() {
-    return least > -(1L << 60) && greatest < 1L << 60;
+  /** How far from 0 a value can be, as a number that can be added to others without wrapping. */
+  public double magnitude() {
+    return Math.max(-(double) least, greatest);
   }
 
   public Range times(long factor) {

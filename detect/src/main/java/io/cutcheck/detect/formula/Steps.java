@@ -27,6 +27,24 @@ public final class Steps implements Term {
     this.range = new Range(least, greatest);
   }
 
+  /** The running total of a stretch of changes, one for each event of the process. */
+  static Steps accumulating(int process, long[] changes, int from, int to) {
+    int size = 1;
+    for (int event = from; event < to; event++) {
+      size += changes[event] != 0 ? 1 : 0;
+    }
+    int[] starts = new int[size];
+    long[] values = new long[size];
+    long total = 0;
+    for (int event = from, step = 1; step < size; event++) {
+      total += changes[event];
+      starts[step] = event - from + 1;
+      values[step] = total;
+      step += changes[event] != 0 ? 1 : 0;
+    }
+    return new Steps(process, starts, values);
+  }
+
   public int process() {
     return process;
   }
@@ -51,6 +69,12 @@ public final class Steps implements Term {
 
   public long valueAt(int state) {
     return values[stepAt(state)];
+  }
+
+  public boolean sameAs(Steps other) {
+    return process == other.process
+        && Arrays.equals(starts, other.starts)
+        && Arrays.equals(values, other.values);
   }
 
   public Range range() {

@@ -28,6 +28,30 @@ public final class Terms {
     return steps.size() == 1 ? new Constant(steps.value(0)) : steps;
   }
 
+  /** The term's addends: the term itself, unless it is a sum. */
+  public static List<Addend> addends(Term term) {
+    return term instanceof Term.Sum sum ? sum.addends() : List.of(new Addend(1, term));
+  }
+
+  public static long constantOf(Term term) {
+    return term instanceof Term.Sum sum ? sum.constant() : 0;
+  }
+
+  /** Whether these are so far within 64 bits that their addends can be moved about and negated. */
+  public boolean areModest(Term left, Term right) {
+    return magnitude(left) + magnitude(right) < 0x1p62 - 0x1p50;
+  }
+
+  private double magnitude(Term term) {
+    double total = Math.abs((double) constantOf(term));
+    for (Addend addend : addends(term)) {
+      // Spread over their events, messages count on both sides: as sends and as receives.
+      double spread = addend.term() instanceof Flight ? 4 : 1;
+      total += spread * Math.abs((double) addend.factor()) * rangeOf(addend.term()).magnitude();
+    }
+    return total;
+  }
+
   public Term plus(Term left, Term right) {
     return sum(0, List.of(new Addend(1, left), new Addend(1, right)));
   }
@@ -53,9 +77,13 @@ public final class Terms {
     if (right instanceof Constant(long factor)) {
       return times(factor, left);
     }
-    return Locals.canCombine(left, right)
-        ? locals.apply(Operation.MULTIPLY, left, right)
-        : kept(new Term.Product(left, right));
+    if (Locals.canCombine(left, right)) {
+      return locals.apply(Operation.MULTIPLY, left, right);
+    }
+    if (right instanceof Steps steps && steps.range().least() == 0 && steps.range().greatest() == 1) {
+      return kept(new Term.Choice(new Formula.Local(steps), left, ZERO));
+    }
+    return kept(new Term.Product(left, right));
   }
 
   public Term quotient(Term dividend, long divisor) {

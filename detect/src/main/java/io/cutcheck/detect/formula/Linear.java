@@ -1,0 +1,31 @@
+package io.cutcheck.detect.formula;
+
+import io.cutcheck.trace.Events;
+import java.util.List;
+
+/**
+ * A sum with one part for each process, which is at least the bound or, if {@code exact}, equal to
+ * it. Messages in flight are part of it too: a send adds its weight, and its receive takes it away.
+ */
+public record Linear(List<Steps> parts, long bound, boolean exact) {
+  public long sumAt(int[] cut) {
+    return parts.stream().mapToLong(part -> part.valueAt(cut[part.process()])).sum();
+  }
+
+  /** The sum can be no greater, even if every process were free of the others. */
+  public long ceiling() {
+    return parts.stream().mapToLong(part -> part.range().greatest()).sum();
+  }
+
+  /** By how much each event changes the sum. */
+  public long[] weights(Events events) {
+    long[] weights = new long[events.count()];
+    for (Steps part : parts) {
+      int beforeFirst = events.first(part.process()) - 1;
+      for (int step = 1; step < part.size(); step++) {
+        weights[beforeFirst + part.start(step)] = part.value(step) - part.value(step - 1);
+      }
+    }
+    return weights;
+  }
+}

@@ -1,0 +1,146 @@
+package io.cutcheck.detect.formula;
+
+import io.cutcheck.detect.formula.Term.Addend;
+import io.cutcheck.query.Relation;
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.Trace;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Recognises comparisons of linear sums, and collects each sum into one part a process. */
+public final class Linears {
+  private record Collected(List<Steps> parts, long constant) {}
+
+  private interface Changes {
+    void add(int event, long amount);
+  }
+
+  private final Trace trace;
+  private final Formulas formulas;
+  private final Terms terms;
+  private final Map<Term, Collected> collected = new IdentityHashMap<>();
+
+  public Linears(Trace trace, Formulas formulas) {
+    this.trace = trace;
+    this.formulas = formulas;
+    this.terms = formulas.terms();
+  }
+
+  public static boolean isLinear(Addend addend) {
+    return addend.term() instanceof Steps || addend.term() instanceof Flight;
+  }
+
+  public Optional<Linear> of(Formula formula) {
+    if (!(formula instanceof Formula.Compare(Relation relation, Term left, Term right))
+        || relation == Relation.NOT_EQUAL
+        || !terms.areModest(left, right)) {
+      return Optional.empty();
+    }
+    long bound = right instanceof Term.Constant(long value) ? value : 0;
+    Term sum = right instanceof Term.Constant ? left : terms.minus(left, right);
+    if (!Terms.addends(sum).stream().allMatch(Linears::isLinear)) {
+      return Optional.empty();
+    }
+    Collected whole = collect(sum);
+    List<Steps> parts = whole.parts;
+    bound -= whole.constant;
+    if (relation == Relation.LESS || relation == Relation.AT_MOST) {
+      parts = parts.stream().map(part -> (Steps) terms.times(-1, part)).toList();
+      bound = -bound;
+    }
+    boolean strict = relation == Relation.LESS || relation == Relation.GREATER;
+    return Optional.of(new Linear(parts, strict ? bound + 1 : bound, relation == Relation.EQUAL));
+  }
+
+  private Collected collect(Term sum) {
+    List<Addend> addends = Terms.addends(sum);
+    if (addends.stream().allMatch(addend -> addend.term() instanceof Steps)) {
+      List<Steps> parts = addends.stream().map(addend -> (Steps) addend.term()).toList();
+      return new Collected(parts, Terms.constantOf(sum));
+    }
+    return collected.computeIfAbsent(sum, this::spread);
+  }
+
+  private Collected spread(Term sum) {
+    long constant = Terms.constantOf(sum);
+    long size = 0;
+    for (Addend addend : Terms.addends(sum)) {
+      constant += addend.term() instanceof Steps steps ? steps.value(0) : 0;
+      size += addend.term() instanceof Steps steps ? steps.size() : ((Flight) addend.term()).size();
+    }
+    formulas.allowance().work(size);
+    List<Steps> parts = size > trace.events().count() / 64 ? dense(sum) : sparse(sum);
+    parts.removeIf(part -> part.size() == 1);
+    parts.forEach(part -> formulas.allowance().keep(12 + part.size()));
+    return new Collected(parts, constant);
+  }
+
+  private List<Steps> dense(Term sum) {
+    Events events = trace.events();
+    long[] weights = new long[events.count()];
+    forEachChange(sum, (event, amount) -> weights[event] += amount);
+    List<Steps> parts = new ArrayList<>();
+    for (int process = 0; process < events.processCount(); process++) {
+      parts.add(Steps.accumulating(process, weights, events.first(process), events.first(process + 1)));
+    }
+    return parts;
+  }
+
+  private List<Steps> sparse(Term sum) {
+    Events events = trace.events();
+    Int2LongMap weights = new Int2LongOpenHashMap();
+    forEachChange(sum, (event, amount) -> weights.put(event, weights.get(event) + amount));
+    int[] changing = weights.keySet().toIntArray();
+    Arrays.sort(changing);
+    List<Steps> parts = new ArrayList<>();
+    for (int from = 0, to = 0; from < changing.length; from = to) {
+      int process = events.processOf(changing[from]);
+      while (to < changing.length && events.processOf(changing[to]) == process) {
+        to++;
+      }
+      Steps.Builder part = new Steps.Builder(process, to - from);
+      long total = 0;
+      for (int i = from; i < to; i++) {
+        total += weights.get(changing[i]);
+        part.set(events.numberOf(changing[i]), total);
+      }
+      parts.add(part.build());
+    }
+    return parts;
+  }
+
+  private void forEachChange(Term sum, Changes changes) {
+    for (Addend addend : Terms.addends(sum)) {
+      if (addend.term() instanceof Steps steps) {
+        forEachChange(steps, changes);
+      } else {
+        forEachChange((Flight) addend.term(), addend.factor(), changes);
+      }
+    }
+  }
+
+  private void forEachChange(Steps steps, Changes changes) {
+    int beforeFirst = trace.events().first(steps.process()) - 1;
+    for (int step = 1; step < steps.size(); step++) {
+      changes.add(beforeFirst + steps.start(step), steps.value(step) - steps.value(step - 1));
+    }
+  }
+
+  private void forEachChange(Flight flight, long factor, Changes changes) {
+    Messages messages = trace.messages();
+    for (int entry = 0; entry < flight.size(); entry++) {
+      int message = flight.message(entry);
+      changes.add(messages.sendEvent(message), factor * flight.weight(entry));
+      if (messages.receiveEvent(message) != Messages.LOST) {
+        changes.add(messages.receiveEvent(message), -factor * flight.weight(entry));
+      }
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.cutcheck.detect.interval;
+
+import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.order.Order;
+
+/** One process's true intervals, the first of them that is still a candidate, and why no earlier is. */
+final class Track {
+  /** A false stretch of a track, by its step. */
+  record Gap(Track track, int step) {}
+
+  final Steps holds;
+  private final Order order;
+  private final int[] ranks;
+  private final Track[] coverTracks;
+  private final int[] coverSteps;
+  private int step;
+  private Future future;
+  int startRank;
+  int endRank;
+
+  Track(Steps holds, Order order) {
+    this.holds = holds;
+    this.order = order;
+    this.ranks = order.ranks();
+    this.coverTracks = new Track[holds.size() + 1];
+    this.coverSteps = new int[holds.size() + 1];
+    moveTo(holds.value(0) == 0 ? 1 : 0);
+  }
+
+  /** Drops the candidate, which can end before the other track's candidate starts. */
+  void eliminateBy(Track other) {
+    coverTracks[step + 1] = other;
+    coverSteps[step + 1] = other.step - 1;
+    moveTo(step + 2);
+  }
+
+  private void moveTo(int candidate) {
+    step = candidate;
+    future = null;
+    if (!isExhausted()) {
+      startRank = step == 0 ? Order.BEFORE : ranks[start()];
+      endRank = step + 1 == holds.size() ? Order.AFTER : ranks[end()];
+    }
+  }
+
+  boolean isExhausted() {
+    return step >= holds.size();
+  }
+
+  int start() {
+    return eventAt(step);
+  }
+
+  int end() {
+    return eventAt(step + 1);
+  }
+
+  /** The event that begins the step. */
+  int eventAt(int begun) {
+    return order.events().event(holds.process(), holds.start(begun));
+  }
+
+  /** Whether this track's candidate starts before the other's ends, in every schedule. */
+  boolean startsBeforeEndOf(Track other) {
+    if (startRank == Order.BEFORE || other.endRank == Order.AFTER) {
+      return true;
+    }
+    if (future == null) {
+      future = new Future(order, start());
+    }
+    return future.includes(other.end());
+  }
+
+  /** The false stretch that lasts to the end of an exhausted track. */
+  Gap lastGap() {
+    return new Gap(this, step - 1);
+  }
+
+  /** The gap that can still last when this one begins, or null for one that is there from the start. */
+  static Gap coverOf(Gap gap) {
+    Track cover = gap.track.coverTracks[gap.step];
+    return cover == null ? null : new Gap(cover, gap.track.coverSteps[gap.step]);
+  }
+}

@@ -1,0 +1,2 @@
+/** Must a conjunction of local conditions hold? By overlapping intervals. */
+package io.cutcheck.detect.interval;

@@ -1,0 +1,2 @@
+/** Linear, post-linear and regular predicates: elimination, and the edges of a slice. */
+package io.cutcheck.detect.linear;

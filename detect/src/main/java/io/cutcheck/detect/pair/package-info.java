@@ -1,0 +1,2 @@
+/** Can two intervals hold at once? By a chain of causal paths, or by streaming clocks. */
+package io.cutcheck.detect.pair;

@@ -1,0 +1,250 @@
+package io.cutcheck.detect.plan;
+
+import io.cutcheck.detect.formula.Flight;
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.Formulas;
+import io.cutcheck.detect.formula.Linears;
+import io.cutcheck.detect.formula.Range;
+import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.Term.Addend;
+import io.cutcheck.detect.formula.Terms;
+import io.cutcheck.query.Relation;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Rewrites comparisons into what they mean. A count that can only mean "any" or "all" becomes that;
+ * a comparison with {@code max}, {@code min}, {@code abs} or a conditional becomes a disjunction or
+ * conjunction of comparisons without it. Every rewrite is an equivalence at every cut.
+ */
+final class Normaliser {
+  private static final int MOST_LIFTED_ADDENDS = 4;
+  private static final double MOST_LIFTED_SIZE = 1_200_000;
+
+  private final Formulas formulas;
+  private final Terms terms;
+  private final Map<Formula, Formula> done = new IdentityHashMap<>();
+
+  Normaliser(Formulas formulas) {
+    this.formulas = formulas;
+    this.terms = formulas.terms();
+  }
+
+  Formula normalise(Formula formula) {
+    if (isPlain(formula)) {
+      return formula;
+    }
+    Formula result = done.get(formula);
+    if (result == null) {
+      result =
+          switch (formula) {
+            case Formula.Compare compare -> comparison(compare);
+            case Formula.All(List<Formula> parts) -> formulas.all(each(parts, this::normalise));
+            case Formula.Any(List<Formula> parts) -> formulas.any(each(parts, this::normalise));
+            case Formula.Truth _, Formula.Local _ -> formula;
+          };
+      done.put(formula, result);
+    }
+    return result;
+  }
+
+  /** The bodies of aggregates over pairs are many, and mostly have nothing to rewrite. */
+  private static boolean isPlain(Formula formula) {
+    return switch (formula) {
+      case Formula.Truth _, Formula.Local _ -> true;
+      case Formula.Compare(_, Term left, Term right) ->
+          left instanceof Steps && right instanceof Steps;
+      case Formula.All(List<Formula> parts) -> arePlain(parts);
+      case Formula.Any(List<Formula> parts) -> arePlain(parts);
+    };
+  }
+
+  private static boolean arePlain(List<Formula> parts) {
+    for (Formula part : parts) {
+      if (!isPlain(part)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Formula comparison(Formula.Compare compare) {
+    if (!terms.areModest(compare.left(), compare.right())) {
+      return compare;
+    }
+    long bound = compare.right() instanceof Term.Constant(long value) ? value : 0;
+    Term term =
+        compare.right() instanceof Term.Constant
+            ? compare.left()
+            : terms.minus(compare.left(), compare.right());
+    return switch (compare.relation()) {
+      case AT_LEAST -> reaches(1, term, bound);
+      case GREATER -> reaches(1, term, bound + 1);
+      case AT_MOST -> reaches(-1, term, bound);
+      case LESS -> reaches(-1, term, bound - 1);
+      case EQUAL -> equal(term, bound);
+      case NOT_EQUAL -> formulas.or(reaches(1, term, bound + 1), reaches(-1, term, bound - 1));
+    };
+  }
+
+  private Formula equal(Term term, long bound) {
+    Formula plain = formulas.compare(Relation.EQUAL, term, bound);
+    if (!(plain instanceof Formula.Compare)) {
+      return plain;
+    }
+    Range range = terms.rangeOf(term);
+    Addend lifted = liftable(term);
+    if (lifted != null && lifted.term() instanceof Term.Choice choice) {
+      return either(choice, branch -> equal(replaced(term, lifted, branch), bound));
+    }
+    return lifted != null || bound == range.least() || bound == range.greatest()
+        ? formulas.and(reaches(1, term, bound), reaches(-1, term, bound))
+        : plain;
+  }
+
+  /** The term is at least the bound if the sign is 1, and at most the bound if it is -1. */
+  Formula reaches(int sign, Term term, long bound) {
+    Formula plain = formulas.compare(sign > 0 ? Relation.AT_LEAST : Relation.AT_MOST, term, bound);
+    if (!(plain instanceof Formula.Compare)) {
+      return plain;
+    }
+    Range range = terms.rangeOf(term).times(sign);
+    List<Addend> addends = Terms.addends(term);
+    long need = sign * bound - range.least();
+    long slack = range.greatest() - sign * bound;
+    if (addends.size() > 1 || addends.getFirst().term() instanceof Flight) {
+      if (addends.stream().allMatch(addend -> leapsBy(need, sign, addend))) {
+        return formulas.any(each(addends, addend -> offWorst(sign, addend)));
+      }
+      if (addends.stream().allMatch(addend -> leapsBy(slack + 1, -sign, addend))) {
+        return formulas.all(each(addends, addend -> atBest(sign, addend)));
+      }
+    }
+    Addend lifted = liftable(term);
+    return lifted == null ? plain : lift(sign, term, bound, lifted);
+  }
+
+  /** Whether the signed addend, whenever it is above its least value, is so by this much. */
+  boolean leapsBy(long amount, int sign, Addend addend) {
+    long factor = sign * addend.factor();
+    return switch (addend.term()) {
+      case Flight flight ->
+          factor > 0 && flight.lightest() > 0 && factor * flight.lightest() >= amount;
+      case Steps steps -> {
+        long least = steps.range().times(factor).least();
+        for (int step = 0; step < steps.size(); step++) {
+          long excess = factor * steps.value(step) - least;
+          if (excess > 0 && excess < amount) {
+            yield false;
+          }
+        }
+        yield true;
+      }
+      case Term.Choice(_, Term.Constant then, Term.Constant otherwise) ->
+          Math.abs(factor * (then.value() - otherwise.value())) >= amount;
+      default -> Math.abs(factor) >= amount;
+    };
+  }
+
+  /** The signed addend is above its least value. */
+  Formula offWorst(int sign, Addend addend) {
+    int direction = sign * Long.signum(addend.factor());
+    Range range = terms.rangeOf(addend.term());
+    return addend.term() instanceof Flight
+        ? formulas.compare(Relation.AT_LEAST, addend.term(), 1)
+        : reaches(
+            direction, addend.term(), direction > 0 ? range.least() + 1 : range.greatest() - 1);
+  }
+
+  private Formula atBest(int sign, Addend addend) {
+    int direction = sign * Long.signum(addend.factor());
+    Range range = terms.rangeOf(addend.term());
+    return addend.term() instanceof Flight
+        ? formulas.compare(Relation.LESS, addend.term(), 1)
+        : reaches(direction, addend.term(), direction > 0 ? range.greatest() : range.least());
+  }
+
+  /** An addend to take out next, if taking all such out leaves linear sums and not too many. */
+  private static Addend liftable(Term term) {
+    List<Addend> addends = Terms.addends(term);
+    List<Addend> nonlinear = addends.stream().filter(addend -> !Linears.isLinear(addend)).toList();
+    double size = addends.size();
+    for (Addend addend : nonlinear) {
+      size *=
+          switch (addend.term()) {
+            case Term.Extreme extreme -> extreme.options().size();
+            case Term.Choice _ -> 2;
+            case Term.Quotient _ when addends.size() == 1 -> 1;
+            default -> Double.POSITIVE_INFINITY;
+          };
+    }
+    return nonlinear.isEmpty() || nonlinear.size() > MOST_LIFTED_ADDENDS || size > MOST_LIFTED_SIZE
+        ? null
+        : nonlinear.getFirst();
+  }
+
+  private Formula lift(int sign, Term term, long bound, Addend lifted) {
+    Function<Term, Formula> with = value -> reaches(sign, replaced(term, lifted, value), bound);
+    int direction = sign * Long.signum(lifted.factor());
+    return switch (lifted.term()) {
+      case Term.Choice choice -> either(choice, with);
+      case Term.Extreme(boolean greatest, List<Term.Option> options) ->
+          overOptions(greatest != direction > 0, options, with);
+      case Term.Quotient(Term dividend, long divisor) -> {
+        long rest = bound - Terms.constantOf(term);
+        long edge =
+            direction > 0
+                ? Math.ceilDiv(rest, lifted.factor()) * divisor
+                : Math.floorDiv(rest, lifted.factor()) * divisor + (divisor - 1);
+        Relation relation = direction > 0 ? Relation.AT_LEAST : Relation.AT_MOST;
+        yield normalise(formulas.compare(relation, dividend, edge));
+      }
+      default -> throw new IllegalArgumentException("can't lift " + lifted);
+    };
+  }
+
+  /** The greatest is high if any option is, and low if all are; with no option it counts as 0. */
+  private Formula overOptions(
+      boolean all, List<Term.Option> options, Function<Term, Formula> with) {
+    List<Formula> parts = new ArrayList<>();
+    List<Formula> ifNone = new ArrayList<>();
+    for (Term.Option option : options) {
+      Formula present = normalise(option.guard());
+      Formula absent = normalise(formulas.not(option.guard()));
+      Formula value = with.apply(option.value());
+      parts.add(all ? formulas.or(absent, value) : formulas.and(present, value));
+      ifNone.add(all ? present : absent);
+    }
+    Formula emptiness = formulas.join(!all, ifNone);
+    if (!Formulas.truth(all).equals(emptiness)) {
+      parts.add(formulas.join(!all, List.of(emptiness, with.apply(Terms.ZERO))));
+    }
+    return formulas.join(all, parts);
+  }
+
+  private Formula either(Term.Choice choice, Function<Term, Formula> with) {
+    return formulas.or(
+        formulas.and(normalise(choice.condition()), with.apply(choice.then())),
+        formulas.and(normalise(formulas.not(choice.condition())), with.apply(choice.otherwise())));
+  }
+
+  private Term replaced(Term term, Addend old, Term value) {
+    List<Addend> addends = new ArrayList<>(Terms.addends(term));
+    int place = 0;
+    while (addends.get(place).term() != old.term() || addends.get(place).factor() != old.factor()) {
+      place++;
+    }
+    addends.set(place, new Addend(old.factor(), value));
+    return terms.sum(Terms.constantOf(term), addends);
+  }
+
+  private static <T> List<Formula> each(List<T> items, Function<T, Formula> rewrite) {
+    List<Formula> results = new ArrayList<>(items.size());
+    items.forEach(item -> results.add(rewrite.apply(item)));
+    return results;
+  }
+}

@@ -1,0 +1,85 @@
+package io.cutcheck.detect.sum;
+
+import io.cutcheck.detect.closure.Closure;
+import io.cutcheck.detect.formula.Linear;
+import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.order.Edges;
+import io.cutcheck.detect.order.Order;
+import io.cutcheck.query.proof.Flow;
+import io.cutcheck.trace.Events;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Whether a linear sum can reach a bound (Chase and Garg 1998). The last closure is kept, as suites
+ * ask several thresholds of one sum; its answers don't depend on what it was asked before.
+ */
+public final class Sums {
+  private Order order;
+  private List<Steps> parts;
+  private Closure closure;
+
+  /** Whether all changes of the sum together stay within what a flow can carry. */
+  public static boolean accepts(Linear linear) {
+    double variation = 0;
+    for (Steps part : linear.parts()) {
+      variation += (part.size() - 1) * ((double) part.range().greatest() - part.range().least());
+    }
+    return variation < 0x1p61 || exactVariation(linear) < 0x1p61;
+  }
+
+  private static double exactVariation(Linear linear) {
+    double variation = 0;
+    for (Steps part : linear.parts()) {
+      for (int step = 1; step < part.size(); step++) {
+        variation += Math.abs((double) (part.value(step) - part.value(step - 1)));
+      }
+    }
+    return variation;
+  }
+
+  public Optional<int[]> cutReaching(Order within, Linear linear) {
+    return closureOf(within, linear).cutWeighingAtLeast(openBound(within, linear));
+  }
+
+  /** The flow between processes that shows that {@link #cutReaching} is empty. */
+  public Flow flowBelow(Order within, Linear linear) {
+    var flow = closureOf(within, linear).flow(openBound(within, linear));
+    Events events = within.events();
+    Edges needs = within.needs();
+    IntArrayList from = new IntArrayList();
+    IntArrayList to = new IntArrayList();
+    LongArrayList amounts = new LongArrayList();
+    for (int event = 0; event < events.count(); event++) {
+      for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
+        if (flow.alongEdge(edge) > 0 && events.processOf(needs.target(edge)) != events.processOf(event)) {
+          from.add(event);
+          to.add(needs.target(edge));
+          amounts.add(flow.alongEdge(edge));
+        }
+      }
+    }
+    return new Flow(from.toIntArray(), to.toIntArray(), amounts.toLongArray());
+  }
+
+  private static long openBound(Order within, Linear linear) {
+    return linear.bound() - linear.sumAt(within.least());
+  }
+
+  private Closure closureOf(Order within, Linear linear) {
+    List<Steps> asked = linear.parts();
+    if (within != order
+        || asked.size() != parts.size()
+        || !IntStream.range(0, asked.size()).allMatch(i -> asked.get(i).sameAs(parts.get(i)))) {
+      order = null; // so that the old one can be collected, and is not trusted if this fails
+      closure = null;
+      closure = new Closure(within, linear.weights(within.events()));
+      parts = asked;
+      order = within;
+    }
+    return closure;
+  }
+}
