@@ -8,6 +8,7 @@ public final class Flight implements Term {
   private final long[] weights;
   private final Range range;
   private final long lightest;
+  private final long heaviest;
 
   /** Takes the arrays over. No message may occur twice. */
   public Flight(int[] messages, long[] weights) {
@@ -16,12 +17,15 @@ public final class Flight implements Term {
     long least = 0;
     long greatest = 0;
     long smallest = Long.MAX_VALUE;
+    long largest = Long.MIN_VALUE;
     for (long weight : weights) {
+      largest = Math.max(largest, weight);
       smallest = Math.min(smallest, weight);
       least += Math.min(weight, 0);
       greatest += Math.max(weight, 0);
     }
     this.lightest = smallest;
+    this.heaviest = largest;
     this.range = new Range(least, greatest);
   }
 
@@ -35,6 +39,10 @@ public final class Flight implements Term {
 
   public long weight(int entry) {
     return weights[entry];
+  }
+
+  public long heaviest() {
+    return heaviest;
   }
 
   public long lightest() {

@@ -88,7 +88,8 @@ public final class Linears {
     forEachChange(sum, (event, amount) -> weights[event] += amount);
     List<Steps> parts = new ArrayList<>();
     for (int process = 0; process < events.processCount(); process++) {
-      parts.add(Steps.accumulating(process, weights, events.first(process), events.first(process + 1)));
+      parts.add(
+          Steps.accumulating(process, weights, events.first(process), events.first(process + 1)));
     }
     return parts;
   }

@@ -80,7 +80,9 @@ public final class Terms {
     if (Locals.canCombine(left, right)) {
       return locals.apply(Operation.MULTIPLY, left, right);
     }
-    if (right instanceof Steps steps && steps.range().least() == 0 && steps.range().greatest() == 1) {
+    if (right instanceof Steps steps
+        && steps.range().least() == 0
+        && steps.range().greatest() == 1) {
       return kept(new Term.Choice(new Formula.Local(steps), left, ZERO));
     }
     return kept(new Term.Product(left, right));

@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * A conjunction of local conditions is unavoidable exactly if there are true intervals, one for each
- * process, of which each starts before every other ends (Garg and Waldecker 1996). An interval that
- * can end before another's candidate starts is in no such set, so the candidates only move on.
+ * A conjunction of local conditions is unavoidable exactly if there are true intervals, one for
+ * each process, of which each starts before every other ends (Garg and Waldecker 1996). An interval
+ * that can end before another's candidate starts is in no such set, so the candidates only move on.
  *
  * <p>No clocks are needed. An end that precedes a start in the topological order is eliminated at
  * once; only when none does are the futures of the starts explored, and the earliest end is tried
@@ -32,7 +32,9 @@ public final class Overlap {
     this.tracks = conditions.stream().map(holds -> new Track(holds, order)).toArray(Track[]::new);
   }
 
-  /** The order is that of a whole run. The conditions are of different processes, and not constant. */
+  /**
+   * The order is that of a whole run. The conditions are of different processes, and not constant.
+   */
   public static Result of(Order order, List<Steps> conditions) {
     Overlap overlap = new Overlap(order, conditions);
     do {
@@ -88,7 +90,15 @@ public final class Overlap {
 
   private Gate gate() {
     return new Gate(
-        Arrays.stream(tracks).filter(t -> t.startRank != Order.BEFORE).map(Track::start).sorted().toList(),
-        Arrays.stream(tracks).filter(t -> t.endRank != Order.AFTER).map(Track::end).sorted().toList());
+        Arrays.stream(tracks)
+            .filter(t -> t.startRank != Order.BEFORE)
+            .map(Track::start)
+            .sorted()
+            .toList(),
+        Arrays.stream(tracks)
+            .filter(t -> t.endRank != Order.AFTER)
+            .map(Track::end)
+            .sorted()
+            .toList());
   }
 }

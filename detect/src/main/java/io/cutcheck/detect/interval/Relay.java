@@ -59,7 +59,9 @@ final class Relay {
     return relay.inOrderOfLegs();
   }
 
-  /** Runs what the gap needs to begin. Returns the last gap that has finished, if later, or this. */
+  /**
+   * Runs what the gap needs to begin. Returns the last gap that has finished, if later, or this.
+   */
   private int begin(int leg) {
     int reached = leg;
     frontier.pass(gaps.get(leg).track().eventAt(gaps.get(leg).step()));

@@ -3,7 +3,9 @@ package io.cutcheck.detect.interval;
 import io.cutcheck.detect.formula.Steps;
 import io.cutcheck.detect.order.Order;
 
-/** One process's true intervals, the first of them that is still a candidate, and why no earlier is. */
+/**
+ * One process's true intervals, the first of them that is still a candidate, and why no earlier is.
+ */
 final class Track {
   /** A false stretch of a track, by its step. */
   record Gap(Track track, int step) {}
@@ -76,7 +78,9 @@ final class Track {
     return new Gap(this, step - 1);
   }
 
-  /** The gap that can still last when this one begins, or null for one that is there from the start. */
+  /**
+   * The gap that can still last when this one begins, or null for one that is there from the start.
+   */
   static Gap coverOf(Gap gap) {
     Track cover = gap.track.coverTracks[gap.step];
     return cover == null ? null : new Gap(cover, gap.track.coverSteps[gap.step]);

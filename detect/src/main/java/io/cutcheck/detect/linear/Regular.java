@@ -54,12 +54,14 @@ final class Regular {
     int enough = 0;
     for (int step = 0; step < falling.size(); step++) {
       int before = enough;
-      while (enough < rising.size() && rising.value(enough) + falling.value(step) < linear.bound()) {
+      while (enough < rising.size()
+          && rising.value(enough) + falling.value(step) < linear.bound()) {
         enough++;
       }
       if (enough > before) {
         int needed = rising.end(enough - 1);
-        moveOn(events, falling.process(), falling.start(step), rising.process(), needed, implications);
+        moveOn(
+            events, falling.process(), falling.start(step), rising.process(), needed, implications);
       }
     }
   }

@@ -12,6 +12,8 @@ interface Matcher {
   /** Forgets all intervals. From now on only sides whose process has a column can be matches. */
   void restart(int[] columnOfProcess);
 
-  /** An interval met earlier that has not ended by this clock and makes a case true with this one. */
+  /**
+   * An interval met earlier that has not ended by this clock and makes a case true with this one.
+   */
   int meet(int interval, int[] clock);
 }

@@ -6,8 +6,9 @@ import io.cutcheck.detect.formula.Formulas;
 import io.cutcheck.detect.formula.Steps;
 import io.cutcheck.detect.order.Order;
 import io.cutcheck.query.Relation;
-import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 
@@ -60,8 +61,8 @@ public final class Pairs {
 
   /** If no two guards ever hold at once, it doesn't matter what else the cases ask. */
   private boolean guardsExcludeEachOther(List<TwoSided> cases) {
-    Set<Steps> locals = new ReferenceLinkedOpenHashSet<>();
-    Set<Formula> messages = new ReferenceLinkedOpenHashSet<>();
+    Set<Steps> locals = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<Formula> messages = Collections.newSetFromMap(new IdentityHashMap<>());
     for (TwoSided twoSided : cases) {
       if (twoSided instanceof TwoSided.Related related) {
         if (related.firstGuard() == null || related.secondGuard() == null) {
@@ -101,7 +102,8 @@ public final class Pairs {
 
   private void add(TwoSided.Related related, Thresholds thresholds, Relations relations) {
     if (related.relations().size() == 1
-        && related.relations().getFirst() instanceof Formula.Compare(Relation relation, Steps left, Steps right)
+        && related.relations().getFirst()
+            instanceof Formula.Compare(Relation relation, Steps left, Steps right)
         && relation != Relation.EQUAL
         && relation != Relation.NOT_EQUAL) {
       boolean leftHigh = relation == Relation.GREATER || relation == Relation.AT_LEAST;

@@ -18,8 +18,9 @@ import java.util.Map;
 
 /**
  * Matches cases with any relation between two processes, by trying it. Intervals of a side with the
- * same values are of one <em>kind</em>, and only the latest of a kind need be tried. If the relation
- * demands that two values are equal, that value is a key, and only intervals with the same are tried.
+ * same values are of one <em>kind</em>, and only the latest of a kind need be tried. If the
+ * relation demands that two values are equal, that value is a key, and only intervals with the same
+ * are tried.
  */
 final class Relations implements Matcher {
   private static final long MOST_WORK = 2_000_000_000L;
@@ -117,7 +118,8 @@ final class Relations implements Matcher {
   @Override
   public int meet(int interval, int[] clock) {
     int side = sides.sideOf(interval);
-    IntArrayList latest = latestOfSides.computeIfAbsent(keys.getLong(interval), _ -> new IntArrayList(1));
+    IntArrayList latest =
+        latestOfSides.computeIfAbsent(keys.getLong(interval), _ -> new IntArrayList(1));
     int own = latest.size();
     for (int place = 0; place < latest.size(); place++) {
       if (sides.sideOf(latest.getInt(place)) == side) {
@@ -142,7 +144,9 @@ final class Relations implements Matcher {
   private int tryUnended(int interval, int latest, int[] clock) {
     int partner = sides.sideOf(latest);
     int seen = clock[columnOfProcess[sides.process(partner)]];
-    for (int other = latest; other != NONE && sides.endNumber(other) > seen; other = earlier[other]) {
+    for (int other = latest;
+        other != NONE && sides.endNumber(other) > seen;
+        other = earlier[other]) {
       List<Formula> linked = relations.get(linkOf(sides.sideOf(interval), partner));
       if (linked == null) {
         break;

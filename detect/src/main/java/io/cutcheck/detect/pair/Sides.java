@@ -50,7 +50,9 @@ final class Sides {
     Int2ObjectMap<IntArrayList> byDestination = new Int2ObjectRBTreeMap<>();
     for (int entry = 0; entry < flight.size(); entry++) {
       int message = flight.message(entry);
-      byDestination.computeIfAbsent(messages.destination(message), _ -> new IntArrayList()).add(message);
+      byDestination
+          .computeIfAbsent(messages.destination(message), _ -> new IntArrayList())
+          .add(message);
     }
     IntArrayList added = new IntArrayList();
     for (Int2ObjectMap.Entry<IntArrayList> inbox : byDestination.int2ObjectEntrySet()) {

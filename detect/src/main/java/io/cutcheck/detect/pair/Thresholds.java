@@ -23,12 +23,16 @@ final class Thresholds implements Matcher {
     // Written out because the generated ones are slow until the compiler has warmed up.
     @Override
     public int hashCode() {
-      return (System.identityHashCode(guard) * 31 + System.identityHashCode(value)) * 2 + (high ? 1 : 0);
+      return (System.identityHashCode(guard) * 31 + System.identityHashCode(value)) * 2
+          + (high ? 1 : 0);
     }
 
     @Override
     public boolean equals(Object other) {
-      return other instanceof Key key && guard == key.guard && value == key.value && high == key.high;
+      return other instanceof Key key
+          && guard == key.guard
+          && value == key.value
+          && high == key.high;
     }
   }
 
@@ -56,7 +60,8 @@ final class Thresholds implements Matcher {
     int[] known = stateSides.get(key);
     if (known == null) {
       int process = (guard != null ? guard : value).process();
-      known = new int[] {sides.addStates(process, guard, value == null ? List.of() : List.of(value))};
+      known =
+          new int[] {sides.addStates(process, guard, value == null ? List.of() : List.of(value))};
       score(known[0], value, high);
       stateSides.put(key, known);
     }
@@ -140,7 +145,9 @@ final class Thresholds implements Matcher {
     return NO_MATCH;
   }
 
-  /** Where the side's best interval that has not ended is stacked, or -1 if it scores too little. */
+  /**
+   * Where the side's best interval that has not ended is stacked, or -1 if it scores too little.
+   */
   private int bestUnended(int side, long needed, int[] clock) {
     int bottom = bottoms[side];
     int top = tops[side];

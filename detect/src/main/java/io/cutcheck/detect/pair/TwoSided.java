@@ -24,7 +24,12 @@ public sealed interface TwoSided {
    * @param values all that the relations read
    */
   record Related(
-      int first, Steps firstGuard, int second, Steps secondGuard, List<Formula> relations, List<Steps> values)
+      int first,
+      Steps firstGuard,
+      int second,
+      Steps secondGuard,
+      List<Formula> relations,
+      List<Steps> values)
       implements TwoSided {}
 
   /** Empty if the conjunction has some other shape. */

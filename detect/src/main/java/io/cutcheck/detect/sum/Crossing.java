@@ -30,7 +30,8 @@ public final class Crossing {
     int[] meet = new int[one.length];
     Arrays.setAll(meet, process -> Math.min(one[process], other[process]));
     long[] weights = linear.weights(order.events());
-    return upTo(order, linear, weights, meet, one).or(() -> upTo(order, linear, weights, meet, other));
+    return upTo(order, linear, weights, meet, one)
+        .or(() -> upTo(order, linear, weights, meet, other));
   }
 
   private static Optional<int[]> upTo(

@@ -55,7 +55,8 @@ public final class Sums {
     LongArrayList amounts = new LongArrayList();
     for (int event = 0; event < events.count(); event++) {
       for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
-        if (flow.alongEdge(edge) > 0 && events.processOf(needs.target(edge)) != events.processOf(event)) {
+        if (flow.alongEdge(edge) > 0
+            && events.processOf(needs.target(edge)) != events.processOf(event)) {
           from.add(event);
           to.add(needs.target(edge));
           amounts.add(flow.alongEdge(edge));

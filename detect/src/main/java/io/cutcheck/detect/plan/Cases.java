@@ -1,0 +1,93 @@
+package io.cutcheck.detect.plan;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.Formulas;
+import io.cutcheck.detect.pair.Intervals;
+import io.cutcheck.detect.pair.TwoSided;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The disjuncts of a formula, sorted by what can decide them together. A small conjunction is
+ * multiplied out where that leaves pairs, so that nested aggregates come to the same as {@code
+ * pairs}.
+ */
+final class Cases {
+  private static final int MOST_PARTS = 4;
+  private static final long MOST_PRODUCTS = 600_000;
+
+  final List<Formula> single = new ArrayList<>();
+  final List<TwoSided> twoSided = new ArrayList<>();
+  final List<Formula> twoSidedFormulas = new ArrayList<>();
+  final List<Formula> others = new ArrayList<>();
+  private final Workbench bench;
+
+  Cases(Formula formula, Workbench bench) {
+    this.bench = bench;
+    add(formula);
+  }
+
+  private void add(Formula formula) {
+    if (formula instanceof Formula.Any(List<Formula> parts)) {
+      parts.forEach(this::add);
+    } else if (Intervals.canHold(formula)) {
+      single.add(formula);
+    } else if (isWorthMultiplying(formula)) {
+      List<Formula> parts = Formulas.conjuncts(formula);
+      split(parts, firstDisjunction(parts), bench.formulas).forEach(this::add);
+    } else if (!Formula.FALSE.equals(formula)) {
+      Optional<TwoSided> pair = TwoSided.of(formula, bench.formulas, bench.linears);
+      pair.ifPresent(twoSided::add);
+      (pair.isPresent() ? twoSidedFormulas : others).add(formula);
+    }
+  }
+
+  /** The conjunctions that come from choosing one disjunct of the part at this place. */
+  static List<Formula> split(List<Formula> parts, int place, Formulas formulas) {
+    List<Formula> chosen = new ArrayList<>(parts);
+    List<Formula> cases = new ArrayList<>();
+    for (Formula disjunct : Formulas.disjuncts(parts.get(place))) {
+      chosen.set(place, disjunct);
+      cases.add(formulas.all(chosen));
+    }
+    return cases;
+  }
+
+  static int firstDisjunction(List<Formula> parts) {
+    int place = 0;
+    while (place < parts.size() && !(parts.get(place) instanceof Formula.Any)) {
+      place++;
+    }
+    return place;
+  }
+
+  /** How many conjunctions the parts give when multiplied out once. */
+  static double products(List<Formula> parts) {
+    double products = 1;
+    for (Formula part : parts) {
+      products *= Formulas.disjuncts(part).size();
+    }
+    return products;
+  }
+
+  /** Judges by the product of the first disjuncts: an aggregate's are all of one shape. */
+  private boolean isWorthMultiplying(Formula formula) {
+    if (!(formula instanceof Formula.All(List<Formula> parts))
+        || parts.size() > MOST_PARTS
+        || firstDisjunction(parts) == parts.size()
+        || products(parts) > MOST_PRODUCTS
+        || twoSided.size() + others.size() > 2 * MOST_PRODUCTS) {
+      return false;
+    }
+    return isTwoSided(parts.stream().map(part -> Formulas.disjuncts(part).getFirst()).toList())
+        && parts.stream().filter(Formula.Any.class::isInstance).count() <= 2;
+  }
+
+  private boolean isTwoSided(List<Formula> parts) {
+    Formula product = bench.formulas.all(parts);
+    return Intervals.canHold(product)
+        || product instanceof Formula.Truth
+        || TwoSided.of(product, bench.formulas, bench.linears).isPresent();
+  }
+}

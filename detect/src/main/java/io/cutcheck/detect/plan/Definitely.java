@@ -1,0 +1,178 @@
+package io.cutcheck.detect.plan;
+
+import io.cutcheck.detect.Decision;
+import io.cutcheck.detect.formula.Flight;
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.Formulas;
+import io.cutcheck.detect.formula.Linear;
+import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.interval.Overlap;
+import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.search.Trials;
+import io.cutcheck.detect.sum.Crossing;
+import io.cutcheck.query.Relation;
+import io.cutcheck.query.Schedule;
+import io.cutcheck.query.proof.Gate;
+import io.cutcheck.query.proof.Proof;
+import io.cutcheck.trace.Messages;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Plans {@code definitely} on a whole run: the direct cases (Charron-Bost et al. 1995), and what a
+ * weaker or a stronger conjunction of local conditions implies. A stable predicate needs no case of
+ * its own: it is true at the end, or else never possible.
+ */
+final class Definitely {
+  private static final int MOST_DISJUNCTS_TRIED = 20_000;
+
+  private final Order order;
+  private final Workbench bench;
+  private final Formula bound;
+  private final Formula formula;
+
+  /** The same predicate as it was bound, which is the smaller, and as normalised. */
+  Definitely(Order order, Workbench bench, Formula bound, Formula normalised) {
+    this.order = order;
+    this.bench = bench;
+    this.bound = bound;
+    this.formula = normalised;
+  }
+
+  static Optional<Decision> atEitherEnd(Order order, Workbench bench, Formula formula) {
+    for (int[] end : List.of(order.least(), order.greatest())) {
+      if (bench.isTrue(formula, end)) {
+        return Optional.of(new Decision.Held(Method.ENDS.toString(), end));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The formula is false at both ends. */
+  Optional<Decision> decide() {
+    return byLocalParts()
+        .or(() -> firstPresent(Formulas.disjuncts(formula), this::byOneInterval))
+        .or(this::byCrossing)
+        .or(this::byPossibly);
+  }
+
+  private Optional<Decision> byLocalParts() {
+    List<Formula> parts = Formulas.conjuncts(formula);
+    List<Steps> locals = localsOf(parts);
+    if (locals.isEmpty()) {
+      return Optional.empty();
+    }
+    Decision decision = overlap(locals);
+    return decision instanceof Decision.Avoidable || locals.size() == parts.size()
+        ? Optional.of(decision)
+        : Optional.empty();
+  }
+
+  /** Every schedule passes each state of a process, and has each message in flight for a while. */
+  private Optional<Decision> byOneInterval(Formula disjunct) {
+    if (disjunct instanceof Formula.Local(Steps holds)) {
+      return Optional.of(overlap(List.of(holds)));
+    }
+    if (disjunct instanceof Formula.Compare(Relation relation, Flight flight, Term.Constant least)
+        && relation == Relation.AT_LEAST
+        && flight.lightest() > 0) {
+      return IntStream.range(0, flight.size())
+          .filter(entry -> flight.weight(entry) >= least.value())
+          .mapToObj(entry -> whileInFlight(flight.message(entry)))
+          .findFirst();
+    }
+    return Optional.empty();
+  }
+
+  private Decision whileInFlight(int message) {
+    Messages messages = bench.trace.messages();
+    int receive = messages.receiveEvent(message);
+    List<Integer> before = receive == Messages.LOST ? List.of() : List.of(receive);
+    return through(Method.LOCAL, new Gate(List.of(messages.sendEvent(message)), before));
+  }
+
+  private Optional<Decision> byCrossing() {
+    int[] first = order.least();
+    int[] last = order.greatest();
+    return bench
+        .linears
+        .of(formula)
+        .filter(Linear::exact)
+        .filter(sum -> sum.sumAt(first) < sum.bound() != sum.sumAt(last) < sum.bound())
+        .filter(Crossing::hasUnitSteps)
+        .flatMap(sum -> Crossing.between(order, sum, first, last))
+        .map(cut -> new Decision.Held(Method.SUM.toString(), cut));
+  }
+
+  private Optional<Decision> byPossibly() {
+    Finding finding = new Possibly(order, bench).find(formula);
+    if (finding instanceof Finding.Refuted refuted) {
+      return Optional.of(
+          new Decision.Avoidable(Method.names(refuted.methods()), this::anySchedule));
+    }
+    Trials trials = new Trials(order, bound);
+    Sufficient sufficient = new Sufficient(bench);
+    Optional<int[]> witness =
+        finding instanceof Finding.Witness found ? Optional.of(found.cut()) : Optional.empty();
+    return trials
+        .avoid()
+        .map(Decision.class::cast)
+        .or(
+            () ->
+                firstPresent(Formulas.disjuncts(formula), part -> implied(sufficient.atBest(part))))
+        .or(() -> witness.flatMap(cut -> implied(sufficient.asAt(cut, formula))))
+        .or(
+            () ->
+                trials.witness().flatMap(met -> implied(sufficient.asAt(met.witness(), formula))));
+  }
+
+  private Optional<Decision> implied(Formula stronger) {
+    List<Steps> locals = localsOf(Formulas.conjuncts(stronger));
+    return locals.isEmpty()
+        ? Optional.empty()
+        : Optional.of(overlap(locals)).filter(Decision.Held.class::isInstance);
+  }
+
+  private Decision overlap(List<Steps> locals) {
+    bench.spend(1);
+    Method method = locals.size() == 1 ? Method.LOCAL : Method.INTERVAL;
+    return switch (Overlap.of(order, locals)) {
+      case Overlap.Unavoidable(Gate gate) -> through(method, gate);
+      case Overlap.Avoided avoided -> new Decision.Avoidable(method.toString(), avoided.schedule());
+    };
+  }
+
+  private Decision through(Method method, Gate gate) {
+    int[] cut = order.leastCutWith(gate.after().stream().mapToInt(Integer::intValue).toArray());
+    return new Decision.Held(method.toString(), cut, () -> Proof.byGate(gate));
+  }
+
+  private Schedule anySchedule() {
+    Schedule.Builder schedule = new Schedule.Builder();
+    for (int rank = 0; rank < order.openCount(); rank++) {
+      schedule.run(order.events().processOf(order.eventAt(rank)), 1);
+    }
+    return schedule.build();
+  }
+
+  private Optional<Decision> firstPresent(
+      List<Formula> parts, Function<Formula, Optional<Decision>> attempt) {
+    for (int i = 0; i < Math.min(parts.size(), MOST_DISJUNCTS_TRIED) && !bench.isSpent(); i++) {
+      Optional<Decision> decision = attempt.apply(parts.get(i));
+      if (decision.isPresent()) {
+        return decision;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static List<Steps> localsOf(List<Formula> parts) {
+    return parts.stream()
+        .filter(Formula.Local.class::isInstance)
+        .map(part -> ((Formula.Local) part).holds())
+        .toList();
+  }
+}

@@ -1,0 +1,41 @@
+package io.cutcheck.detect.plan;
+
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The ways to decide a query short of a search, each with what it does. */
+enum Method {
+  SLICE("keeps only the cuts at which the regular part is true"),
+  BOUNDS("looks at which values occur in this run, in whatever order"),
+  ENDS("looks at the start and the end, which every schedule passes"),
+  LOCAL("looks at each state of each process, and at each message, alone"),
+  LINEAR("moves each process past the states that can't be part of a true cut"),
+  CHAIN("checks that each interval ends before the next begins"),
+  PAIR("compares every two intervals that can hold at once"),
+  SUM("bounds the sum at all consistent cuts by a flow"),
+  INTERVAL("looks for true intervals, one a process, that overlap in every schedule"),
+  SCHEDULE("tries a few schedules");
+
+  final String what;
+
+  Method(String what) {
+    this.what = what;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  static String names(Set<Method> methods) {
+    return methods.stream().sorted().map(Method::toString).collect(Collectors.joining("+"));
+  }
+
+  static String coverage(Set<Method> methods) {
+    return methods.stream()
+        .sorted()
+        .map(method -> method + " " + method.what)
+        .collect(Collectors.joining("; ", "all cuts: ", ""));
+  }
+}

@@ -1,0 +1,105 @@
+package io.cutcheck.detect.plan;
+
+import io.cutcheck.detect.Decision;
+import io.cutcheck.detect.bind.Binder;
+import io.cutcheck.detect.formula.Allowance;
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.search.Trials;
+import io.cutcheck.detect.sum.Sums;
+import io.cutcheck.query.Modality;
+import io.cutcheck.query.Query;
+import io.cutcheck.query.proof.Proof;
+import io.cutcheck.trace.Trace;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * Takes a query as far as the fast methods go. A plan depends on the run and the query alone: what
+ * is kept from one query to the next saves time and changes nothing.
+ */
+public final class Planner {
+  private final Trace trace;
+  private final Order order;
+  private final Sums sums = new Sums();
+
+  public Planner(Trace trace) {
+    this.trace = trace;
+    this.order = Order.of(trace);
+  }
+
+  public synchronized Plan plan(Query query) {
+    return plan(query, new Workbench(trace, sums, false));
+  }
+
+  private Plan plan(Query query, Workbench bench) {
+    Formula bound;
+    try {
+      bound = Binder.bind(query.predicate(), trace, bench.formulas);
+    } catch (Allowance.Exceeded _) {
+      return new Plan.TooLarge();
+    }
+    try {
+      return query.modality() == Modality.POSSIBLY
+          ? possibly(query, bound, bench)
+          : definitely(bound, bench);
+    } catch (Allowance.Exceeded _) {
+      return leftOver(query.modality(), order, bound, "it has too many separate cases");
+    }
+  }
+
+  private Plan possibly(Query query, Formula bound, Workbench bench) {
+    return switch (new Possibly(order, bench).find(bench.normaliser.normalise(bound))) {
+      case Finding.Witness witness ->
+          new Plan.Decided(new Decision.Held(Method.names(witness.methods()), witness.cut()));
+      case Finding.Refuted refuted ->
+          new Plan.Decided(
+              new Decision.NeverHeld(
+                  Method.names(refuted.methods()),
+                  Method.coverage(refuted.methods()),
+                  () -> refuted.methods().contains(Method.SUM) ? flowsOf(query) : Proof.UNAIDED));
+      case Finding.Open(Order within, Formula left, String obstacle) -> {
+        // Normalising can square a formula's size, and a search pays for size at every cut.
+        boolean grew = Size.of(left) > 2 * Size.of(bound);
+        yield leftOver(Modality.POSSIBLY, within, grew ? bound : left, obstacle);
+      }
+    };
+  }
+
+  private Plan definitely(Formula bound, Workbench bench) {
+    return Definitely.atEitherEnd(order, bench, bound)
+        .or(() -> new Definitely(order, bench, bound, bench.normaliser.normalise(bound)).decide())
+        .<Plan>map(Plan.Decided::new)
+        .orElse(
+            new Plan.NeedsSearch(
+                order,
+                bound,
+                "it is no conjunction of local conditions, and none of the schedules tried avoids"
+                    + " it"));
+  }
+
+  private static Plan leftOver(Modality modality, Order within, Formula formula, String obstacle) {
+    Trials trials = new Trials(within, formula);
+    Optional<? extends Decision> tried =
+        modality == Modality.POSSIBLY ? trials.witness() : trials.avoid();
+    return tried.isPresent()
+        ? new Plan.Decided(tried.get())
+        : new Plan.NeedsSearch(within, formula, obstacle);
+  }
+
+  /** A line for each of the methods that a decision names. */
+  public static List<String> describe(String methods) {
+    return Arrays.stream(methods.split("\\+"))
+        .map(name -> name + ": " + Method.valueOf(name.toUpperCase(Locale.ROOT)).what)
+        .toList();
+  }
+
+  /** Plans the query again, and this time keeps the flows. */
+  public synchronized Proof flowsOf(Query query) {
+    Workbench bench = new Workbench(trace, sums, true);
+    plan(query, bench);
+    return Proof.byFlows(bench.flows);
+  }
+}

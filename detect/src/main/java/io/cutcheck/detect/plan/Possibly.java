@@ -1,0 +1,174 @@
+package io.cutcheck.detect.plan;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.Formulas;
+import io.cutcheck.detect.linear.Conjunction;
+import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.pair.Intervals;
+import io.cutcheck.detect.pair.Pairs;
+import io.cutcheck.detect.pair.TwoSided;
+import io.cutcheck.detect.plan.Finding.Open;
+import io.cutcheck.detect.plan.Finding.Refuted;
+import io.cutcheck.detect.plan.Finding.Witness;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Plans {@code possibly} on one order, for normalised formulas. It distributes over {@code or}; a
+ * conjunction is narrowed by its linear parts, then decided on the slice of its regular parts.
+ */
+final class Possibly {
+  private static final int MOST_PARTS_TRIED_ALONE = 8;
+  private static final int MOST_SPLIT_CASES = 4096;
+  private static final int PASSES_PER_SLICE = 10;
+
+  private final Order order;
+  private final Workbench bench;
+  private final Map<Formula, Finding> partsAlone = new IdentityHashMap<>();
+
+  Possibly(Order order, Workbench bench) {
+    this.order = order;
+    this.bench = bench;
+  }
+
+  Finding find(Formula formula) {
+    if (formula instanceof Formula.Truth(boolean value)) {
+      return value ? Finding.witness(Method.BOUNDS, order.least()) : Finding.refuted(Method.BOUNDS);
+    }
+    Cases cases = new Cases(formula, bench);
+    List<Supplier<Finding>> attempts = new ArrayList<>();
+    if (!cases.single.isEmpty()) {
+      attempts.add(() -> anyInterval(cases.single));
+    }
+    if (cases.twoSided.size() > 1) {
+      attempts.add(() -> pairs(cases.twoSided, () -> bench.formulas.any(cases.twoSidedFormulas)));
+    } else {
+      cases.others.addAll(0, cases.twoSidedFormulas);
+    }
+    cases.others.forEach(conjunction -> attempts.add(() -> conjunction(conjunction)));
+    return anyOf(attempts, formula);
+  }
+
+  /** The finding for a formula that is true exactly where one of the attempted cases is. */
+  private Finding anyOf(List<Supplier<Finding>> attempts, Formula whole) {
+    Set<Method> methods = EnumSet.noneOf(Method.class);
+    Open open = null;
+    for (Supplier<Finding> attempt : attempts) {
+      if (bench.isSpent()) {
+        return new Open(order, whole, "it has too many separate cases");
+      }
+      switch (attempt.get()) {
+        case Witness witness -> {
+          return witness;
+        }
+        case Refuted refuted -> methods.addAll(refuted.methods());
+        case Open next -> open = open == null ? next : new Open(order, whole, open.obstacle());
+      }
+    }
+    return open != null
+        ? open
+        : methods.isEmpty() ? Finding.refuted(Method.BOUNDS) : new Refuted(methods);
+  }
+
+  private Finding anyInterval(List<Formula> conditions) {
+    Intervals intervals = new Intervals(order);
+    conditions.forEach(intervals::add);
+    return Finding.of(Method.LOCAL, intervals.earliestCut());
+  }
+
+  private Finding pairs(List<TwoSided> cases, Supplier<Formula> whole) {
+    bench.spend(2);
+    return switch (new Pairs(order, bench.formulas).find(cases)) {
+      case Pairs.Found(int[] cut) -> Finding.witness(Method.PAIR, cut);
+      case Pairs.Absent.BY_CHAIN -> Finding.refuted(Method.CHAIN);
+      case Pairs.Absent.BY_SWEEP -> Finding.refuted(Method.PAIR);
+      case Pairs.Absent.NOT_KNOWN ->
+          new Open(order, whole.get(), "it relates values of which too many can occur at once");
+    };
+  }
+
+  private Finding conjunction(Formula formula) {
+    if (formula instanceof Formula.Truth) {
+      return find(formula);
+    }
+    Conjunction conjunction = new Conjunction(Formulas.conjuncts(formula), order, bench.linears);
+    int[] least = order.least();
+    if (conjunction.hasLinearParts()) {
+      bench.spend(1);
+      Optional<int[]> cut = conjunction.leastCut();
+      if (cut.isEmpty() || bench.isTrue(formula, cut.get())) {
+        return Finding.of(Method.LINEAR, cut);
+      }
+      least = cut.get();
+    }
+    Optional<TwoSided> twoSided = TwoSided.of(formula, bench.formulas, bench.linears);
+    if (twoSided.isPresent()) {
+      return pairs(List.of(twoSided.get()), () -> formula);
+    }
+    if (conjunction.hasPostLinearParts()) {
+      bench.spend(1);
+      Optional<int[]> cut = conjunction.greatestCut();
+      if (cut.isEmpty() || bench.isTrue(formula, cut.get())) {
+        return Finding.of(Method.LINEAR, cut);
+      }
+    }
+    return formula instanceof Formula.Compare comparison
+        ? new Comparisons(order, bench, this).find(comparison)
+        : severalParts(formula, conjunction, least);
+  }
+
+  private Finding severalParts(Formula formula, Conjunction conjunction, int[] least) {
+    List<Formula> parts = conjunction.irregularParts();
+    Optional<Finding> settled = byOnePart(formula, parts);
+    if (settled.isPresent()) {
+      return settled.get();
+    }
+    if (conjunction.hasRegularParts()) {
+      bench.spend(PASSES_PER_SLICE);
+      Order slice = conjunction.slice(least).orElseThrow();
+      return new Possibly(slice, bench).find(bench.formulas.all(parts)).onSlice();
+    }
+    int place = Cases.firstDisjunction(parts);
+    if (place == parts.size() || Cases.products(parts) > MOST_SPLIT_CASES) {
+      return new Open(
+          order, formula, "it joins several conditions that are not regular with \"and\"");
+    }
+    List<Supplier<Finding>> attempts = new ArrayList<>();
+    Cases.split(parts, place, bench.formulas).forEach(choice -> attempts.add(() -> find(choice)));
+    return anyOf(attempts, formula);
+  }
+
+  /** A part that is never true refutes the whole, and a part's witness may do for the whole. */
+  private Optional<Finding> byOnePart(Formula whole, List<Formula> parts) {
+    List<Formula> weaker =
+        new ArrayList<>(parts.subList(0, Math.min(parts.size(), MOST_PARTS_TRIED_ALONE)));
+    List<Formula> intervals = weaker.stream().filter(Possibly::isUnionOfIntervals).toList();
+    for (int i = 0; i < intervals.size() && Formulas.conjuncts(whole).size() > 2; i++) {
+      for (Formula other : intervals.subList(0, i)) {
+        weaker.add(bench.formulas.and(other, intervals.get(i)));
+      }
+    }
+    for (Formula part : weaker) {
+      Finding finding = partsAlone.get(part);
+      if (finding == null) {
+        finding = find(part);
+        partsAlone.put(part, finding);
+      }
+      if (finding instanceof Refuted
+          || finding instanceof Witness witness && bench.isTrue(whole, witness.cut())) {
+        return Optional.of(finding);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isUnionOfIntervals(Formula formula) {
+    return Formulas.disjuncts(formula).stream().allMatch(Intervals::canHold);
+  }
+}

@@ -1,0 +1,75 @@
+package io.cutcheck.detect.plan;
+
+import io.cutcheck.detect.formula.Footprint;
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.Formulas;
+import io.cutcheck.detect.formula.Linear;
+import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.query.Relation;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+
+/**
+ * Conjunctions of local conditions that imply a formula. If one of them is unavoidable, so is the
+ * formula. Where there is none to offer, the answer is false, which implies everything.
+ */
+final class Sufficient {
+  private static final int MOST_PARTS = 20_000;
+
+  private final Workbench bench;
+  private final Formulas formulas;
+
+  Sufficient(Workbench bench) {
+    this.bench = bench;
+    this.formulas = bench.formulas;
+  }
+
+  /** Every process does at least as well as it does at this cut, where the formula is true. */
+  Formula asAt(int[] cut, Formula formula) {
+    return switch (formula) {
+      case Formula.Truth _, Formula.Local _ -> formula;
+      case Formula.All(List<Formula> parts) ->
+          formulas.all(parts.stream().map(part -> asAt(cut, part)).toList());
+      case Formula.Any(List<Formula> parts) ->
+          asAt(
+              cut,
+              parts.stream().filter(part -> bench.isTrue(part, cut)).findFirst().orElseThrow());
+      case Formula.Compare _ -> {
+        ToLongFunction<Steps> value = steps -> steps.valueAt(cut[steps.process()]);
+        Optional<Linear> linear = bench.linears.of(formula);
+        yield linear.isPresent()
+            ? each(
+                linear.get().parts(),
+                linear.get().exact() ? Relation.EQUAL : Relation.AT_LEAST,
+                value)
+            : Footprint.of(formula, MOST_PARTS)
+                .map(read -> each(read, Relation.EQUAL, value))
+                .orElse(Formula.FALSE);
+      }
+    };
+  }
+
+  /** Every process does its best, as at a barrier that a count asks most of them to reach. */
+  Formula atBest(Formula formula) {
+    if (formula instanceof Formula.Local) {
+      return formula;
+    }
+    if (formula instanceof Formula.All(List<Formula> parts)) {
+      return formulas.all(parts.stream().map(this::atBest).toList());
+    }
+    return bench
+        .linears
+        .of(formula)
+        .filter(linear -> !linear.exact() && linear.ceiling() >= linear.bound())
+        .map(linear -> each(linear.parts(), Relation.AT_LEAST, steps -> steps.range().greatest()))
+        .orElse(Formula.FALSE);
+  }
+
+  private Formula each(List<Steps> values, Relation relation, ToLongFunction<Steps> bound) {
+    return formulas.all(
+        values.stream()
+            .map(steps -> formulas.compare(relation, steps, bound.applyAsLong(steps)))
+            .toList());
+  }
+}

@@ -1,0 +1,49 @@
+package io.cutcheck.detect.plan;
+
+import io.cutcheck.detect.formula.Evaluation;
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.Formulas;
+import io.cutcheck.detect.formula.Linears;
+import io.cutcheck.detect.sum.Sums;
+import io.cutcheck.query.proof.Flow;
+import io.cutcheck.trace.Trace;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What the planning of one query works with, and how much it may still try. */
+final class Workbench {
+  /** In passes over the run: enough for a linear method or a flow for each of 512 processes. */
+  private static final int MOST_PASSES = 6_000;
+
+  final Trace trace;
+  final Sums sums;
+  final Formulas formulas = new Formulas();
+  final Linears linears;
+  final Normaliser normaliser = new Normaliser(formulas);
+
+  /** Flows are large, so they are collected only when a proof is wanted. */
+  final boolean proving;
+
+  final List<Flow> flows = new ArrayList<>();
+  private int passes;
+
+  Workbench(Trace trace, Sums sums, boolean proving) {
+    this.trace = trace;
+    this.sums = sums;
+    this.proving = proving;
+    this.linears = new Linears(trace, formulas);
+  }
+
+  void spend(int count) {
+    passes += count;
+  }
+
+  /** Once this is so, no more cases are taken up; they are left to the search. */
+  boolean isSpent() {
+    return passes > MOST_PASSES;
+  }
+
+  boolean isTrue(Formula formula, int[] cut) {
+    return new Evaluation(trace, cut).isTrue(formula);
+  }
+}

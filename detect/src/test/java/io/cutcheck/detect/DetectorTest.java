@@ -1,0 +1,108 @@
+package io.cutcheck.detect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.detect.search.Search;
+import io.cutcheck.detect.search.Workers;
+import io.cutcheck.query.Modality;
+import io.cutcheck.query.Queries;
+import io.cutcheck.query.Query;
+import io.cutcheck.query.Status;
+import io.cutcheck.testkit.BruteForce;
+import io.cutcheck.testkit.QueryClass;
+import io.cutcheck.testkit.RandomQueries;
+import io.cutcheck.testkit.RandomRun;
+import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.trace.Trace;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every method against brute force, with counts that show it was the one that answered. */
+class DetectorTest {
+  private static final long FIRST_SEED = Long.getLong("seed", 0);
+  private static final long RUNS = Long.getLong("runs", 900);
+  private static final int QUERIES_PER_RUN = 12;
+  private static final int OFTEN = 10;
+
+  @ParameterizedTest
+  @CsvSource({
+    "LOCAL, local held; bounds never_held",
+    "CONJUNCTIVE, linear held; linear never_held",
+    "LINEAR, linear held; linear never_held",
+    "DISJUNCTIVE, linear held; linear never_held",
+    "TWO_INTERVALS, chain held; chain never_held; pair held",
+    "PAIR, pair held; pair never_held",
+    "SUM, sum held; sum never_held",
+    "SUM_EQUALS, sum held; sum never_held",
+    "SLICED, slice+sum held; slice+sum never_held; slice+pair held; slice+pair never_held",
+    "DEFINITELY_CONJUNCTIVE, interval held; interval avoidable",
+    "DEFINITELY_DISJUNCTIVE, local held; ends held",
+    "DEFINITELY_STABLE, ends held; bounds avoidable",
+    "SEARCH, search never_held; schedule held; schedule avoidable"
+  })
+  void eachClassIsDecidedRightlyByItsMethod(QueryClass kind, String answers) {
+    Map<String, Integer> counts = compareWithBruteForce(queries -> queries.next(kind));
+    if (Boolean.getBoolean("counts")) {
+      System.out.println(kind + " " + counts);
+    }
+    for (String answer : answers.split("; ")) {
+      assertThat(counts.getOrDefault(answer, 0))
+          .as("%s in %s", answer, counts)
+          .isGreaterThan(OFTEN);
+    }
+  }
+
+  @Test
+  void anyQueryIsDecidedRightly() {
+    assertThat(compareWithBruteForce(RandomQueries::next)).hasSizeGreaterThan(15);
+  }
+
+  private static Map<String, Integer> compareWithBruteForce(Function<RandomQueries, String> next) {
+    Map<String, Integer> counts = new ConcurrentSkipListMap<>();
+    LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
+        .parallel()
+        .forEach(
+            seed -> {
+              RandomRun run = seed % 3 == 0 ? RandomRuns.small(seed) : RandomRuns.tiny(seed);
+              Trace trace = run.trace();
+              BruteForce truth = new BruteForce(trace);
+              Detector detector = new Detector(trace);
+              RandomQueries queries = new RandomQueries(seed);
+              for (int i = 0; i < QUERIES_PER_RUN; i++) {
+                Query query = Queries.parse(next.apply(queries));
+                try {
+                  counts.merge(compare(detector, truth, query), 1, Integer::sum);
+                } catch (RuntimeException | AssertionError failure) {
+                  throw new AssertionError(run + ": " + query.text() + ": " + failure, failure);
+                }
+              }
+            });
+    return counts;
+  }
+
+  /** Returns the method and the status. */
+  static String compare(Detector detector, BruteForce truth, Query query) {
+    Decision decision = detector.decide(query, Search.DEFAULT_BUDGET, Workers.inline());
+    Status status = truth.status(query);
+    switch (decision) {
+      case Decision.Held held -> {
+        assertThat(status).as(held.method()).isEqualTo(Status.HELD);
+        assertThat(truth.isWitness(query, held.witness())).as(held.method()).isTrue();
+      }
+      case Decision.NeverHeld never ->
+          assertThat(status).as(never.method()).isEqualTo(Status.NEVER_HELD);
+      case Decision.Avoidable avoidable -> {
+        assertThat(query.modality()).isEqualTo(Modality.DEFINITELY);
+        assertThat(truth.avoids(query, avoidable.schedule().get())).as(avoidable.method()).isTrue();
+      }
+      case Decision.Incomplete incomplete -> throw new AssertionError(incomplete);
+    }
+    return decision.method() + " " + status.name().toLowerCase(Locale.ROOT);
+  }
+}
