@@ -1,22 +1,153 @@
 package io.cutcheck.verify;
 
+import com.fasterxml.jackson.core.JsonParser;
+import io.cutcheck.query.Json;
+import io.cutcheck.query.Modality;
+import io.cutcheck.query.Outcome;
+import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
+import io.cutcheck.query.QueryError;
+import io.cutcheck.query.Status;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.query.proof.Gap;
+import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.plain.Witness;
+import io.cutcheck.verify.rules.Order;
+import io.cutcheck.verify.run.BadLogs;
+import io.cutcheck.verify.run.LogFiles;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.TraceRun;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Optional;
 
-/** Checks evidence about one run. Queries must fit the run. Safe to share between threads. */
+/** The independent checker, for one run. Safe to share between threads. */
 public final class Verifier {
+  /** The key of a verdict's proof. */
+  public static final String PROOF = "proof";
+
+  /** The work that one verdict may take before it is published: some ten seconds. */
+  private static final long STEPS = 1_500_000_000;
+
+  /** A proof that was whole when it was published gets this much more, as the readers differ. */
+  private static final int MARGIN = 4;
+
+  /** A verdict without a proof gets this much less, since more rarely helps. */
+  private static final int UNAIDED_SHARE = 4;
+
   private final Run run;
+  private final Order order;
+  private final long steps;
+
+  /** What the checker found before publishing, and the proof with any gap written into it. */
+  public record Certificate(Finding finding, Proof proof) {}
 
   public Verifier(Trace trace) {
-    this.run = new TraceRun(trace);
+    this(new TraceRun(trace), STEPS);
   }
 
-  /** Why this is not a consistent cut at which the predicate is true, or nothing if it is one. */
+  Verifier(Run run, long steps) {
+    this.run = run;
+    this.order = new Order(run);
+    this.steps = steps;
+  }
+
+  /** Reads the raw logs with the checker's own reader. */
+  public static Verifier ofLogs(Path folderOrTar) throws IOException, BadLogs {
+    return new Verifier(LogFiles.read(folderOrTar), STEPS);
+  }
+
+  public int processes() {
+    return run.processes();
+  }
+
+  public int events() {
+    return run.events();
+  }
+
+  /** Whether a verdict with this status carries a proof, where proofs are asked for. */
+  public static boolean needsProof(Query query, Status status) {
+    return status == Status.NEVER_HELD || status == Status.HELD && query.modality() == Modality.DEFINITELY;
+  }
+
+  /** Why this is no consistent cut at which the predicate is true. The query must fit the run. */
   public Optional<String> witnessFault(Query query, int[] cut) {
     return Witness.fault(query.predicate(), run, cut);
+  }
+
+  /** Checks an outcome that is about to be published. The query must fit the run. */
+  public Certificate certify(Query query, Outcome outcome, Proof proof) {
+    Finding finding = new Examination(run, order, query, proof, steps).of(outcome);
+    return finding.isOpen() && needsProof(query, outcome.status())
+        ? new Certificate(finding, proof.admitting(new Gap(Claims.digest(run, query), finding.note())))
+        : new Certificate(finding, proof);
+  }
+
+  /**
+   * Checks a published verdict, trusting nothing in it.
+   *
+   * @param withProofs whether its report was made with proofs, so that none may be missing
+   */
+  public Finding verify(Verdict verdict, boolean withProofs) {
+    if (!verdict.status().isDecided()) {
+      return Finding.unconfirmed("it is " + verdict.status().word() + ", so there is nothing to confirm");
+    }
+    Query query;
+    Optional<Proof> proof;
+    try {
+      query = Queries.parse(verdict.query());
+      proof = proofOf(verdict);
+    } catch (QueryError | IOException e) {
+      return Finding.refused(e.getMessage().lines().findFirst().orElse("unreadable"));
+    }
+    Mentions mentions = new Mentions(query.predicate());
+    Optional<String> stranger = mentions.missingProcess(run);
+    if (stranger.isPresent()) {
+      return Finding.refused("the query is invalid: the run has no process " + Json.quote(stranger.get()));
+    }
+    if (withProofs && proof.isEmpty() && needsProof(query, verdict.status())) {
+      return Finding.refused("its proof is missing");
+    }
+    if (withProofs && verdict.outcome() instanceof Outcome.Avoidable it && it.schedule().isEmpty()) {
+      return Finding.refused("its schedule is missing");
+    }
+    Finding finding = verify(query, verdict.outcome(), proof);
+    return mentions
+        .missingValue(run)
+        .filter(_ -> finding.level() == Finding.Level.IN_FULL)
+        .map(name -> Finding.inPart("taken on trust that the suite declares " + Json.quote(name) + " unset"))
+        .orElse(finding);
+  }
+
+  private Finding verify(Query query, Outcome outcome, Optional<Proof> given) {
+    Proof proof = given.orElse(Proof.UNAIDED);
+    if (proof.gap() != null && !proof.gap().claim().equals(Claims.digest(run, query))) {
+      return Finding.refused("its proof was made for another query or another run");
+    }
+    boolean promised =
+        outcome instanceof Outcome.Avoidable it ? it.schedule().isPresent() : given.isPresent();
+    long allowed = !promised ? steps / UNAIDED_SHARE : proof.gap() == null ? steps * MARGIN : steps;
+    Finding finding = new Examination(run, order, query, proof, allowed).of(outcome);
+    if (!finding.isOpen() || given.isEmpty() || !needsProof(query, outcome.status())) {
+      return finding;
+    }
+    if (proof.gap() == null) {
+      return Finding.refused("its proof does not establish it: " + finding.note());
+    }
+    return finding.level() == Finding.Level.IN_PART
+        ? finding
+        : Finding.inPart("the rest is taken on trust, as its proof admits: " + finding.note());
+  }
+
+  private static Optional<Proof> proofOf(Verdict verdict) throws IOException {
+    Json json = verdict.details().get(PROOF);
+    if (json == null) {
+      return Optional.empty();
+    }
+    try (JsonParser parser = Json.FACTORY.createParser(json.toBytes())) {
+      parser.nextToken();
+      return Optional.of(Proof.read(parser));
+    }
   }
 }

@@ -3,6 +3,9 @@ package io.cutcheck.verify.run;
 import io.cutcheck.query.Glob;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.Optional;
+import io.cutcheck.trace.ValueType;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
@@ -39,6 +42,15 @@ public interface Run {
 
   /** Equal strings, and only they, have equal codes. The empty string has 0. */
   long code(String text);
+
+  /** The string with this code. */
+  String text(long code);
+
+  /** Nothing, if no process has the variable. */
+  Optional<ValueType> variableType(String name);
+
+  /** Nothing, if no message has the field. */
+  Optional<ValueType> fieldType(String name);
 
   /** The assignments to one variable in one process, in order; {@code init} is at state 0. */
   interface Assignments {
@@ -94,5 +106,13 @@ public interface Run {
   /** An event as people know it: its process and its number there. */
   default String describe(int event) {
     return names().get(processOf(event)) + " #" + number(event);
+  }
+
+  /** A cut as in a report, cut short if it is long. */
+  default String describe(int[] cut) {
+    int shown = Math.min(cut.length, 8);
+    return IntStream.range(0, shown)
+        .mapToObj(process -> names().get(process) + ": " + cut[process])
+        .collect(Collectors.joining(", ", "{", shown < cut.length ? ", ...}" : "}"));
   }
 }

@@ -6,6 +6,8 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
+import io.cutcheck.trace.ValueType;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
 
@@ -76,6 +78,21 @@ public final class TraceRun implements Run {
     return code != Strings.ABSENT
         ? code
         : foreignCodes.computeIfAbsent(text, _ -> -1L - foreignCodes.size());
+  }
+
+  @Override
+  public String text(long code) {
+    return trace.strings().get(code);
+  }
+
+  @Override
+  public Optional<ValueType> variableType(String name) {
+    return Optional.ofNullable(trace.variables().get(name)).map(Variable::type);
+  }
+
+  @Override
+  public Optional<ValueType> fieldType(String name) {
+    return Optional.ofNullable(trace.fields().get(name)).map(Field::type);
   }
 
   private record Stretch(Variable variable, int offset, int size) implements Assignments {

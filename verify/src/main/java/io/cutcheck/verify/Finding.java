@@ -1,0 +1,56 @@
+package io.cutcheck.verify;
+
+/**
+ * What the checker makes of one verdict.
+ *
+ * @param note what confirmed it, what was taken on trust, or what is wrong
+ */
+public record Finding(Level level, String note) {
+  public enum Level {
+    IN_FULL("confirmed in full"),
+    IN_PART("confirmed in part"),
+    UNCONFIRMED("not confirmed"),
+    /** The verdict is false, or its evidence is wrong or missing. */
+    REFUSED("REFUSED");
+
+    private final String words;
+
+    Level(String words) {
+      this.words = words;
+    }
+
+    public String words() {
+      return words;
+    }
+  }
+
+  static Finding inFull(String note) {
+    return new Finding(Level.IN_FULL, note);
+  }
+
+  static Finding inPart(String note) {
+    return new Finding(Level.IN_PART, note);
+  }
+
+  static Finding unconfirmed(String note) {
+    return new Finding(Level.UNCONFIRMED, note);
+  }
+
+  static Finding refused(String note) {
+    return new Finding(Level.REFUSED, note);
+  }
+
+  public boolean isRefused() {
+    return level == Level.REFUSED;
+  }
+
+  /** Whether the checker neither confirmed it in full nor refused it. */
+  public boolean isOpen() {
+    return level == Level.IN_PART || level == Level.UNCONFIRMED;
+  }
+
+  @Override
+  public String toString() {
+    return level.words() + ": " + note;
+  }
+}

@@ -1,0 +1,96 @@
+package io.cutcheck.verify.rules;
+
+import io.cutcheck.query.proof.Flow;
+import io.cutcheck.verify.term.Effort;
+import io.cutcheck.verify.term.Term;
+import io.cutcheck.verify.term.Term.Constant;
+import io.cutcheck.verify.term.Term.Threshold;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Shows that a term is false at every cut of a box. A case is closed by its bounds, by elimination
+ * or by a flow; otherwise it is split. Given effort enough, this always ends with no case open or
+ * with a cut at which the term is true.
+ */
+final class Refutation {
+  /** Elimination can feed the bounds and they it, a little each time; splitting is then quicker. */
+  private static final int MAX_ROUNDS = 16;
+
+  private final List<Flow> flows;
+  private final Effort effort;
+  private final Splits splits;
+  private final Deque<Case> open = new ArrayDeque<>();
+  private int nextFlow;
+
+  Refutation(List<Flow> flows, Effort effort) {
+    this.flows = flows;
+    this.effort = effort;
+    this.splits = new Splits(effort, !flows.isEmpty());
+  }
+
+  /** A cut of the box at which the term is true, or nothing if there is none. */
+  Optional<int[]> counterexample(Term term, Box box) {
+    open.push(new Case(term, box, true));
+    long closed = 0;
+    try {
+      while (!open.isEmpty()) {
+        Case left = narrow(open.pop()).orElse(null);
+        if (left == null) {
+          closed++;
+        } else if (left.term() instanceof Constant) {
+          return Optional.of(left.box().lower());
+        } else {
+          splits.of(left).reversed().forEach(open::push);
+        }
+      }
+    } catch (Effort.Spent spent) {
+      throw new Effort.Spent(
+          "%s, with %d cases closed and %d open".formatted(spent.getMessage(), closed, open.size() + 1));
+    }
+    return Optional.empty();
+  }
+
+  /** What is left of the case, if no rule closes it. */
+  private Optional<Case> narrow(Case given) {
+    Box box = given.box();
+    Term term = box.restrict(given.term(), effort);
+    for (int round = 1; !(term instanceof Constant); round++) {
+      Slice slice = new Slice(box.run(), term.conjuncts(), effort);
+      long width = box.width();
+      box = slice.isEmpty() ? box : box.within(slice, effort).orElse(null);
+      if (box == null) {
+        return Optional.empty();
+      }
+      term = box.width() == width ? term : box.restrict(term, effort);
+      if (box.width() == width || round == MAX_ROUNDS) {
+        if (given.whole() && fallsShort(term.conjuncts(), box, slice)) {
+          return Optional.empty();
+        }
+        break;
+      }
+    }
+    return term.max() == 0 ? Optional.empty() : Optional.of(new Case(term, box, given.whole()));
+  }
+
+  /** Whether some conjunct is a sum that can't be met, as shown by no flow or by one of the flows. */
+  private boolean fallsShort(List<Term> conjuncts, Box box, Slice slice) {
+    FlowBound bound = new FlowBound(box, slice, conjuncts, effort);
+    for (Term conjunct : conjuncts) {
+      if (conjunct instanceof Threshold threshold && Inequality.of(threshold).isWide()) {
+        Inequality.Weights weights = Inequality.of(threshold).weigh(box.run(), effort);
+        if (bound.refutes(weights, FlowBound.NO_FLOW)) {
+          return true;
+        }
+        for (int tried = 0; tried < flows.size(); tried++) {
+          if (bound.refutes(weights, flows.get(nextFlow++ % flows.size()))) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+}

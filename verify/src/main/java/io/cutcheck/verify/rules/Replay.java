@@ -1,0 +1,100 @@
+package io.cutcheck.verify.rules;
+
+import io.cutcheck.query.Schedule;
+import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.term.Effort;
+import io.cutcheck.verify.term.Restriction;
+import io.cutcheck.verify.term.Term;
+import java.util.Optional;
+
+/**
+ * Checks a schedule. All the cuts of a stretch of it lie between the stretch's two ends, so the
+ * stretch is passed if the predicate's bounds there say false, and is halved otherwise. Each half
+ * gets the term without what can't change in it, so the cost is at most the steps times their
+ * logarithm.
+ */
+public final class Replay {
+  private final Run run;
+  private final int[] steps;
+  private final int[] lower;
+  private final int[] upper;
+  private final Effort effort;
+
+  private Replay(Run run, int[] steps, Effort effort) {
+    this.run = run;
+    this.steps = steps;
+    this.lower = new int[run.processes()];
+    this.upper = run.fullCut();
+    this.effort = effort;
+  }
+
+  /** Why this is not a way from the empty cut to the full one through consistent cuts. */
+  public static Optional<String> fault(Run run, Schedule schedule) {
+    int[] done = new int[run.processes()];
+    int[] stepOf = new int[run.events()];
+    int step = 0;
+    for (int turn = 0; turn < schedule.turns(); turn++) {
+      int process = schedule.process(turn);
+      int length = schedule.length(turn);
+      if (process < 0 || process >= done.length || length < 0 || length > run.length(process) - done[process]) {
+        return Optional.of("turn " + (turn + 1) + " of the schedule runs events that the run lacks");
+      }
+      for (int i = 0; i < length; i++) {
+        stepOf[run.first(process) + done[process]++] = step++;
+      }
+    }
+    if (step < run.events()) {
+      return Optional.of("the schedule runs " + step + " of the " + run.events() + " events");
+    }
+    for (int message = 0; message < run.messages(); message++) {
+      int receive = run.receive(message);
+      if (receive != Run.LOST && stepOf[receive] <= stepOf[run.send(message)]) {
+        return Optional.of(
+            "the schedule runs %s before the send at %s"
+                .formatted(run.describe(receive), run.describe(run.send(message))));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The first cut of a faultless schedule at which the term is true, if there is one. */
+  public static Optional<int[]> firstTrueCut(Term term, Run run, Schedule schedule, Effort effort) {
+    int[] steps = new int[run.events()];
+    for (int turn = 0, step = 0; turn < schedule.turns(); turn++) {
+      for (int i = 0; i < schedule.length(turn); i++) {
+        steps[step++] = schedule.process(turn);
+      }
+    }
+    Replay replay = new Replay(run, steps, effort);
+    return replay.avoids(term, 0, steps.length) ? Optional.empty() : Optional.of(replay.lower);
+  }
+
+  /**
+   * On entry the bounds are the cuts after {@code first} and {@code last} steps. If the term is false
+   * all the way, both end at the latter; otherwise the lower one is where it is true.
+   */
+  private boolean avoids(Term given, int first, int last) {
+    Term term = Restriction.of(given, run, lower, upper, effort);
+    if (term.min() != 0) {
+      return false;
+    }
+    if (term.max() == 0) {
+      move(lower, first, last, 1);
+      return true;
+    }
+    int middle = (first + last) >>> 1;
+    move(upper, middle, last, -1);
+    if (!avoids(term, first, middle)) {
+      return false;
+    }
+    move(lower, middle, middle + 1, 1);
+    move(upper, middle, last, 1);
+    return avoids(term, middle + 1, last);
+  }
+
+  private void move(int[] cut, int first, int last, int direction) {
+    for (int step = first; step < last; step++) {
+      cut[steps[step]] += direction;
+    }
+  }
+}

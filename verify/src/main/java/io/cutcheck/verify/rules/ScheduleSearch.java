@@ -1,0 +1,66 @@
+package io.cutcheck.verify.rules;
+
+import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.term.Effort;
+import io.cutcheck.verify.term.Restriction;
+import io.cutcheck.verify.term.Term;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Looks for a way to the full cut through false cuts (Cooper and Marzullo 1991). Only the order of
+ * the events that can change the term matters, so a step is one of those, with whatever others it
+ * needs, and a set of them stands for its least cut.
+ */
+final class ScheduleSearch {
+  /** In array entries; a cut counts as its processes and some overhead. */
+  private static final long MAX_STORED = 32_000_000;
+
+  private ScheduleSearch() {}
+
+  static boolean canAvoid(Term term, Order order, Effort effort) {
+    Run run = order.run();
+    Changes changes = new Changes(term, Box.whole(order), effort);
+    BitSet relevant = new BitSet();
+    changes.events().forEach(relevant::set);
+    Set<IntArrayList> seen = new HashSet<>();
+    Deque<int[]> open = new ArrayDeque<>();
+    open.push(new int[run.processes()]);
+    while (!open.isEmpty()) {
+      int[] cut = open.pop();
+      if (Restriction.of(term, run, cut, cut, effort).min() != 0) {
+        continue;
+      }
+      // As far as each process can go without an event that matters.
+      int[] limit = run.fullCut();
+      IntArrayList steps = new IntArrayList();
+      for (int process : changes.mentions().keySet()) {
+        int event = relevant.nextSetBit(run.first(process) + cut[process]);
+        if (event >= 0 && run.processOf(event) == process) {
+          limit[process] = run.number(event) - 1;
+          steps.add(event);
+        }
+      }
+      if (steps.isEmpty()) {
+        return true;
+      }
+      for (int event : steps) {
+        limit[run.processOf(event)]++;
+        Optional<Box> next = new Box(order, cut, limit).with(effort, event);
+        limit[run.processOf(event)]--;
+        if (next.isPresent() && seen.add(IntArrayList.wrap(next.get().lower()))) {
+          open.push(next.get().lower());
+        }
+      }
+      if (seen.size() * (run.processes() + 24L) > MAX_STORED) {
+        throw new Effort.Spent("there are too many schedules for the checker to try");
+      }
+    }
+    return false;
+  }
+}
