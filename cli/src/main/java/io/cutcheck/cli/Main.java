@@ -36,6 +36,7 @@ public final class Main {
           CutsCommand.class,
 
           // Verifying
+          VerifyCommand.class,
 
           // Making and importing runs
           GenerateCommand.class,

@@ -50,9 +50,12 @@ final class Examination {
       return switch (outcome) {
         case Outcome.Held held -> held(held.witness(), possibly);
         case Outcome.NeverHeld _ when possibly -> neverHeld();
-        case Outcome.Avoidable it when !possibly -> it.schedule().map(this::replay).orElseGet(this::avoidable);
-        case Outcome.NeverHeld _, Outcome.Avoidable _ -> Finding.refused("no such query has this status");
-        default -> Finding.unconfirmed("it is " + outcome.status().word() + ", which claims nothing");
+        case Outcome.Avoidable it when !possibly ->
+            it.schedule().map(this::replay).orElseGet(this::avoidable);
+        case Outcome.NeverHeld _, Outcome.Avoidable _ ->
+            Finding.refused("no such query has this status");
+        default ->
+            Finding.unconfirmed("it is " + outcome.status().word() + ", which claims nothing");
       };
     } catch (Effort.Spent spent) {
       return unfinished(outcome, spent.getMessage());
@@ -85,7 +88,9 @@ final class Examination {
     } catch (ArithmeticException _) {
       fault = Optional.of("the predicate overflows at the witness");
     }
-    return fault.map(Finding::refused).orElseGet(() -> possibly ? Finding.inFull("by its witness") : unavoidable());
+    return fault
+        .map(Finding::refused)
+        .orElseGet(() -> possibly ? Finding.inFull("by its witness") : unavoidable());
   }
 
   private Finding neverHeld() {
@@ -126,9 +131,10 @@ final class Examination {
     Schedule schedule = turns.build();
     return Replay.fault(run, schedule)
         .map(Finding::refused)
-        .or(() ->
-            Replay.firstTrueCut(term(), run, schedule, effort)
-                .map(cut -> disproved("the schedule passes a true cut, ", cut)))
+        .or(
+            () ->
+                Replay.firstTrueCut(term(), run, schedule, effort)
+                    .map(cut -> disproved("the schedule passes a true cut, ", cut)))
         .orElse(Finding.inFull("its schedule avoids the predicate"));
   }
 
@@ -157,7 +163,8 @@ final class Examination {
         return false;
       }
     }
-    Stream<List<Integer>> sides = proof.gates().stream().flatMap((Gate it) -> Stream.of(it.after(), it.before()));
+    Stream<List<Integer>> sides =
+        proof.gates().stream().flatMap((Gate it) -> Stream.of(it.after(), it.before()));
     return areEvents(sides.flatMap(List::stream).mapToInt(Integer::intValue));
   }
 

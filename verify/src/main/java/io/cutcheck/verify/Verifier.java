@@ -14,12 +14,9 @@ import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.plain.Witness;
 import io.cutcheck.verify.rules.Order;
-import io.cutcheck.verify.run.BadLogs;
-import io.cutcheck.verify.run.LogFiles;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.TraceRun;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Optional;
 
 /** The independent checker, for one run. Safe to share between threads. */
@@ -28,7 +25,7 @@ public final class Verifier {
   public static final String PROOF = "proof";
 
   /** The work that one verdict may take before it is published: some ten seconds. */
-  private static final long STEPS = 1_500_000_000;
+  static final long STEPS = 1_500_000_000;
 
   /** A proof that was whole when it was published gets this much more, as the readers differ. */
   private static final int MARGIN = 4;
@@ -53,22 +50,10 @@ public final class Verifier {
     this.steps = steps;
   }
 
-  /** Reads the raw logs with the checker's own reader. */
-  public static Verifier ofLogs(Path folderOrTar) throws IOException, BadLogs {
-    return new Verifier(LogFiles.read(folderOrTar), STEPS);
-  }
-
-  public int processes() {
-    return run.processes();
-  }
-
-  public int events() {
-    return run.events();
-  }
-
   /** Whether a verdict with this status carries a proof, where proofs are asked for. */
   public static boolean needsProof(Query query, Status status) {
-    return status == Status.NEVER_HELD || status == Status.HELD && query.modality() == Modality.DEFINITELY;
+    return status == Status.NEVER_HELD
+        || status == Status.HELD && query.modality() == Modality.DEFINITELY;
   }
 
   /** Why this is no consistent cut at which the predicate is true. The query must fit the run. */
@@ -80,7 +65,8 @@ public final class Verifier {
   public Certificate certify(Query query, Outcome outcome, Proof proof) {
     Finding finding = new Examination(run, order, query, proof, steps).of(outcome);
     return finding.isOpen() && needsProof(query, outcome.status())
-        ? new Certificate(finding, proof.admitting(new Gap(Claims.digest(run, query), finding.note())))
+        ? new Certificate(
+            finding, proof.admitting(new Gap(Claims.digest(run, query), finding.note())))
         : new Certificate(finding, proof);
   }
 
@@ -91,7 +77,8 @@ public final class Verifier {
    */
   public Finding verify(Verdict verdict, boolean withProofs) {
     if (!verdict.status().isDecided()) {
-      return Finding.unconfirmed("it is " + verdict.status().word() + ", so there is nothing to confirm");
+      return Finding.unconfirmed(
+          "it is " + verdict.status().word() + ", so there is nothing to confirm");
     }
     Query query;
     Optional<Proof> proof;
@@ -104,19 +91,25 @@ public final class Verifier {
     Mentions mentions = new Mentions(query.predicate());
     Optional<String> stranger = mentions.missingProcess(run);
     if (stranger.isPresent()) {
-      return Finding.refused("the query is invalid: the run has no process " + Json.quote(stranger.get()));
+      return Finding.refused(
+          "the query is invalid: the run has no process " + Json.quote(stranger.get()));
     }
     if (withProofs && proof.isEmpty() && needsProof(query, verdict.status())) {
       return Finding.refused("its proof is missing");
     }
-    if (withProofs && verdict.outcome() instanceof Outcome.Avoidable it && it.schedule().isEmpty()) {
+    if (withProofs
+        && verdict.outcome() instanceof Outcome.Avoidable it
+        && it.schedule().isEmpty()) {
       return Finding.refused("its schedule is missing");
     }
     Finding finding = verify(query, verdict.outcome(), proof);
     return mentions
         .missingValue(run)
         .filter(_ -> finding.level() == Finding.Level.IN_FULL)
-        .map(name -> Finding.inPart("taken on trust that the suite declares " + Json.quote(name) + " unset"))
+        .map(
+            name ->
+                Finding.inPart(
+                    "taken on trust that the suite declares " + Json.quote(name) + " unset"))
         .orElse(finding);
   }
 

@@ -16,6 +16,7 @@ import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.run.LogFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -70,7 +71,8 @@ class AgainstBruteForceTest {
           for (int tamperings = 0; tamperings < 3; tamperings++) {
             int[] cut = cuts.get(random.nextInt(cuts.size())).clone();
             cut[random.nextInt(cut.length)] += random.nextBoolean() ? tamperings : -tamperings;
-            subject.expect(subject.truth().isWitness(query, cut), query, Verdicts.held(subject.trace(), cut));
+            subject.expect(
+                subject.truth().isWitness(query, cut), query, Verdicts.held(subject.trace(), cut));
           }
         });
   }
@@ -91,7 +93,10 @@ class AgainstBruteForceTest {
           Schedule.Builder turns = new Schedule.Builder();
           steps.forEach(process -> turns.run(process, 1));
           Schedule schedule = turns.build();
-          subject.expect(subject.truth().avoids(query, schedule), query, Verdicts.avoidable(subject.trace(), schedule));
+          subject.expect(
+              subject.truth().avoids(query, schedule),
+              query,
+              Verdicts.avoidable(subject.trace(), schedule));
         });
   }
 
@@ -116,13 +121,19 @@ class AgainstBruteForceTest {
       RandomRun run = seed % 25 == 0 ? RandomRuns.small(seed) : RandomRuns.tiny(seed);
       Trace trace = run.trace();
       Verifier verifier =
-          seed % 2 == 0 ? new Verifier(trace) : Verifier.ofLogs(run.writeTo(scratch.resolve("run" + seed)));
+          seed % 2 == 0
+              ? new Verifier(trace)
+              : new Verifier(
+                  LogFiles.read(run.writeTo(scratch.resolve("run" + seed))), Verifier.STEPS);
       Subject subject = new Subject(run, trace, new BruteForce(trace), verifier);
       RandomQueries queries = new RandomQueries(seed);
       Random random = new Random(seed);
       QueryClass[] classes = QueryClass.values();
       for (int i = 0; i < QUERIES; i++) {
-        check.on(subject, Queries.parse(i < classes.length ? queries.next(classes[i]) : queries.next()), random);
+        check.on(
+            subject,
+            Queries.parse(i < classes.length ? queries.next(classes[i]) : queries.next()),
+            random);
       }
     }
   }

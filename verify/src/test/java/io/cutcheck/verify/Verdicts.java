@@ -23,7 +23,8 @@ final class Verdicts {
   }
 
   static Outcome avoidable(Trace trace, Schedule schedule) {
-    return new Outcome.Avoidable("test", Optional.of(new Outcome.NamedSchedule(trace.processNames(), schedule)));
+    return new Outcome.Avoidable(
+        "test", Optional.of(new Outcome.NamedSchedule(trace.processNames(), schedule)));
   }
 
   static Verdict of(Query query, Outcome outcome) {

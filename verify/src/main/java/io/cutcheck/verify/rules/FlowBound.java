@@ -12,10 +12,11 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Bounds a sum over all cuts with a flow (weak duality; Picard 1976). A cut that has an arc's {@code
- * from} has its {@code to}, so moving an amount of weight from the first to the second lowers no
- * cut's total. Afterwards each process may pick its best state alone, and if even that falls short,
- * every cut does. An arc that the case does not imply is left out, which is always safe.
+ * Bounds a sum over all cuts with a flow (weak duality; Picard 1976). A cut that has an arc's
+ * {@code from} has its {@code to}, so moving an amount of weight from the first to the second
+ * lowers no cut's total. Afterwards each process may pick its best state alone, and if even that
+ * falls short, every cut does. An arc that the case does not imply is left out, which is always
+ * safe.
  */
 final class FlowBound {
   static final Flow NO_FLOW = new Flow(new int[0], new int[0], new long[0]);
@@ -84,7 +85,9 @@ final class FlowBound {
         || followsFromPair(from, to);
   }
 
-  /** Whether a conjunct about just their two processes is false with one event and not the other. */
+  /**
+   * Whether a conjunct about just their two processes is false with one event and not the other.
+   */
   private boolean followsFromPair(int from, int to) {
     int p = run.processOf(from);
     int q = run.processOf(to);

@@ -15,12 +15,15 @@ record Inequality(long constant, List<Part> parts) {
   static Inequality of(Threshold threshold) {
     Term term = threshold.term();
     List<Part> parts = term instanceof Sum sum ? sum.parts() : List.of(new Part(1, term));
-    long constant = Math.subtractExact(term instanceof Sum sum ? sum.constant() : 0, threshold.bound());
+    long constant =
+        Math.subtractExact(term instanceof Sum sum ? sum.constant() : 0, threshold.bound());
     return threshold.reached()
         ? new Inequality(constant, parts)
         : new Inequality(
             ~constant,
-            parts.stream().map(part -> new Part(Math.negateExact(part.factor()), part.term())).toList());
+            parts.stream()
+                .map(part -> new Part(Math.negateExact(part.factor()), part.term()))
+                .toList());
   }
 
   /** By how much it is met when every part is at its greatest. */
@@ -30,7 +33,8 @@ record Inequality(long constant, List<Part> parts) {
 
   /** Whether {@link #weigh} is exact. */
   boolean isLinear() {
-    return parts.stream().allMatch(it -> it.term() instanceof Local || it.term() instanceof Traffic);
+    return parts.stream()
+        .allMatch(it -> it.term() instanceof Local || it.term() instanceof Traffic);
   }
 
   /** Whether it spans more than a sweep of two processes can cover. */
@@ -38,7 +42,9 @@ record Inequality(long constant, List<Part> parts) {
     return parts.size() > 2 || parts.stream().anyMatch(part -> part.term() instanceof Traffic);
   }
 
-  /** At a consistent cut, the left side is at most the base plus the weights of the cut's events. */
+  /**
+   * At a consistent cut, the left side is at most the base plus the weights of the cut's events.
+   */
   record Weights(long base, long[] ofEvent) {}
 
   Weights weigh(Run run, Effort effort) {

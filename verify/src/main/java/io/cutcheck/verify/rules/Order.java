@@ -23,7 +23,11 @@ public final class Order {
           IntStream.range(0, run.messages()).filter(m -> run.receive(m) != Run.LOST).toArray();
       links[side] =
           new Arrows(
-              run, mirrored, received.length, i -> run.receive(received[i]), i -> run.send(received[i]));
+              run,
+              mirrored,
+              received.length,
+              i -> run.receive(received[i]),
+              i -> run.send(received[i]));
     }
     return links[side];
   }

@@ -48,7 +48,8 @@ final class Refutation {
       }
     } catch (Effort.Spent spent) {
       throw new Effort.Spent(
-          "%s, with %d cases closed and %d open".formatted(spent.getMessage(), closed, open.size() + 1));
+          "%s, with %d cases closed and %d open"
+              .formatted(spent.getMessage(), closed, open.size() + 1));
     }
     return Optional.empty();
   }
@@ -75,7 +76,9 @@ final class Refutation {
     return term.max() == 0 ? Optional.empty() : Optional.of(new Case(term, box, given.whole()));
   }
 
-  /** Whether some conjunct is a sum that can't be met, as shown by no flow or by one of the flows. */
+  /**
+   * Whether some conjunct is a sum that can't be met, as shown by no flow or by one of the flows.
+   */
   private boolean fallsShort(List<Term> conjuncts, Box box, Slice slice) {
     FlowBound bound = new FlowBound(box, slice, conjuncts, effort);
     for (Term conjunct : conjuncts) {

@@ -36,8 +36,12 @@ public final class Replay {
     for (int turn = 0; turn < schedule.turns(); turn++) {
       int process = schedule.process(turn);
       int length = schedule.length(turn);
-      if (process < 0 || process >= done.length || length < 0 || length > run.length(process) - done[process]) {
-        return Optional.of("turn " + (turn + 1) + " of the schedule runs events that the run lacks");
+      if (process < 0
+          || process >= done.length
+          || length < 0
+          || length > run.length(process) - done[process]) {
+        return Optional.of(
+            "turn " + (turn + 1) + " of the schedule runs events that the run lacks");
       }
       for (int i = 0; i < length; i++) {
         stepOf[run.first(process) + done[process]++] = step++;
@@ -70,8 +74,8 @@ public final class Replay {
   }
 
   /**
-   * On entry the bounds are the cuts after {@code first} and {@code last} steps. If the term is false
-   * all the way, both end at the latter; otherwise the lower one is where it is true.
+   * On entry the bounds are the cuts after {@code first} and {@code last} steps. If the term is
+   * false all the way, both end at the latter; otherwise the lower one is where it is true.
    */
   private boolean avoids(Term given, int first, int last) {
     Term term = Restriction.of(given, run, lower, upper, effort);

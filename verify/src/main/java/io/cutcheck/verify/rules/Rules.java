@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Settles claims about all cuts or all schedules. An answer never depends on the flows, only whether
- * there is one before the effort is spent. The events that flows and gates name must exist.
+ * Settles claims about all cuts or all schedules. An answer never depends on the flows, only
+ * whether there is one before the effort is spent. The events that flows and gates name must exist.
  */
 public final class Rules {
   /** Each try costs a pass over the run. */
@@ -37,7 +37,9 @@ public final class Rules {
 
   /** Whether every schedule passes a cut at which the term is true, found without a gate. */
   public boolean isUnavoidable(Term term) {
-    return term.disjuncts().stream().limit(MAX_BANDS).anyMatch(it -> Crossing.isForced(it, run, effort))
+    return term.disjuncts().stream()
+            .limit(MAX_BANDS)
+            .anyMatch(it -> Crossing.isForced(it, run, effort))
         || !ScheduleSearch.canAvoid(term, order, effort);
   }
 

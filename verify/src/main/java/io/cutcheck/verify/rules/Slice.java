@@ -50,7 +50,8 @@ final class Slice {
         continue;
       }
       if (part.term() instanceof Local local) {
-        guards.merge(local.process(), logic.atLeast(logic.sum(0, List.of(part)), needed), logic::and);
+        guards.merge(
+            local.process(), logic.atLeast(logic.sum(0, List.of(part)), needed), logic::and);
       } else if (part.term() instanceof Traffic traffic) {
         effort.spend(traffic.messages().length);
         for (int i = 0; i < traffic.messages().length; i++) {

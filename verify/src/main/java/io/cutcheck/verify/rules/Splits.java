@@ -47,7 +47,8 @@ final class Splits {
       }
     }
     Changes changes = new Changes(open.term(), open.box(), effort);
-    // Where messages tie the processes together, one event divides all of them into earlier and later.
+    // Where messages tie the processes together, one event divides all of them into earlier and
+    // later.
     List<Case> halves = onEvent(open, mostCentral(changes.events(), open.box()));
     if (3 * halves.stream().mapToLong(half -> half.box().width()).sum() <= 4 * open.box().width()) {
       return halves;
@@ -62,7 +63,8 @@ final class Splits {
   }
 
   private List<Case> onEvent(Case open, int event) {
-    return Stream.concat(open.box().without(effort, event).stream(), open.box().with(effort, event).stream())
+    return Stream.concat(
+            open.box().without(effort, event).stream(), open.box().with(effort, event).stream())
         .map(box -> new Case(open.term(), box, false))
         .toList();
   }
@@ -81,7 +83,8 @@ final class Splits {
 
   /** A disjunct stands alone if it has a wide sum, or if a flow may be for a sum beside it. */
   private List<List<Term>> aroundSums(Term term, Term disjunction) {
-    boolean beside = hasFlows && term.conjuncts().stream().anyMatch(it -> it != disjunction && hasSum(it));
+    boolean beside =
+        hasFlows && term.conjuncts().stream().anyMatch(it -> it != disjunction && hasSum(it));
     List<List<Term>> groups = new ArrayList<>();
     List<Term> others = new ArrayList<>();
     for (Term disjunct : disjunction.disjuncts()) {
@@ -133,7 +136,8 @@ final class Splits {
   /** Once the process that is mentioned most is pinned, what is left tends to be local. */
   private static int medianOfKeyProcess(Changes changes, Run run) {
     int key = keyOf(changes);
-    int[] events = changes.events().intStream().filter(e -> run.processOf(e) == key).sorted().toArray();
+    int[] events =
+        changes.events().intStream().filter(e -> run.processOf(e) == key).sorted().toArray();
     return events[events.length / 2];
   }
 

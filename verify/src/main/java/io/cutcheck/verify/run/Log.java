@@ -63,7 +63,8 @@ final class Log {
       require(!started && line.size() == 1, file, "init is not alone on the first line");
       assign(line.get("init"), 0, false);
     } else if (line.has("end")) {
-      require(line.size() == 1 && is(line.get("end"), events), file, "end is not the number of events");
+      require(
+          line.size() == 1 && is(line.get("end"), events), file, "end is not the number of events");
       ended = true;
     } else {
       addEvent(line, ++events);
@@ -93,9 +94,12 @@ final class Log {
   private void assign(JsonNode object, int place, boolean isData) throws BadLogs {
     require(object.isMissingNode() || object.isObject(), file, "init, set or data is no object");
     for (Map.Entry<String, JsonNode> entry : object.properties()) {
-      Column column = (isData ? fields : variables).computeIfAbsent(entry.getKey(), _ -> new Column());
+      Column column =
+          (isData ? fields : variables).computeIfAbsent(entry.getKey(), _ -> new Column());
       column.places().add(place);
-      column.values().add(values.of(entry, isData ? values.fieldTypes : values.variableTypes, file));
+      column
+          .values()
+          .add(values.of(entry, isData ? values.fieldTypes : values.variableTypes, file));
     }
   }
 

@@ -58,7 +58,8 @@ public final class LogFiles {
       try (Stream<Path> paths = Files.list(folderOrTar)) {
         paths
             .filter(Files::isRegularFile)
-            .forEach(path -> files.put(path.getFileName().toString(), () -> Files.newInputStream(path)));
+            .forEach(
+                path -> files.put(path.getFileName().toString(), () -> Files.newInputStream(path)));
       }
       return new LogFiles().read(files);
     }
@@ -98,7 +99,8 @@ public final class LogFiles {
       readLines(files.get(folder + MANIFEST), MANIFEST, this::checkManifest);
     } else {
       long ended = logs.values().stream().filter(log -> log.ended).count();
-      require(ended == 0 || ended == logs.size(), "the run", "some logs have an end and some lack it");
+      require(
+          ended == 0 || ended == logs.size(), "the run", "some logs have an end and some lack it");
     }
     return new LoggedRun(logs, values);
   }
@@ -107,7 +109,8 @@ public final class LogFiles {
     void add(JsonNode line) throws BadLogs;
   }
 
-  private static void readLines(Content content, String file, LineReader reader) throws IOException, BadLogs {
+  private static void readLines(Content content, String file, LineReader reader)
+      throws IOException, BadLogs {
     InputStream raw = new BufferedInputStream(content.open());
     try (raw;
         InputStream in = decompressed(raw, file);
@@ -116,13 +119,17 @@ public final class LogFiles {
         reader.add(JSON.readValue(parser, JsonNode.class));
       }
     } catch (IOException e) {
-      throw new BadLogs(file + ": " + String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
+      throw new BadLogs(
+          file + ": " + String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
     }
   }
 
   private static InputStream decompressed(InputStream raw, String file) throws IOException {
     if (file.endsWith(".gz")) {
-      return GzipCompressorInputStream.builder().setInputStream(raw).setDecompressConcatenated(true).get();
+      return GzipCompressorInputStream.builder()
+          .setInputStream(raw)
+          .setDecompressConcatenated(true)
+          .get();
     }
     return file.endsWith(".zst") ? new ZstdInputStream(raw) : raw;
   }
@@ -131,7 +138,10 @@ public final class LogFiles {
     JsonNode counts = manifest.path("processes");
     require(counts.size() == logs.size(), MANIFEST, "does not name the processes that have logs");
     for (Map.Entry<String, Log> log : logs.entrySet()) {
-      require(Log.is(counts.path(log.getKey()), log.getValue().events), MANIFEST, "disagrees with " + log.getValue().file);
+      require(
+          Log.is(counts.path(log.getKey()), log.getValue().events),
+          MANIFEST,
+          "disagrees with " + log.getValue().file);
     }
   }
 }

@@ -1,12 +1,12 @@
 package io.cutcheck.verify.run;
 
 import io.cutcheck.query.Glob;
+import io.cutcheck.trace.ValueType;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.Optional;
-import io.cutcheck.trace.ValueType;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**

@@ -3,12 +3,12 @@ package io.cutcheck.verify.run;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.Strings;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
-import io.cutcheck.trace.ValueType;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
 
 /** A view of a trace that is already in memory. It copies nothing. */

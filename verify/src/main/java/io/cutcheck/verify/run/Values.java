@@ -30,7 +30,9 @@ final class Values {
       throws BadLogs {
     JsonNode value = entry.getValue();
     ValueType type =
-        value.isTextual() ? ValueType.STRING : value.isBoolean() ? ValueType.BOOLEAN : ValueType.INTEGER;
+        value.isTextual()
+            ? ValueType.STRING
+            : value.isBoolean() ? ValueType.BOOLEAN : ValueType.INTEGER;
     if (type == ValueType.INTEGER && !(value.isIntegralNumber() && value.canConvertToLong())) {
       throw new BadLogs(file + ": " + entry.getKey() + " is no integer, boolean or string");
     }

@@ -59,7 +59,9 @@ public class Algebra {
     for (Part part : parts) {
       if (!merged.isEmpty() && Pieces.canCombine(merged.getLast().term(), part.term())) {
         Part last = merged.removeLast();
-        part = new Part(1, combine(new Weighted(last.factor(), part.factor()), last.term(), part.term()));
+        part =
+            new Part(
+                1, combine(new Weighted(last.factor(), part.factor()), last.term(), part.term()));
       }
       if (part.term() instanceof Constant) {
         constant = Math.addExact(constant, part.min());
@@ -129,7 +131,8 @@ public class Algebra {
     List<Term> merged = new ArrayList<>(operands.size());
     for (Term term : undominated(greatest, operands)) {
       boolean joins = !merged.isEmpty() && Pieces.canCombine(merged.getLast(), term);
-      merged.add(joins ? combine(greatest ? Basic.MAX : Basic.MIN, merged.removeLast(), term) : term);
+      merged.add(
+          joins ? combine(greatest ? Basic.MAX : Basic.MIN, merged.removeLast(), term) : term);
     }
     merged = undominated(greatest, merged);
     if (merged.size() == 1) {

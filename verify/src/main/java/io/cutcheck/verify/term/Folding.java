@@ -43,7 +43,8 @@ final class Folding {
     List<Part> certain = new ArrayList<>();
     List<Term> cases = new ArrayList<>();
     for (Member member : members) {
-      Term matches = both(member.selected(), negated ? logic.not(member.body()) : member.body(), logic);
+      Term matches =
+          both(member.selected(), negated ? logic.not(member.body()) : member.body(), logic);
       if (matches.min() == 1) {
         certain.add(new Part(1, member.count()));
       } else if (matches.max() == 1) {

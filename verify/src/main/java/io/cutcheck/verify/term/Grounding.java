@@ -57,7 +57,8 @@ public final class Grounding {
   private Term ground(Expr expr, Scope scope) {
     effort.spend(NODE_STEPS);
     Known seen =
-        known.computeIfAbsent(expr, _ -> new Known(Reads.freeNames(expr), new Int2ObjectOpenHashMap<>()));
+        known.computeIfAbsent(
+            expr, _ -> new Known(Reads.freeNames(expr), new Int2ObjectOpenHashMap<>()));
     int bound = scope == null ? 0 : scope.outer() == null ? 1 : 2;
     if (seen.free().size() >= bound) {
       return build(expr, scope);
@@ -83,8 +84,11 @@ public final class Grounding {
       case Expr.Or it -> junction(true, it.operands(), scope);
       case Expr.Conditional it ->
           logic.choice(
-              ground(it.condition(), scope), ground(it.then(), scope), ground(it.otherwise(), scope));
-      case Expr.Comparison it -> comparison(it, ground(it.left(), scope), ground(it.right(), scope));
+              ground(it.condition(), scope),
+              ground(it.then(), scope),
+              ground(it.otherwise(), scope));
+      case Expr.Comparison it ->
+          comparison(it, ground(it.left(), scope), ground(it.right(), scope));
       case Expr.Membership it -> {
         Term value = ground(it.value(), scope);
         List<Term> matches = new ArrayList<>(List.of(Term.ZERO));
@@ -92,7 +96,8 @@ public final class Grounding {
         Term found = logic.extreme(true, matches);
         yield it.negated() ? logic.not(found) : found;
       }
-      case Expr.Arithmetic it -> arithmetic(it, ground(it.left(), scope), ground(it.right(), scope));
+      case Expr.Arithmetic it ->
+          arithmetic(it, ground(it.left(), scope), ground(it.right(), scope));
       case Expr.Negate it -> negate(ground(it.operand(), scope));
       case Expr.Abs it -> {
         Term value = ground(it.operand(), scope);
@@ -154,14 +159,16 @@ public final class Grounding {
         for (int p : processes) {
           for (int q : processes) {
             if (p != q) {
-              addMember(members, aggregate, Term.ONE, new Scope(second, q, new Scope(first, p, outer)));
+              addMember(
+                  members, aggregate, Term.ONE, new Scope(second, q, new Scope(first, p, outer)));
             }
           }
         }
       }
       case Domain.InFlight(String name, _) -> {
         for (Term group : messageGroups.computeIfAbsent(aggregate, _ -> groups(aggregate))) {
-          addMember(members, aggregate, group, new Scope(name, ((Traffic) group).messages()[0], outer));
+          addMember(
+              members, aggregate, group, new Scope(name, ((Traffic) group).messages()[0], outer));
         }
       }
     }
@@ -169,7 +176,8 @@ public final class Grounding {
   }
 
   private void addMember(List<Member> members, Expr.Aggregate aggregate, Term count, Scope scope) {
-    Term selected = aggregate.filter().isEmpty() ? Term.ONE : ground(aggregate.filter().get(), scope);
+    Term selected =
+        aggregate.filter().isEmpty() ? Term.ONE : ground(aggregate.filter().get(), scope);
     if (selected.max() != 0) {
       members.add(new Member(count, selected, ground(aggregate.body(), scope)));
     }

@@ -44,7 +44,8 @@ public final class Logic extends Algebra {
       case Threshold it -> new Threshold(it.term(), it.bound(), !it.reached());
       case Extreme it -> {
         if (!negations.containsKey(it)) {
-          negations.put(it, extreme(!it.greatest(), it.operands().stream().map(this::not).toList()));
+          negations.put(
+              it, extreme(!it.greatest(), it.operands().stream().map(this::not).toList()));
         }
         yield negations.get(it);
       }
@@ -115,7 +116,8 @@ public final class Logic extends Algebra {
       long needed = Math.subtractExact(bound, sum.constant());
       return part.factor() > 0
           ? atLeast(part.term(), Math.ceilDivExact(needed, part.factor()))
-          : not(atLeast(part.term(), Math.incrementExact(Math.floorDivExact(needed, part.factor()))));
+          : not(
+              atLeast(part.term(), Math.incrementExact(Math.floorDivExact(needed, part.factor()))));
     }
     int index = partToLift(sum);
     if (index < 0) {

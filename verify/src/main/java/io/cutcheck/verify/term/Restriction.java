@@ -124,7 +124,9 @@ public final class Restriction {
     boolean changed = false;
     for (Term operand : extreme.operands()) {
       Term restricted = restrict(operand);
-      if (extreme.greatest() ? restricted.min() >= extreme.max() : restricted.max() <= extreme.min()) {
+      if (extreme.greatest()
+          ? restricted.min() >= extreme.max()
+          : restricted.max() <= extreme.min()) {
         return restricted;
       }
       changed |= restricted != operand;

@@ -1,0 +1,69 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.verify.Finding;
+import io.cutcheck.verify.Finding.Level;
+import io.cutcheck.verify.ReportVerifier;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "verify",
+    description = "Confirm a report against the raw logs, with the independent checker.",
+    footerHeading = "%nExample:%n",
+    footer = {
+      "  cutcheck check logs/ --suite suite.toml --json --proofs > report.json",
+      "  cutcheck verify logs/ report.json",
+      "",
+      "Exits 1 if a verdict is false, or if its evidence is wrong or missing."
+    })
+final class VerifyCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(index = "0", paramLabel = "RUN", description = "A folder of logs, or a tar of one.")
+  private Path run;
+
+  @Parameters(index = "1", paramLabel = "REPORT", description = "The run's report, as JSON.")
+  private Path report;
+
+  @Option(names = "--strict", description = "Exit 3 unless every verdict is confirmed in full.")
+  private boolean strict;
+
+  @Override
+  public Integer call() throws IOException {
+    Inputs.run(run);
+    if (!Files.exists(report) || Files.isDirectory(report)) {
+      throw new UsageError(report + ": no such report");
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    Map<Level, Integer> counts = new EnumMap<>(Level.class);
+    ReportVerifier.verify(
+        run,
+        Files.readAllBytes(report),
+        (String name, Finding finding) -> {
+          counts.merge(finding.level(), 1, Integer::sum);
+          out.println(Text.printable(name + ": " + finding));
+        });
+    out.println(
+        counts.isEmpty()
+            ? "no verdicts"
+            : counts.entrySet().stream()
+                .map(count -> count.getValue() + " " + count.getKey().words())
+                .collect(Collectors.joining(", ")));
+    if (counts.containsKey(Level.REFUSED)) {
+      return ExitCode.UNEXPECTED.number();
+    }
+    boolean whole = counts.keySet().stream().allMatch(Level.IN_FULL::equals);
+    return (strict && !whole ? ExitCode.INCOMPLETE : ExitCode.OK).number();
+  }
+}
