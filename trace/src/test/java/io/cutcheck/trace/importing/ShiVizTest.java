@@ -1,0 +1,142 @@
+package io.cutcheck.trace.importing;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Traces;
+import io.cutcheck.trace.ValueType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ShiVizTest {
+  private static final int HOSTS = 4;
+  private static final String ONE_LINE = "(?<host>\\S+) (?<clock>{.*})";
+
+  @Test
+  void theImportedOrderIsExactlyThatOfTheClocks() throws Exception {
+    for (long seed = 0; seed < 100; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      int[][] latest = new int[HOSTS][HOSTS];
+      List<int[]> clocks = new ArrayList<>();
+      List<String> lines = new ArrayList<>();
+      for (int event = 0; event < 40; event++) {
+        int host = event < HOSTS ? event : random.nextInt(HOSTS);
+        for (int heard = event == 0 ? 0 : random.nextInt(3); heard > 0; heard--) {
+          merge(latest[host], clocks.get(random.nextInt(clocks.size())));
+        }
+        latest[host][host]++;
+        clocks.add(latest[host].clone());
+        lines.add(line(host, latest[host]));
+      }
+      Collections.shuffle(lines, random);
+      Trace trace = trace(read(String.join("\n", lines), ONE_LINE));
+      assertThat(linesOf(trace)).as("seed %d", seed).containsExactlyInAnyOrderElementsOf(lines);
+    }
+  }
+
+  @Test
+  void groupsBecomeTypedVariablesAndHostsGetLegalNames() throws Exception {
+    Imported imported = read("""
+        starting up
+        [a b] {"[a b]":1} 12 true 007\r
+        [a_b] {"[a b]":1, "[a_b]":1} -3 false 8
+        """, "^(?<host>\\[[^\\]]*]) (?<clock>{.*}) (?<queue_length>\\S+) (?<up>\\w+) (?<code>\\d{1,3})$");
+    Trace trace = trace(imported);
+    assertThat(trace.processNames()).containsExactly("p_a_b_", "p_a_b_-2");
+    assertThat(trace.variables().get("queue_length").valueAt(1, 1)).isEqualTo(-3);
+    assertThat(trace.variables().get("up").type()).isEqualTo(ValueType.BOOLEAN);
+    assertThat(trace.strings().get(trace.variables().get("code").valueAt(0, 1))).isEqualTo("007");
+    assertThat(trace.strings().get(trace.variables().get("host").valueAt(0, 0))).isEqualTo("[a b]");
+    assertThat(imported.notes()).anyMatch(note -> note.startsWith("app.log:1: skipped"));
+  }
+
+  @Test
+  void eachExecutionIsARun() throws Exception {
+    Imported imported = read("""
+        === first try ===
+        a {"a":1}
+        === ../second ===
+        a {"a":1}
+        a {"a":2}
+        """, ONE_LINE);
+    assertThat(imported.runs()).extracting(Imported.Run::name).containsExactly("first_try", "p.._second");
+    assertThat(imported.runs()).extracting(Imported.Run::events).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', textBlock = """
+      nothing here | app.log: the pattern matches nothing
+      a {"a":1};a:{"a":2} | app.log:2: the pattern does not match this text
+      a {"a":1};a {"a":1} | app.log:2: the clock of "a" goes backwards
+      b {"b":1};a {"a":1,"b":1};a {"a":2} | app.log:3: the clock goes backwards
+      a {"a":1};a {"a":3} | its event 2 is missing
+      a {"a":1,"b":2};b {"b":1} | app.log:1: the clock counts event 2 of "b"
+      a {"a":1,"b":1};b {"a":1,"b":1} | each claim to follow the other
+      a {"b":1} | does not count this event
+      a {"a":-1} | not an object of counts
+      a {a} | is not JSON
+      """)
+  void saysWhereALogIsWrong(String log, String message) {
+    assertThatThrownBy(() -> read(log.replace(';', '\n'), ONE_LINE)).isInstanceOf(ImportError.class).hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = ' ', textBlock = """
+      {a{2}} {aa}
+      x{,1} x{,1}
+      [[&&]+ [&
+      a[^]b a-b
+      (?<my_$>.)\\k<my_$> zz
+      \\e\\/\\Q e/Q
+      a(?<!b)(?<=a) a
+      """)
+  void readsPatternsAsJavaScriptDoes(String pattern, String text) throws Exception {
+    assertThat(new JsPattern(pattern).matcher(text).matches()).isTrue();
+  }
+
+  /** Each event's line, with a vector clock worked out from the trace's messages. */
+  private static List<String> linesOf(Trace trace) {
+    Events events = trace.events();
+    Messages messages = trace.messages();
+    int[][] clocks = new int[events.count()][];
+    List<String> lines = new ArrayList<>();
+    for (int rank = 0; rank < events.count(); rank++) {
+      int event = trace.eventAt(rank);
+      clocks[event] = events.numberOf(event) == 1 ? new int[HOSTS] : clocks[event - 1].clone();
+      clocks[event][events.processOf(event)]++;
+      for (int slot = messages.firstReceipt(event); slot < messages.firstReceipt(event + 1); slot++) {
+        merge(clocks[event], clocks[messages.sendEvent(messages.received(slot))]);
+      }
+      lines.add(line(events.processOf(event), clocks[event]));
+    }
+    return lines;
+  }
+
+  private static void merge(int[] clock, int[] heard) {
+    Arrays.setAll(clock, host -> Math.max(clock[host], heard[host]));
+  }
+
+  private static String line(int host, int[] clock) {
+    return IntStream.range(0, HOSTS).mapToObj(other -> "\"h" + other + "\":" + clock[other]).collect(joining(",", "h" + host + " {", "}"));
+  }
+
+  private static Imported read(String text, String pattern) throws Exception {
+    return ShiViz.read("app.log", text, pattern, ShiViz.USUAL_DELIMITER);
+  }
+
+  static Trace trace(Imported imported) throws Exception {
+    return Traces.read(RunSource.ofLogs("imported", imported.runs().getFirst().logs()));
+  }
+}
