@@ -43,6 +43,7 @@ public final class Main {
           ImportCommand.class,
 
           // The cluster
+          NightCommand.class,
           ClusterCommand.class,
 
           // The shell

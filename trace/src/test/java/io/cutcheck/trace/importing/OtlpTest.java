@@ -15,7 +15,9 @@ class OtlpTest {
 
   @Test
   void aCallOrdersBothEndsWhateverTheClocksSay() throws Exception {
-    Trace trace = ShiVizTest.trace(read(export("web", CALL) + export("db", span("s1", "c1", "2", 5, 55, ""))));
+    Trace trace =
+        ShiVizTest.trace(
+            read(export("web", CALL) + export("db", span("s1", "c1", "2", 5, 55, ""))));
     assertThat(trace.processNames()).containsExactly("db@1", "web@1");
     assertThat(links(trace)).containsExactly("db@1:2 to web@1:2", "web@1:1 to db@1:1");
   }
@@ -23,57 +25,88 @@ class OtlpTest {
   @Test
   void aCallThatGaveUpIsNotOrderedAfterItsServer() throws Exception {
     String failed = span("c1", "", "3", 1_000, 1_100, ",\"status\":{\"code\":2}");
-    for (String input : List.of(
-        export("web", CALL) + export("db", span("s1", "c1", "2", 5, 500, "")),
-        export("web", failed) + export("db", span("s1", "c1", "2", 5, 55, "")))) {
+    for (String input :
+        List.of(
+            export("web", CALL) + export("db", span("s1", "c1", "2", 5, 500, "")),
+            export("web", failed) + export("db", span("s1", "c1", "2", 5, 55, "")))) {
       assertThat(links(ShiVizTest.trace(read(input)))).containsExactly("web@1:1 to db@1:1");
     }
   }
 
   @Test
   void countsOpenSpansAndKeepsAttributes() throws Exception {
-    String inner = span("i1", "c1", "1", 1_000, 1_000, """
-        ,"events":[{"timeUnixNano":"1000","name":"locked","attributes":[{"key":"lock.id","value":{"intValue":"9"}}]}]""");
-    Imported imported = read(export("web", inner + "," + CALL + "," + CALL + "," + span("n1", "gone", "1", 1_100, 1_200, "")));
+    String inner =
+        span(
+            "i1",
+            "c1",
+            "1",
+            1_000,
+            1_000,
+            """
+            ,"events":[{"timeUnixNano":"1000","name":"locked","attributes":[{"key":"lock.id","value":{"intValue":"9"}}]}]\
+            """);
+    Imported imported =
+        read(
+            export(
+                "web",
+                inner + "," + CALL + "," + CALL + "," + span("n1", "gone", "1", 1_100, 1_200, "")));
     Trace trace = ShiVizTest.trace(imported);
     Variable open = trace.variables().get("open_spans");
-    assertThat(IntStream.rangeClosed(0, 7).mapToLong(state -> open.valueAt(0, state))).containsExactly(0L, 1L, 2L, 2L, 1L, 0L, 1L, 0L);
+    assertThat(IntStream.rangeClosed(0, 7).mapToLong(state -> open.valueAt(0, state)))
+        .containsExactly(0L, 1L, 2L, 2L, 1L, 0L, 1L, 0L);
     assertThat(trace.variables().get("lock.id").valueAt(0, 3)).isEqualTo(9);
-    assertThat(imported.notes()).anyMatch(note -> note.startsWith("1 parents")).anyMatch(note -> note.startsWith("order assumed"));
+    assertThat(imported.notes())
+        .anyMatch(note -> note.startsWith("1 parents"))
+        .anyMatch(note -> note.startsWith("order assumed"));
   }
 
   @Test
   void refusesWhatIsNoTrace() {
     assertThatThrownBy(() -> read("{}\n{")).hasMessageStartingWith("t.json:2: not JSON");
     assertThatThrownBy(() -> read("{\"data\":[]}")).hasMessageContaining("no spans");
-    assertThatThrownBy(() -> read(export("web", span("a", "", "1", 9, 8, "")))).hasMessageContaining("ends before it starts");
-    assertThatThrownBy(() -> read(export("web", span("a", "b", "1", 1, 2, "")) + export("db", span("b", "a", "1", 1, 2, ""))))
+    assertThatThrownBy(() -> read(export("web", span("a", "", "1", 9, 8, ""))))
+        .hasMessageContaining("ends before it starts");
+    assertThatThrownBy(
+            () ->
+                read(
+                    export("web", span("a", "b", "1", 1, 2, ""))
+                        + export("db", span("b", "a", "1", 1, 2, ""))))
         .hasMessageContaining("causal_cycle");
   }
 
   private static List<String> links(Trace trace) {
     return IntStream.range(0, trace.messages().count())
-        .mapToObj(m -> place(trace, trace.messages().sendEvent(m)) + " to " + place(trace, trace.messages().receiveEvent(m)))
+        .mapToObj(
+            m ->
+                place(trace, trace.messages().sendEvent(m))
+                    + " to "
+                    + place(trace, trace.messages().receiveEvent(m)))
         .toList();
   }
 
   private static String place(Trace trace, int event) {
-    return trace.processNames().get(trace.events().processOf(event)) + ":" + trace.events().numberOf(event);
+    return trace.processNames().get(trace.events().processOf(event))
+        + ":"
+        + trace.events().numberOf(event);
   }
 
-  private static String span(String id, String parent, String kind, long start, long end, String more) {
+  private static String span(
+      String id, String parent, String kind, long start, long end, String more) {
     return """
-        {"traceId":"ab","spanId":"%s","parentSpanId":"%s","name":"work","kind":%s,
-         "startTimeUnixNano":"%d","endTimeUnixNano":%d%s}""".formatted(id, parent, kind, start, end, more);
+    {"traceId":"ab","spanId":"%s","parentSpanId":"%s","name":"work","kind":%s,
+     "startTimeUnixNano":"%d","endTimeUnixNano":%d%s}\
+    """
+        .formatted(id, parent, kind, start, end, more);
   }
 
   private static String export(String service, String spans) {
     return """
-        {"resourceSpans":[{"resource":{"attributes":[
-          {"key":"service.name","value":{"stringValue":"%s"}},
-          {"key":"service.instance.id","value":{"stringValue":"1"}}]},
-         "scopeSpans":[{"spans":[%s]}]}]}
-        """.formatted(service, spans);
+    {"resourceSpans":[{"resource":{"attributes":[
+      {"key":"service.name","value":{"stringValue":"%s"}},
+      {"key":"service.instance.id","value":{"stringValue":"1"}}]},
+     "scopeSpans":[{"spans":[%s]}]}]}
+    """
+        .formatted(service, spans);
   }
 
   private static Imported read(String text) throws Exception {

@@ -48,11 +48,15 @@ class ShiVizTest {
 
   @Test
   void groupsBecomeTypedVariablesAndHostsGetLegalNames() throws Exception {
-    Imported imported = read("""
-        starting up
-        [a b] {"[a b]":1} 12 true 007\r
-        [a_b] {"[a b]":1, "[a_b]":1} -3 false 8
-        """, "^(?<host>\\[[^\\]]*]) (?<clock>{.*}) (?<queue_length>\\S+) (?<up>\\w+) (?<code>\\d{1,3})$");
+    Imported imported =
+        read(
+            """
+            starting up
+            [a b] {"[a b]":1} 12 true 007\r
+            [a_b] {"[a b]":1, "[a_b]":1} -3 false 8
+            """,
+            "^(?<host>\\[[^\\]]*]) (?<clock>{.*}) (?<queue_length>\\S+) (?<up>\\w+)"
+                + " (?<code>\\d{1,3})$");
     Trace trace = trace(imported);
     assertThat(trace.processNames()).containsExactly("p_a_b_", "p_a_b_-2");
     assertThat(trace.variables().get("queue_length").valueAt(1, 1)).isEqualTo(-3);
@@ -64,44 +68,57 @@ class ShiVizTest {
 
   @Test
   void eachExecutionIsARun() throws Exception {
-    Imported imported = read("""
-        === first try ===
-        a {"a":1}
-        === ../second ===
-        a {"a":1}
-        a {"a":2}
-        """, ONE_LINE);
-    assertThat(imported.runs()).extracting(Imported.Run::name).containsExactly("first_try", "p.._second");
+    Imported imported =
+        read(
+            """
+            === first try ===
+            a {"a":1}
+            === ../second ===
+            a {"a":1}
+            a {"a":2}
+            """,
+            ONE_LINE);
+    assertThat(imported.runs())
+        .extracting(Imported.Run::name)
+        .containsExactly("first_try", "p.._second");
     assertThat(imported.runs()).extracting(Imported.Run::events).containsExactly(1, 2);
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
-      nothing here | app.log: the pattern matches nothing
-      a {"a":1};a:{"a":2} | app.log:2: the pattern does not match this text
-      a {"a":1};a {"a":1} | app.log:2: the clock of "a" goes backwards
-      b {"b":1};a {"a":1,"b":1};a {"a":2} | app.log:3: the clock goes backwards
-      a {"a":1};a {"a":3} | its event 2 is missing
-      a {"a":1,"b":2};b {"b":1} | app.log:1: the clock counts event 2 of "b"
-      a {"a":1,"b":1};b {"a":1,"b":1} | each claim to follow the other
-      a {"b":1} | does not count this event
-      a {"a":-1} | not an object of counts
-      a {a} | is not JSON
-      """)
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          nothing here | app.log: the pattern matches nothing
+          a {"a":1};a:{"a":2} | app.log:2: the pattern does not match this text
+          a {"a":1};a {"a":1} | app.log:2: the clock of "a" goes backwards
+          b {"b":1};a {"a":1,"b":1};a {"a":2} | app.log:3: the clock goes backwards
+          a {"a":1};a {"a":3} | its event 2 is missing
+          a {"a":1,"b":2};b {"b":1} | app.log:1: the clock counts event 2 of "b"
+          a {"a":1,"b":1};b {"a":1,"b":1} | each claim to follow the other
+          a {"b":1} | does not count this event
+          a {"a":-1} | not an object of counts
+          a {a} | is not JSON
+          """)
   void saysWhereALogIsWrong(String log, String message) {
-    assertThatThrownBy(() -> read(log.replace(';', '\n'), ONE_LINE)).isInstanceOf(ImportError.class).hasMessageContaining(message);
+    assertThatThrownBy(() -> read(log.replace(';', '\n'), ONE_LINE))
+        .isInstanceOf(ImportError.class)
+        .hasMessageContaining(message);
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = ' ', textBlock = """
-      {a{2}} {aa}
-      x{,1} x{,1}
-      [[&&]+ [&
-      a[^]b a-b
-      (?<my_$>.)\\k<my_$> zz
-      \\e\\/\\Q e/Q
-      a(?<!b)(?<=a) a
-      """)
+  @CsvSource(
+      delimiter = ' ',
+      textBlock =
+          """
+          {a{2}} {aa}
+          x{,1} x{,1}
+          [[&&]+ [&
+          a[^]b a-b
+          (?<my_$>.)\\k<my_$> zz
+          \\e\\/\\Q e/Q
+          a(?<!b)(?<=a) a
+          """)
   void readsPatternsAsJavaScriptDoes(String pattern, String text) throws Exception {
     assertThat(new JsPattern(pattern).matcher(text).matches()).isTrue();
   }
@@ -116,7 +133,9 @@ class ShiVizTest {
       int event = trace.eventAt(rank);
       clocks[event] = events.numberOf(event) == 1 ? new int[HOSTS] : clocks[event - 1].clone();
       clocks[event][events.processOf(event)]++;
-      for (int slot = messages.firstReceipt(event); slot < messages.firstReceipt(event + 1); slot++) {
+      for (int slot = messages.firstReceipt(event);
+          slot < messages.firstReceipt(event + 1);
+          slot++) {
         merge(clocks[event], clocks[messages.sendEvent(messages.received(slot))]);
       }
       lines.add(line(events.processOf(event), clocks[event]));
@@ -129,7 +148,9 @@ class ShiVizTest {
   }
 
   private static String line(int host, int[] clock) {
-    return IntStream.range(0, HOSTS).mapToObj(other -> "\"h" + other + "\":" + clock[other]).collect(joining(",", "h" + host + " {", "}"));
+    return IntStream.range(0, HOSTS)
+        .mapToObj(other -> "\"h" + other + "\":" + clock[other])
+        .collect(joining(",", "h" + host + " {", "}"));
   }
 
   private static Imported read(String text, String pattern) throws Exception {
