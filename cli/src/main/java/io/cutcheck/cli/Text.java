@@ -10,9 +10,13 @@ final class Text {
   static String printable(String text) {
     StringBuilder safe = new StringBuilder(text.length());
     for (char c : text.toCharArray()) {
-      safe.append(Character.isISOControl(c) && c != '\n' ? '\uFFFD' : c);
+      safe.append(c == '\t' || c == '\r' ? ' ' : Character.isISOControl(c) && c != '\n' ? '\uFFFD' : c);
     }
     return safe.toString();
+  }
+
+  static String padded(String text, int width) {
+    return text + " ".repeat(Math.max(0, width - text.length()));
   }
 
   static String number(long value) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -36,6 +37,27 @@ public final class Evaluator {
 
   public static boolean isTrue(Expr predicate, Run run, int[] cut) {
     return new Evaluator(run, cut).compile(predicate, Map.of()).getAsLong() != 0;
+  }
+
+  public static Evaluator at(Run run, int[] cut) {
+    return new Evaluator(run, cut);
+  }
+
+  /** A part of a query, as a function of what the names around it stand for, outermost first. */
+  public ToLongFunction<int[]> function(Expr expr, List<String> names) {
+    Slot[] slots = new Slot[names.size()];
+    Map<String, Slot> scope = new HashMap<>();
+    for (int i = 0; i < slots.length; i++) {
+      slots[i] = new Slot();
+      scope.put(names.get(i), slots[i]);
+    }
+    LongSupplier value = compile(expr, scope);
+    return members -> {
+      for (int i = 0; i < slots.length; i++) {
+        slots[i].member = members[i];
+      }
+      return value.getAsLong();
+    };
   }
 
   /** The meaning of an operator. Arithmetic that would wrap throws. */
@@ -159,7 +181,8 @@ public final class Evaluator {
     return () -> known.computeIfAbsent(slot.member, compute);
   }
 
-  private IntArrayList inFlight() {
+  /** The messages in flight at the cut, in order. */
+  public IntArrayList inFlight() {
     if (inFlight == null) {
       inFlight = new IntArrayList();
       for (int message = 0; message < run.messages(); message++) {

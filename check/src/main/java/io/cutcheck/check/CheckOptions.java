@@ -1,0 +1,36 @@
+package io.cutcheck.check;
+
+import io.cutcheck.detect.search.Workers;
+
+/**
+ * How to check.
+ *
+ * @param budget the search's limit in steps, for questions that give none of their own
+ * @param proofs whether verdicts carry their full evidence, which may be large
+ * @param workers where a search's units run; this never changes a verdict
+ */
+public record CheckOptions(long budget, boolean proofs, Workers workers) {
+  /** A hopeless search spends this in several seconds of one core. */
+  public static final long DEFAULT_BUDGET = 100_000_000;
+
+  public static final CheckOptions DEFAULT =
+      new CheckOptions(DEFAULT_BUDGET, false, Workers.inline());
+
+  public CheckOptions {
+    if (budget < 0) {
+      throw new IllegalArgumentException("a budget can't be negative: " + budget);
+    }
+  }
+
+  public CheckOptions withBudget(long steps) {
+    return new CheckOptions(steps, proofs, workers);
+  }
+
+  public CheckOptions withProofs(boolean full) {
+    return new CheckOptions(budget, full, workers);
+  }
+
+  public CheckOptions withWorkers(Workers others) {
+    return new CheckOptions(budget, proofs, others);
+  }
+}

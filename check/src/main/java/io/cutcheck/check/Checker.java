@@ -1,0 +1,111 @@
+package io.cutcheck.check;
+
+import io.cutcheck.detect.Decision;
+import io.cutcheck.detect.Detector;
+import io.cutcheck.query.Fit;
+import io.cutcheck.query.Outcome;
+import io.cutcheck.query.QueryError;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Report;
+import io.cutcheck.query.Suite;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.query.fit.Fitter;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.Verifier;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Answers questions about one run: fits each to the run, has it decided, and has the independent
+ * checker confirm the evidence. Keep one for all of a run's questions, which then share their work;
+ * no verdict depends on what was asked before it. For one thread at a time.
+ */
+public final class Checker {
+  private final Trace trace;
+  private final Fitter fitter;
+  private final Detector detector;
+  private final Verifier verifier;
+
+  public Checker(Trace trace) {
+    this.trace = trace;
+    this.fitter = new Fitter(trace);
+    this.detector = new Detector(trace);
+    this.verifier = new Verifier(trace);
+  }
+
+  /** Answers the whole suite, in its order. */
+  public Report report(String run, Suite suite, CheckOptions options) {
+    List<Verdict> verdicts =
+        suite.questions().stream().map(question -> check(question, options)).toList();
+    return Report.of(run, trace, verdicts).withProofs(options.proofs());
+  }
+
+  /**
+   * The final verdict on one question. One that held against expectation has its {@link Reason}.
+   *
+   * @throws Unconfirmed if the independent checker refuses the evidence
+   */
+  public Verdict check(Question question, CheckOptions options) {
+    long start = System.nanoTime();
+    Fit fit = fitter.fit(question.query(), question.unset());
+    Verdict verdict;
+    if (fit.error().isPresent()) {
+      QueryError error = fit.error().get();
+      verdict = Verdict.of(question, new Outcome.Invalid(error.getMessage(), error.span()), List.of());
+    } else {
+      long budget = question.budget().orElse(options.budget());
+      Decision decision = detector.decide(question.query(), budget, options.workers());
+      verdict = publish(question, decision, fit.warnings(), options);
+    }
+    return verdict.withStats(Map.of("millis", (System.nanoTime() - start) / 1_000_000));
+  }
+
+  /**
+   * The plan for a question, in words, without deciding it.
+   *
+   * @throws QueryError if the query does not fit the run
+   */
+  public Explanation explain(Question question) {
+    Fit fit = fitter.fit(question.query(), question.unset());
+    if (fit.error().isPresent()) {
+      throw fit.error().get();
+    }
+    return new Explanation(detector.explain(question.query()), fit.warnings());
+  }
+
+  /** How a query would be decided, and the warnings that its verdict would carry. */
+  public record Explanation(String plan, List<String> warnings) {}
+
+  /** The only way from a decision to a verdict, so that no witness gets past the checker. */
+  Verdict publish(Question question, Decision decision, List<String> warnings, CheckOptions options) {
+    Verdict verdict = Verdict.of(question, confirmed(question, decision, options), warnings);
+    if (decision instanceof Decision.Held held && verdict.isUnexpected()) {
+      return verdict.withDetail(Reason.DETAIL, Reason.of(trace, question.query(), held.witness()));
+    }
+    return verdict;
+  }
+
+  private Outcome confirmed(Question question, Decision decision, CheckOptions options) {
+    List<String> processes = trace.processNames();
+    String method = decision.method();
+    return switch (decision) {
+      case Decision.Held held -> {
+        Optional<String> fault = verifier.witnessFault(question.query(), held.witness());
+        if (fault.isPresent()) {
+          throw new Unconfirmed(question, method, fault.get());
+        }
+        yield new Outcome.Held(method, Outcome.Witness.of(processes, held.witness()));
+      }
+      case Decision.NeverHeld never -> new Outcome.NeverHeld(method, never.coverage());
+      case Decision.Avoidable avoidable ->
+          new Outcome.Avoidable(
+              method,
+              options.proofs()
+                  ? Optional.of(new Outcome.NamedSchedule(processes, avoidable.schedule().get()))
+                  : Optional.empty());
+      case Decision.Incomplete incomplete ->
+          new Outcome.Incomplete(method, incomplete.coverage(), incomplete.suggestedBudget());
+    };
+  }
+}

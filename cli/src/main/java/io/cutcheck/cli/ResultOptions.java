@@ -1,0 +1,33 @@
+package io.cutcheck.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options of every command that prints verdicts. */
+final class ResultOptions {
+  @Option(names = "--json", description = "Print one JSON report a line.")
+  private boolean json;
+
+  @Option(names = "--strict", description = "Exit 2 on any warning.")
+  private boolean strict;
+
+  @Option(
+      names = "--junit",
+      paramLabel = "FILE",
+      description = "Also write the verdicts as JUnit XML, for CI.")
+  private Path junit;
+
+  /** Starts printing the results of so many runs. */
+  Results open(PrintWriter out, PrintWriter err, int runs) throws IOException {
+    List<Results.Sink> sinks = new ArrayList<>();
+    sinks.add(json ? new JsonLines(out) : new Terminal(out, Colors.ofStandardOutput()));
+    if (junit != null) {
+      sinks.add(new JUnitXml(junit, strict));
+    }
+    return new Results(sinks, strict, err, new Progress(err, runs, "run"));
+  }
+}

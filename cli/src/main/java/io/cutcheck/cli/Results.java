@@ -1,0 +1,67 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.query.RunResult;
+import io.cutcheck.trace.RunSource;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Optional;
+
+/** Passes each run's result to every output as it comes, and works out the exit code. */
+final class Results {
+  /** One form of output. */
+  interface Sink {
+    /** {@code logs} are the run's, where they are at hand. */
+    void add(RunResult result, Optional<RunSource> logs) throws IOException;
+
+    /** The tool failed on a run, which so has no result. */
+    default void addFailure(String run, Throwable failure) throws IOException {}
+
+    default void finish() throws IOException {}
+  }
+
+  private final List<Sink> sinks;
+  private final boolean strict;
+  private final PrintWriter err;
+  private final Progress progress;
+  private ExitCode exit = ExitCode.OK;
+
+  Results(List<Sink> sinks, boolean strict, PrintWriter err, Progress progress) {
+    this.sinks = sinks;
+    this.strict = strict;
+    this.err = err;
+    this.progress = progress;
+  }
+
+  /** Says on the progress bar what is being done. Any thread may call it. */
+  void working(String activity) {
+    progress.working(activity);
+  }
+
+  synchronized void add(RunResult result, Optional<RunSource> logs) throws IOException {
+    exit = exit.and(ExitCode.of(result, strict));
+    progress.hide();
+    for (Sink sink : sinks) {
+      sink.add(result, logs);
+    }
+    progress.advance();
+  }
+
+  synchronized void addFailure(String run, Throwable failure) throws IOException {
+    progress.hide();
+    exit = exit.and(Failures.describe(run, failure, err));
+    for (Sink sink : sinks) {
+      sink.addFailure(run, failure);
+    }
+    progress.advance();
+  }
+
+  /** Ends every output, and returns the exit code. */
+  synchronized int finish() throws IOException {
+    progress.hide();
+    for (Sink sink : sinks) {
+      sink.finish();
+    }
+    return exit.number();
+  }
+}

@@ -1,0 +1,84 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.check.Reason;
+import io.cutcheck.query.Outcome;
+import io.cutcheck.query.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** What a verdict that needs attention says beyond its status, as lines of text. */
+final class VerdictText {
+  /** A larger cut is only numbers to a reader; it is in the JSON. */
+  private static final int LARGEST_CUT_SHOWN = 12;
+
+  private VerdictText() {}
+
+  static List<String> of(Verdict verdict, Excerpts excerpts) {
+    if (verdict.status() == verdict.expect()) {
+      return List.of();
+    }
+    String query = verdict.query().strip();
+    return switch (verdict.outcome()) {
+      case Outcome.Held held -> {
+        List<String> lines = new ArrayList<>(List.of(query));
+        Reason.in(verdict).ifPresent(reason -> lines.addAll(reason(reason, held.witness(), excerpts)));
+        lines.add("witness: " + cut(held.witness()));
+        yield lines;
+      }
+      case Outcome.NeverHeld never ->
+          List.of(query, "False at every consistent cut: " + never.coverage());
+      case Outcome.Avoidable _ ->
+          List.of(query, "Some schedule never passes a cut where this is true; --json --proofs gives it.");
+      case Outcome.Incomplete incomplete ->
+          List.of(
+              query,
+              "The budget ran out, so this is NOT a pass: " + incomplete.coverage(),
+              "Try a budget of "
+                  + incomplete.suggestedBudget()
+                  + ", or see what forces a search with \"cutcheck explain\".");
+      case Outcome.Invalid invalid ->
+          List.of(invalid.message(), invalid.span().underline(verdict.query()));
+      case Outcome.Running running -> List.of(running.progress());
+    };
+  }
+
+  private static List<String> reason(Reason reason, Outcome.Witness witness, Excerpts excerpts) {
+    List<String> lines = new ArrayList<>(reason.sentences());
+    List<Reason.Place> places = new ArrayList<>();
+    List<String> facts = new ArrayList<>();
+    for (Reason.Value value : reason.values()) {
+      places.add(value.since());
+      facts.add(value.since().process() + ": " + value.variable() + " = " + value.value());
+    }
+    for (Reason.Message message : reason.messages()) {
+      places.add(message.sent());
+      String route = message.sent().process() + " -> " + message.to();
+      String fields = message.fields().isEmpty() ? "" : ": " + message.fields();
+      facts.add(route + (message.lost() ? " (lost)" : "") + fields);
+    }
+    int width = facts.stream().mapToInt(String::length).max().orElse(0);
+    for (int index = 0; index < facts.size(); index++) {
+      Reason.Place place = places.get(index);
+      String where = place.event() == 0 ? "from the start" : place.file() + ":" + place.line();
+      String excerpt =
+          place.event() == 0 || places.indexOf(place) < index
+              ? ""
+              : excerpts.of(witness.processes().indexOf(place.process()), place.event());
+      lines.add(("  " + Text.padded(facts.get(index), width) + "  " + where + "  " + excerpt).stripTrailing());
+    }
+    return lines;
+  }
+
+  private static String cut(Outcome.Witness witness) {
+    int size = witness.processes().size();
+    if (size > LARGEST_CUT_SHOWN) {
+      long events = witness.states().stream().mapToLong(Integer::longValue).sum();
+      return "a consistent cut of " + Text.count(events, "event") + "; --json gives it in full";
+    }
+    return IntStream.range(0, size)
+        .mapToObj(process -> witness.processes().get(process) + "=" + witness.states().get(process))
+        .collect(Collectors.joining(" ", "", " (events done)"));
+  }
+}
