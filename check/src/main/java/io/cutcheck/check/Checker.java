@@ -12,9 +12,11 @@ import io.cutcheck.query.Verdict;
 import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Verifier;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Answers questions about one run: fits each to the run, has it decided, and has the independent
@@ -36,8 +38,15 @@ public final class Checker {
 
   /** Answers the whole suite, in its order. */
   public Report report(String run, Suite suite, CheckOptions options) {
-    List<Verdict> verdicts =
-        suite.questions().stream().map(question -> check(question, options)).toList();
+    return report(run, suite, options, _ -> {});
+  }
+
+  Report report(String run, Suite suite, CheckOptions options, Consumer<Question> starting) {
+    List<Verdict> verdicts = new ArrayList<>();
+    for (Question question : suite.questions()) {
+      starting.accept(question);
+      verdicts.add(check(question, options));
+    }
     return Report.of(run, trace, verdicts).withProofs(options.proofs());
   }
 
@@ -58,7 +67,11 @@ public final class Checker {
       Decision decision = detector.decide(question.query(), budget, options.workers());
       verdict = publish(question, decision, fit.warnings(), options);
     }
-    return verdict.withStats(Map.of("millis", (System.nanoTime() - start) / 1_000_000));
+    return verdict.withStats(Map.of("millis", millisSince(start)));
+  }
+
+  static long millisSince(long startNanos) {
+    return (System.nanoTime() - startNanos) / 1_000_000;
   }
 
   /**

@@ -33,6 +33,8 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           // Checking
+          CheckCommand.class,
+          ExplainCommand.class,
           CutsCommand.class,
 
           // Verifying

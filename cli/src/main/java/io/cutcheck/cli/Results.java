@@ -1,5 +1,6 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.check.Batch;
 import io.cutcheck.query.RunResult;
 import io.cutcheck.trace.RunSource;
 import java.io.IOException;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Passes each run's result to every output as it comes, and works out the exit code. */
-final class Results {
+final class Results implements Batch.Listener {
   /** One form of output. */
   interface Sink {
     /** {@code logs} are the run's, where they are at hand. */
@@ -33,9 +34,19 @@ final class Results {
     this.progress = progress;
   }
 
-  /** Says on the progress bar what is being done. Any thread may call it. */
-  void working(String activity) {
+  @Override
+  public void working(String activity) {
     progress.working(activity);
+  }
+
+  @Override
+  public void done(RunSource run, RunResult result) throws IOException {
+    add(result, Optional.of(run));
+  }
+
+  @Override
+  public void failed(RunSource run, Throwable failure) throws IOException {
+    addFailure(run.name(), failure);
   }
 
   synchronized void add(RunResult result, Optional<RunSource> logs) throws IOException {

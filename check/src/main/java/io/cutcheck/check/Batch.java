@@ -1,0 +1,130 @@
+package io.cutcheck.check;
+
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Rejection;
+import io.cutcheck.query.Report;
+import io.cutcheck.query.RunResult;
+import io.cutcheck.query.Suite;
+import io.cutcheck.trace.Limits;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Traces;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+
+/**
+ * Checks many runs against one suite in this process: as many at once as threads and memory allow,
+ * with the results in the order of the runs. A failure on one run does not stop the others.
+ */
+public record Batch(Suite suite, CheckOptions options, Limits limits, int threads) {
+  /** Deciding takes about as much memory again as reading does; the rest is the collector's. */
+  private static final int MEMORY_PER_READ = 3;
+
+  /** Hears of each run once, in order, on the caller's thread. */
+  public interface Listener {
+    /** What is being worked on. Any thread may call this. */
+    void working(String activity);
+
+    void done(RunSource run, RunResult result) throws IOException;
+
+    /** The tool failed on this run: it ran out of memory, could not read, or has a bug. */
+    void failed(RunSource run, Throwable failure) throws IOException;
+  }
+
+  private record Job(RunSource run, long bytes, Future<RunResult> result) {}
+
+  public void check(List<RunSource> runs, Listener listener)
+      throws IOException, InterruptedException {
+    boolean shared = threads > 1 && runs.size() > 1;
+    long heap = Runtime.getRuntime().maxMemory();
+    Deque<Job> started = new ArrayDeque<>();
+    ExecutorService pool = Executors.newFixedThreadPool(threads, Thread.ofPlatform().daemon().factory());
+    try {
+      for (RunSource run : runs) {
+        // A result keeps its run's share of the memory until it is delivered: proofs are large.
+        long bytes = shared ? Math.min(heap, memoryFor(run)) : heap;
+        while (started.size() >= 2 * threads || bytes > heap - reserved(started)) {
+          deliverFirst(started, shared, pool, listener);
+        }
+        started.add(new Job(run, bytes, pool.submit(() -> checkOne(run, listener))));
+      }
+      while (!started.isEmpty()) {
+        deliverFirst(started, shared, pool, listener);
+      }
+    } finally {
+      pool.shutdownNow();
+    }
+  }
+
+  private static long reserved(Deque<Job> jobs) {
+    return jobs.stream().mapToLong(Job::bytes).sum();
+  }
+
+  private long memoryFor(RunSource run) {
+    try {
+      return MEMORY_PER_READ * Traces.estimateMemory(run, limits);
+    } catch (RejectedRun | IOException _) {
+      // Reading it will fail in the same way, and is where that is reported.
+      return 0;
+    }
+  }
+
+  private void deliverFirst(Deque<Job> started, boolean shared, ExecutorService pool, Listener listener)
+      throws IOException, InterruptedException {
+    Job job = started.remove();
+    Future<RunResult> result = awaited(job.result());
+    if (shared && isOutOfMemory(result)) {
+      // The estimates may have been too low. Only a run that fails with the heap to itself fails.
+      for (Job other : started) {
+        awaited(other.result());
+      }
+      result = awaited(pool.submit(() -> checkOne(job.run(), listener)));
+    }
+    if (result.state() == Future.State.SUCCESS) {
+      listener.done(job.run(), result.resultNow());
+    } else {
+      listener.failed(job.run(), result.exceptionNow());
+    }
+  }
+
+  private static boolean isOutOfMemory(Future<RunResult> result) {
+    Throwable failure = result.state() == Future.State.FAILED ? result.exceptionNow() : null;
+    while (failure != null && !(failure instanceof OutOfMemoryError)) {
+      failure = failure.getCause();
+    }
+    return failure != null;
+  }
+
+  private static Future<RunResult> awaited(Future<RunResult> result) throws InterruptedException {
+    try {
+      result.get();
+    } catch (ExecutionException _) {
+      // The future keeps its failure for the caller.
+    }
+    return result;
+  }
+
+  private RunResult checkOne(RunSource run, Listener listener) throws IOException {
+    long start = System.nanoTime();
+    listener.working("reading " + run.name());
+    Trace trace;
+    try {
+      trace = Traces.read(run, limits);
+    } catch (RejectedRun rejected) {
+      return new Rejection(run.name(), rejected.problems());
+    }
+    long readMillis = Checker.millisSince(start);
+    Consumer<Question> starting = question -> listener.working(run.name() + ": " + question.name());
+    Report report = new Checker(trace).report(run.name(), suite, options, starting);
+    return report.withStats(Map.of("read_millis", readMillis, "millis", Checker.millisSince(start)));
+  }
+}

@@ -1,0 +1,75 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.check.Batch;
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.detect.search.Workers;
+import io.cutcheck.query.Suite;
+import io.cutcheck.trace.RunSource;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "check",
+    description = "Answer a suite, or one query, about each run.",
+    customSynopsis = "cutcheck check RUN... (--suite FILE | --query TEXT) [OPTIONS]",
+    sortOptions = false,
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  cutcheck check logs/ --query 'possibly sum(m.credits for m in inflight) > 100'",
+      "  cutcheck check night/*.tar --suite suite.toml --junit results.xml",
+      "  cutcheck check logs/ --suite suite.toml --json --proofs > report.json"
+    })
+final class CheckCommand implements Callable<Integer> {
+  private static final int MOST_THREADS = 1024;
+
+  @Spec private CommandSpec spec;
+
+  @Parameters(arity = "1..*", paramLabel = "RUN", description = "A folder of logs, or a tar of one.")
+  private List<Path> runs;
+
+  @Mixin private SuiteOptions questions;
+  @Mixin private ResultOptions output;
+
+  @Option(names = "--proofs", description = "Add each verdict's full evidence to the JSON.")
+  private boolean proofs;
+
+  @Option(
+      names = "--budget",
+      paramLabel = "STEPS",
+      converter = Steps.class,
+      description = "The search's limit, for queries that give none (default: ${DEFAULT-VALUE}).")
+  private long budget = CheckOptions.DEFAULT_BUDGET;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Threads to use; verdicts are the same for any number (default: all cores).")
+  private int threads = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());
+
+  @Mixin private LimitOptions limits;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (threads < 1 || threads > MOST_THREADS) {
+      throw new UsageError("cutcheck: --threads must be from 1 to " + MOST_THREADS);
+    }
+    Suite suite = questions.suite();
+    List<RunSource> sources = runs.stream().map(Inputs::run).toList();
+    CheckOptions options =
+        CheckOptions.DEFAULT.withBudget(budget).withProofs(proofs).withWorkers(Workers.threads(threads));
+    Batch batch = new Batch(suite, options, limits.limits(), threads);
+    CommandLine line = spec.commandLine();
+    Results results = output.open(line.getOut(), line.getErr(), sources.size());
+    batch.check(sources, results);
+    return results.finish();
+  }
+}

@@ -1,0 +1,57 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.check.Checker;
+import io.cutcheck.query.QueryError;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Suite;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.Traces;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "explain",
+    description = "Show how each query would be decided, and what forces a search.",
+    customSynopsis = "cutcheck explain RUN (--suite FILE | --query TEXT) [OPTIONS]",
+    sortOptions = false,
+    footerHeading = "%nExample:%n",
+    footer = "  cutcheck explain logs/ --query 'possibly sum(p.queue for p in procs) == 40'")
+final class ExplainCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(paramLabel = "RUN", description = "The run; a plan depends on its values.")
+  private Path run;
+
+  @Mixin private SuiteOptions questions;
+  @Mixin private LimitOptions limits;
+
+  @Override
+  public Integer call() throws IOException, RejectedRun {
+    Suite suite = questions.suite();
+    Checker checker = new Checker(Traces.read(Inputs.run(run), limits.limits()));
+    PrintWriter out = spec.commandLine().getOut();
+    ExitCode exit = ExitCode.OK;
+    for (Question question : suite.questions()) {
+      String query = question.query().text();
+      out.println(Text.printable(question.name() + ": " + query.strip()));
+      StringBuilder text = new StringBuilder();
+      try {
+        Checker.Explanation explanation = checker.explain(question);
+        text.append(explanation.plan().stripTrailing());
+        explanation.warnings().forEach(warning -> text.append("\nwarning: ").append(warning));
+      } catch (QueryError e) {
+        text.append("invalid: ").append(e.getMessage()).append('\n').append(e.span().underline(query));
+        exit = ExitCode.INVALID;
+      }
+      Text.printable(text.toString()).lines().forEach(line -> out.println("  " + line));
+    }
+    return exit.number();
+  }
+}

@@ -1,0 +1,38 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.trace.Limits;
+import picocli.CommandLine.Option;
+
+/** The options that say how large a run may be before it is rejected as too_large. */
+final class LimitOptions {
+  private static final String DEFAULT = " (default: ${DEFAULT-VALUE}).";
+
+  @Option(names = "--max-line-bytes", paramLabel = "N", description = "Longest line" + DEFAULT)
+  private int lineBytes = Limits.DEFAULT.lineBytes();
+
+  @Option(names = "--max-processes", paramLabel = "N", description = "Most logs in a run" + DEFAULT)
+  private int processes = Limits.DEFAULT.processes();
+
+  @Option(names = "--max-events", paramLabel = "N", description = "Most events in a run" + DEFAULT)
+  private int events = Limits.DEFAULT.events();
+
+  @Option(
+      names = "--max-log-bytes",
+      paramLabel = "N",
+      description = "Most bytes in a run, decompressed" + DEFAULT)
+  private long logBytes = Limits.DEFAULT.logBytes();
+
+  @Option(
+      names = "--max-memory-bytes",
+      paramLabel = "N",
+      description = "Most memory for a run once it is read" + DEFAULT)
+  private long memoryBytes = Limits.DEFAULT.memoryBytes();
+
+  Limits limits() {
+    try {
+      return new Limits(lineBytes, processes, events, logBytes, memoryBytes);
+    } catch (IllegalArgumentException e) {
+      throw new UsageError("cutcheck: the limit " + e.getMessage());
+    }
+  }
+}
