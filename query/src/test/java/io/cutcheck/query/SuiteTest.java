@@ -1,0 +1,88 @@
+package io.cutcheck.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.trace.ValueType;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SuiteTest {
+  @Test
+  void keepsFileOrderAndFillsInDefaults() throws SuiteError {
+    List<Question> questions =
+        Suite.parse(
+                """
+                [zebra]
+                expect = "held"  # before the query
+                query = 'possibly true'
+                budget = 100_000_000
+                unset = { a = 0, b = false, "c d" = "" }
+
+                ["any name"]
+                query = '''
+                  definitely
+                    true'''
+
+                [apple]
+                query = "possibly \\"a\\" == \\"b\\""
+                """)
+            .questions();
+    assertThat(questions).map(Question::name).containsExactly("zebra", "any name", "apple");
+    assertThat(questions)
+        .map(Question::expect)
+        .containsExactly(Status.HELD, Status.HELD, Status.NEVER_HELD);
+    assertThat(questions.getFirst().budget()).hasValue(100_000_000);
+    assertThat(questions.getLast().budget()).isEmpty();
+    assertThat(questions.getFirst().unset())
+        .isEqualTo(Map.of("a", ValueType.INTEGER, "b", ValueType.BOOLEAN, "c d", ValueType.STRING));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 3_000_000_000L, 1_000_000_000_000_000_000L, Long.MAX_VALUE})
+  void budgetsOfAnySizeAreExact(long budget) throws SuiteError {
+    Suite suite = Suite.parse("[a]\nquery = 'possibly true'\nbudget = " + budget);
+    assertThat(suite.questions().getFirst().budget()).hasValue(budget);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ``                                                    @ no queries
+          [a                                                    @ not TOML
+          query = 'possibly true'                               @ query: must be a table
+          [[a]];query = 'possibly true'                         @ a: must be a table
+          [a]                                                   @ a: has no query
+          [a];query = 1                                         @ query must be a string
+          [a];qeury = 'possibly true'                           @ did you mean "query"?
+          [a];query = 'possibly true';[a];query = 'possibly true' @ not TOML
+          [a];query = 'possibly true';[b];query = 'possibly $'  @ b: unexpected character
+          [a];query = 'possibly true';expect = "avoidable"      @ "held" or "never_held"
+          [a];query = 'definitely true';expect = "never_held"   @ "held" or "avoidable"
+          [a];query = 'possibly true';budget = -1               @ number of steps
+          [a];query = 'possibly true';budget = 1e9              @ number of steps
+          [a];query = 'possibly true';budget = 99999999999999999999 @ number of steps
+          [a];query = 'possibly true';unset = { x = 1 }         @ type's zero
+          [a];query = 'possibly true';unset = { x = true }      @ type's zero
+          [a];query = 'possibly true';unset = ["x"]             @ type's zero
+          """)
+  void oneFaultRefusesAll(String lines, String message) {
+    assertThatThrownBy(() -> Suite.parse(lines.replace(';', '\n')))
+        .isInstanceOf(SuiteError.class)
+        .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[", "{a=", "a."})
+  void deepNestingIsRefused(String level) {
+    String toml = level.equals("a.") ? level.repeat(100_000) + "a = 1" : "a = " + level.repeat(100_000);
+    assertThatThrownBy(() -> Suite.parse(toml)).isInstanceOf(SuiteError.class);
+  }
+}
