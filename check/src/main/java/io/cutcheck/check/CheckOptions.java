@@ -1,5 +1,6 @@
 package io.cutcheck.check;
 
+import io.cutcheck.detect.search.Search;
 import io.cutcheck.detect.search.Workers;
 
 /**
@@ -10,8 +11,7 @@ import io.cutcheck.detect.search.Workers;
  * @param workers where a search's units run; this never changes a verdict
  */
 public record CheckOptions(long budget, boolean proofs, Workers workers) {
-  /** A hopeless search spends this in several seconds of one core. */
-  public static final long DEFAULT_BUDGET = 100_000_000;
+  public static final long DEFAULT_BUDGET = Search.DEFAULT_BUDGET;
 
   public static final CheckOptions DEFAULT =
       new CheckOptions(DEFAULT_BUDGET, false, Workers.inline());

@@ -1,0 +1,134 @@
+package io.cutcheck.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.detect.Decision;
+import io.cutcheck.detect.search.Workers;
+import io.cutcheck.query.Outcome;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Status;
+import io.cutcheck.query.Suite;
+import io.cutcheck.query.SuiteError;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.testkit.BruteForce;
+import io.cutcheck.testkit.RandomQueries;
+import io.cutcheck.testkit.RandomRun;
+import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.trace.Trace;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+/** From logs and query text to verdicts. A failing property prints the seed that repeats it. */
+class CheckerTest {
+  private static final CheckOptions WITH_PROOFS = CheckOptions.DEFAULT.withProofs(true);
+
+  private static final Trace PING =
+      new RandomRun(
+              "a ping",
+              Map.of(
+                  "a.jsonl", "{\"send\":[{\"id\":\"m\",\"to\":\"b\"}],\"set\":{\"x\":true}}",
+                  "b.jsonl", "{\"recv\":[\"m\"],\"set\":{\"x\":true}}"))
+          .trace();
+
+  @Property(tries = 400, shrinking = ShrinkingMode.OFF)
+  void tinyRunsGetTheVerdictsOfBruteForce(@ForAll long seed) throws IOException {
+    compareWithBruteForce(RandomRuns.tiny(seed), questions(seed, 40));
+  }
+
+  @Property(tries = 30, shrinking = ShrinkingMode.OFF)
+  void smallRunsGetTheVerdictsOfBruteForce(@ForAll long seed) throws IOException {
+    compareWithBruteForce(RandomRuns.small(seed), questions(seed, 20));
+  }
+
+  private static void compareWithBruteForce(RandomRun run, List<Question> questions)
+      throws IOException {
+    Trace trace = run.trace();
+    Checker checker = new Checker(trace);
+    BruteForce truth = new BruteForce(trace);
+    for (Question question : questions) {
+      String what = question.query().text() + " on " + run;
+      Verdict verdict = checker.check(question, WITH_PROOFS);
+      assertThat(verdict.status()).as(what).isEqualTo(truth.status(question.query()));
+      if (verdict.outcome() instanceof Outcome.Held held) {
+        int[] cut = held.witness().cut();
+        assertThat(truth.isWitness(question.query(), cut)).as(what).isTrue();
+        assertThat(Reason.of(trace, question.query(), cut).sentences()).as(what).isNotEmpty();
+      }
+      if (verdict.outcome() instanceof Outcome.Avoidable avoidable) {
+        var schedule = avoidable.schedule().orElseThrow().turns();
+        assertThat(truth.avoids(question.query(), schedule)).as(what).isTrue();
+      }
+      Verdict read = Verdict.parse(verdict.toBytes());
+      assertThat(read.toJson()).as(what).isEqualTo(verdict.toJson());
+      assertThat(Reason.in(read)).as(what).isEqualTo(Reason.in(verdict));
+    }
+  }
+
+  @Property(tries = 30, shrinking = ShrinkingMode.OFF)
+  void aVerdictDependsNeitherOnThreadsNorOnWhatWasAskedBefore(@ForAll long seed) {
+    Trace trace = RandomRuns.medium(seed).trace();
+    CheckOptions options = CheckOptions.DEFAULT.withBudget(300_000);
+    CheckOptions parallel = options.withWorkers(Workers.threads(4));
+    Checker shared = new Checker(trace);
+    for (Question question : questions(seed, 30)) {
+      assertThat(shared.check(question, parallel).withoutStats().toJson())
+          .isEqualTo(new Checker(trace).check(question, options).withoutStats().toJson());
+    }
+  }
+
+  private static List<Question> questions(long seed, int count) {
+    return Stream.generate(new RandomQueries(seed)::next).limit(count).map(Question::adHoc).toList();
+  }
+
+  @Test
+  void aWrongWitnessIsNeverAVerdict() {
+    Question question = Question.adHoc("possibly proc(\"b\").x");
+    for (int[] cut : new int[][] {{0, 1}, {1, 0}, {1, 2}, {1}}) {
+      Decision forged = new Decision.Held("forgery", cut);
+      assertThatThrownBy(
+              () -> new Checker(PING).publish(question, forged, List.of(), CheckOptions.DEFAULT))
+          .isInstanceOf(Unconfirmed.class);
+    }
+  }
+
+  @Test
+  void whatIsDeclaredUnsetReadsAsZeroAndTheRestIsInvalid() throws SuiteError {
+    Suite suite =
+        Suite.parse(
+            """
+            [declared]
+            query = 'possibly any(p.n != 0 or p.b or p.s != "" for p in procs) or any(m.b for m in inflight)'
+            unset = { n = 0, b = false, s = "" }
+            [zero]
+            query = 'definitely any(m.n == 0 and m.s == "" and not m.b for m in inflight)'
+            unset = { n = 0, b = false, s = "" }
+            [typo]
+            query = 'possibly any(p.b for p in procs)'
+            """);
+    assertThat(new Checker(PING).report("run", suite, WITH_PROOFS).verdicts())
+        .map(Verdict::status)
+        .containsExactly(Status.NEVER_HELD, Status.HELD, Status.INVALID);
+  }
+
+  @Test
+  void theLongestAndDeepestQueriesAreDecided() {
+    String one = "(1 if proc(\"a\").x else 0)";
+    List<String> held =
+        List.of(
+            (one + " + ").repeat(4_000) + "0 == 4000",
+            "proc(\"a\").x and ".repeat(4_000) + "not proc(\"b\").x",
+            "(proc(\"a\").x and (false or ".repeat(95) + "proc(\"b\").x" + "))".repeat(95),
+            "abs(-".repeat(95) + one + ")".repeat(95) + " == 1");
+    for (String predicate : held) {
+      Verdict verdict = new Checker(PING).check(Question.adHoc("possibly " + predicate), WITH_PROOFS);
+      assertThat(verdict.status()).isEqualTo(Status.HELD);
+    }
+  }
+}
