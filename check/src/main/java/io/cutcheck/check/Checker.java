@@ -88,7 +88,7 @@ public final class Checker {
   }
 
   /** How a query would be decided, and the warnings that its verdict would carry. */
-  public record Explanation(String plan, List<String> warnings) {}
+  public record Explanation(List<String> plan, List<String> warnings) {}
 
   /** The only way from a decision to a verdict, so that no witness gets past the checker. */
   Verdict publish(Question question, Decision decision, List<String> warnings, CheckOptions options) {

@@ -44,7 +44,7 @@ final class ExplainCommand implements Callable<Integer> {
       StringBuilder text = new StringBuilder();
       try {
         Checker.Explanation explanation = checker.explain(question);
-        text.append(explanation.plan().stripTrailing());
+        text.append(String.join("\n", explanation.plan()));
         explanation.warnings().forEach(warning -> text.append("\nwarning: ").append(warning));
       } catch (QueryError e) {
         text.append("invalid: ").append(e.getMessage()).append('\n').append(e.span().underline(query));

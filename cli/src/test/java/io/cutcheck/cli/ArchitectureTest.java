@@ -1,0 +1,74 @@
+package io.cutcheck.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+
+/** The house rules: data moves one way, and each module knows only what its job needs. */
+class ArchitectureTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("io.cutcheck");
+
+  @Test
+  void modulesKnowOnlyThoseBeforeThem() {
+    var modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
+    for (String module : "trace query detect verify generate testkit check cluster cli".split(" ")) {
+      modules = modules.layer(module).definedBy("io.cutcheck." + module + "..");
+    }
+    modules
+        .whereLayer("trace").mayNotAccessAnyLayer()
+        .whereLayer("query").mayOnlyAccessLayers("trace")
+        .whereLayer("detect").mayOnlyAccessLayers("trace", "query")
+        .whereLayer("verify").mayOnlyAccessLayers("trace", "query")
+        .whereLayer("generate").mayOnlyAccessLayers("trace", "query")
+        .whereLayer("testkit").mayOnlyAccessLayers("trace", "query")
+        .whereLayer("testkit").mayNotBeAccessedByAnyLayer()
+        .whereLayer("check").mayOnlyAccessLayers("trace", "query", "detect", "verify")
+        .whereLayer("cli").mayNotBeAccessedByAnyLayer()
+        .check(PRODUCT);
+  }
+
+  @Test
+  void everyVerdictComesThroughTheChecker() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.cutcheck.cluster..", "io.cutcheck.cli..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("io\\.cutcheck\\.detect\\.(Detector|Decision).*")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void detectionKnowsNoFilesNoNetworkAndNoClock() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.cutcheck.detect..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.nio.file..", "java.net..", "java.time..")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void onlyTheCommandLinePrintsOrExits() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.cutcheck.cli..")
+        .should()
+        .accessField(System.class, "out")
+        .orShould()
+        .callMethod(System.class, "exit", int.class)
+        .check(PRODUCT);
+  }
+}
