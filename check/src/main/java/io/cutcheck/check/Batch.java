@@ -47,7 +47,8 @@ public record Batch(Suite suite, CheckOptions options, Limits limits, int thread
     boolean shared = threads > 1 && runs.size() > 1;
     long heap = Runtime.getRuntime().maxMemory();
     Deque<Job> started = new ArrayDeque<>();
-    ExecutorService pool = Executors.newFixedThreadPool(threads, Thread.ofPlatform().daemon().factory());
+    ExecutorService pool =
+        Executors.newFixedThreadPool(threads, Thread.ofPlatform().daemon().factory());
     try {
       for (RunSource run : runs) {
         // A result keeps its run's share of the memory until it is delivered: proofs are large.
@@ -78,7 +79,8 @@ public record Batch(Suite suite, CheckOptions options, Limits limits, int thread
     }
   }
 
-  private void deliverFirst(Deque<Job> started, boolean shared, ExecutorService pool, Listener listener)
+  private void deliverFirst(
+      Deque<Job> started, boolean shared, ExecutorService pool, Listener listener)
       throws IOException, InterruptedException {
     Job job = started.remove();
     Future<RunResult> result = awaited(job.result());
@@ -125,6 +127,7 @@ public record Batch(Suite suite, CheckOptions options, Limits limits, int thread
     long readMillis = Checker.millisSince(start);
     Consumer<Question> starting = question -> listener.working(run.name() + ": " + question.name());
     Report report = new Checker(trace).report(run.name(), suite, options, starting);
-    return report.withStats(Map.of("read_millis", readMillis, "millis", Checker.millisSince(start)));
+    return report.withStats(
+        Map.of("read_millis", readMillis, "millis", Checker.millisSince(start)));
   }
 }

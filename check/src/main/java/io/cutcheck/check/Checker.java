@@ -61,7 +61,8 @@ public final class Checker {
     Verdict verdict;
     if (fit.error().isPresent()) {
       QueryError error = fit.error().get();
-      verdict = Verdict.of(question, new Outcome.Invalid(error.getMessage(), error.span()), List.of());
+      verdict =
+          Verdict.of(question, new Outcome.Invalid(error.getMessage(), error.span()), List.of());
     } else {
       long budget = question.budget().orElse(options.budget());
       Decision decision = detector.decide(question.query(), budget, options.workers());
@@ -91,7 +92,8 @@ public final class Checker {
   public record Explanation(List<String> plan, List<String> warnings) {}
 
   /** The only way from a decision to a verdict, so that no witness gets past the checker. */
-  Verdict publish(Question question, Decision decision, List<String> warnings, CheckOptions options) {
+  Verdict publish(
+      Question question, Decision decision, List<String> warnings, CheckOptions options) {
     Verdict verdict = Verdict.of(question, confirmed(question, decision, options), warnings);
     if (decision instanceof Decision.Held held && verdict.isUnexpected()) {
       return verdict.withDetail(Reason.DETAIL, Reason.of(trace, question.query(), held.witness()));

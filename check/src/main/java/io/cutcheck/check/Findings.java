@@ -116,7 +116,8 @@ final class Findings {
     List<String> read = new ArrayList<>();
     for (String name : fields.get(message)) {
       Field field = trace.fields().get(name);
-      read.add(name + " = " + (field == null ? "unset" : spell(field.valueOf(message), field.type())));
+      read.add(
+          name + " = " + (field == null ? "unset" : spell(field.valueOf(message), field.type())));
     }
     return new Reason.Message(
         place(trace.events().processOf(send), trace.events().numberOf(send)),
@@ -136,7 +137,8 @@ final class Findings {
       case BOOLEAN -> Boolean.toString(value != 0);
       case STRING -> {
         String text = trace.strings().get(value);
-        yield Json.quote(text.length() > LONGEST_STRING ? text.substring(0, LONGEST_STRING) + "..." : text);
+        yield Json.quote(
+            text.length() > LONGEST_STRING ? text.substring(0, LONGEST_STRING) + "..." : text);
       }
     };
   }

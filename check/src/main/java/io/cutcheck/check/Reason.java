@@ -128,6 +128,7 @@ public record Reason(String key, List<String> sentences, List<Value> values, Lis
 
   private static Place place(Map<String, String> keys) {
     int event = Integer.parseInt(keys.get("event"));
-    return new Place(keys.get("process"), event, keys.get("file"), Long.parseLong(keys.get("line")));
+    return new Place(
+        keys.get("process"), event, keys.get("file"), Long.parseLong(keys.get("line")));
   }
 }

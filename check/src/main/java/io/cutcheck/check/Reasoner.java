@@ -75,14 +75,16 @@ final class Reasoner {
       return;
     }
     switch (expr) {
-      case Expr.VariableOf read -> findings.addVariable(process(read.process(), scope), read.variable());
+      case Expr.VariableOf read ->
+          findings.addVariable(process(read.process(), scope), read.variable());
       case Expr.FieldOf read -> findings.addField(scope.memberOf(read.message()), read.field());
       case Expr.And _, Expr.Or _ -> {
         long settling = expr instanceof Expr.Or ? 1 : 0;
         firstWorth(settling, expr.children(), scope).forEach(operand -> visit(operand, scope));
       }
       case Expr.Extreme extreme ->
-          firstWorth(value(expr, scope), extreme.operands(), scope).forEach(one -> visit(one, scope));
+          firstWorth(value(expr, scope), extreme.operands(), scope)
+              .forEach(one -> visit(one, scope));
       case Expr.Conditional choice -> {
         visit(value(choice.condition(), scope) != 0 ? choice.then() : choice.otherwise(), scope);
         visit(choice.condition(), scope);

@@ -107,7 +107,8 @@ final class Terms {
     List<String> values =
         top.stream()
             .limit(Math.min(3, nonZero))
-            .map(term -> term.value() + (isOverMessages() ? "" : " for " + describe(term.members())))
+            .map(
+                term -> term.value() + (isOverMessages() ? "" : " for " + describe(term.members())))
             .toList();
     return nonZero < 2 ? "" : "; its largest terms are " + inWords(values, values.size());
   }
@@ -140,7 +141,8 @@ final class Terms {
     List<String> names = run.names();
     return switch (aggregate.domain()) {
       case Domain.Processes _ -> names.get(last);
-      case Domain.Pairs _ -> "(" + names.get(members[members.length - 2]) + ", " + names.get(last) + ")";
+      case Domain.Pairs _ ->
+          "(" + names.get(members[members.length - 2]) + ", " + names.get(last) + ")";
       case Domain.InFlight _ ->
           "a message from "
               + names.get(run.processOf(run.send(last)))

@@ -26,7 +26,8 @@ class BatchTest {
       throws IOException, InterruptedException {
     List<RunSource> runs = new ArrayList<>();
     for (int run = 0; run < 40; run++) {
-      runs.add(RunSource.ofLogs("r" + run, RandomRuns.of(run, 4, run % 7 == 0 ? 20_000 : 10).logs()));
+      runs.add(
+          RunSource.ofLogs("r" + run, RandomRuns.of(run, 4, run % 7 == 0 ? 20_000 : 10).logs()));
     }
     runs.set(5, RunSource.of(folder.resolve("gone")));
     runs.set(6, RunSource.ofLogs("broken", Map.of("a.jsonl", "{")));

@@ -84,7 +84,10 @@ class CheckerTest {
   }
 
   private static List<Question> questions(long seed, int count) {
-    return Stream.generate(new RandomQueries(seed)::next).limit(count).map(Question::adHoc).toList();
+    return Stream.generate(new RandomQueries(seed)::next)
+        .limit(count)
+        .map(Question::adHoc)
+        .toList();
   }
 
   @Test
@@ -127,7 +130,8 @@ class CheckerTest {
             "(proc(\"a\").x and (false or ".repeat(95) + "proc(\"b\").x" + "))".repeat(95),
             "abs(-".repeat(95) + one + ")".repeat(95) + " == 1");
     for (String predicate : held) {
-      Verdict verdict = new Checker(PING).check(Question.adHoc("possibly " + predicate), WITH_PROOFS);
+      Verdict verdict =
+          new Checker(PING).check(Question.adHoc("possibly " + predicate), WITH_PROOFS);
       assertThat(verdict.status()).isEqualTo(Status.HELD);
     }
   }

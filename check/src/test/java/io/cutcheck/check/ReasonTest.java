@@ -44,8 +44,10 @@ class ReasonTest {
   void aCountNamesItsProcessesAndTheLinesThatChangedThem() {
     Reason reason = reason("count(p.lease for p in procs) >= 2");
     assertThat(reason.key()).isEqualTo("lease on n1, n3");
-    assertThat(reason.sentences().getFirst()).isEqualTo("count(p.lease for p in procs) is 2: n1 and n3.");
-    assertThat(reason.sentences().getLast()).startsWith("No message orders these states of n1 and n3");
+    assertThat(reason.sentences().getFirst())
+        .isEqualTo("count(p.lease for p in procs) is 2: n1 and n3.");
+    assertThat(reason.sentences().getLast())
+        .startsWith("No message orders these states of n1 and n3");
     assertThat(reason.values())
         .containsExactly(
             new Value(new Place("n1", 1, "n1.jsonl", 3), "lease", "true"),
@@ -67,10 +69,14 @@ class ReasonTest {
 
   @Test
   void onlyWhatDecidesIsShown() {
-    assertThat(reason("proc(\"n2\").lease or proc(\"n3\").term == 1").key()).isEqualTo("term on n3");
+    assertThat(reason("proc(\"n2\").lease or proc(\"n3\").term == 1").key())
+        .isEqualTo("term on n3");
     assertThat(reason("not all(p.lease for p in procs)").key()).isEqualTo("lease on n2");
     assertThat(reason("max(p.term for p in procs) > 5").key()).isEqualTo("term on n2");
-    assertThat(reason("any(p.lease and q.term > p.term for p, q in pairs(procs))").sentences().getFirst())
+    assertThat(
+            reason("any(p.lease and q.term > p.term for p, q in pairs(procs))")
+                .sentences()
+                .getFirst())
         .endsWith("is true for (n1, n2).");
   }
 

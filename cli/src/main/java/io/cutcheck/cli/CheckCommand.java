@@ -33,7 +33,10 @@ final class CheckCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
 
-  @Parameters(arity = "1..*", paramLabel = "RUN", description = "A folder of logs, or a tar of one.")
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "RUN",
+      description = "A folder of logs, or a tar of one.")
   private List<Path> runs;
 
   @Mixin private SuiteOptions questions;
@@ -65,7 +68,10 @@ final class CheckCommand implements Callable<Integer> {
     Suite suite = questions.suite();
     List<RunSource> sources = runs.stream().map(Inputs::run).toList();
     CheckOptions options =
-        CheckOptions.DEFAULT.withBudget(budget).withProofs(proofs).withWorkers(Workers.threads(threads));
+        CheckOptions.DEFAULT
+            .withBudget(budget)
+            .withProofs(proofs)
+            .withWorkers(Workers.threads(threads));
     Batch batch = new Batch(suite, options, limits.limits(), threads);
     CommandLine line = spec.commandLine();
     Results results = output.open(line.getOut(), line.getErr(), sources.size());

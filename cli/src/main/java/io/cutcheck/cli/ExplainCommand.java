@@ -47,7 +47,10 @@ final class ExplainCommand implements Callable<Integer> {
         text.append(String.join("\n", explanation.plan()));
         explanation.warnings().forEach(warning -> text.append("\nwarning: ").append(warning));
       } catch (QueryError e) {
-        text.append("invalid: ").append(e.getMessage()).append('\n').append(e.span().underline(query));
+        text.append("invalid: ")
+            .append(e.getMessage())
+            .append('\n')
+            .append(e.span().underline(query));
         exit = ExitCode.INVALID;
       }
       Text.printable(text.toString()).lines().forEach(line -> out.println("  " + line));

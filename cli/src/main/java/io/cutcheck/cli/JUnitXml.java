@@ -55,7 +55,9 @@ final class JUnitXml implements Results.Sink {
 
   @Override
   public void addFailure(String run, Throwable failure) throws IOException {
-    write(run, List.of(new Case("logs", 0, ExitCode.FAILED, "not checked", List.of(failure.toString()))));
+    write(
+        run,
+        List.of(new Case("logs", 0, ExitCode.FAILED, "not checked", List.of(failure.toString()))));
   }
 
   private Case caseOf(Verdict verdict) {

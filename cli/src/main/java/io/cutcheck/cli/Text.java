@@ -10,7 +10,8 @@ final class Text {
   static String printable(String text) {
     StringBuilder safe = new StringBuilder(text.length());
     for (char c : text.toCharArray()) {
-      safe.append(c == '\t' || c == '\r' ? ' ' : Character.isISOControl(c) && c != '\n' ? '\uFFFD' : c);
+      safe.append(
+          c == '\t' || c == '\r' ? ' ' : Character.isISOControl(c) && c != '\n' ? '\uFFFD' : c);
     }
     return safe.toString();
   }

@@ -23,14 +23,17 @@ final class VerdictText {
     return switch (verdict.outcome()) {
       case Outcome.Held held -> {
         List<String> lines = new ArrayList<>(List.of(query));
-        Reason.in(verdict).ifPresent(reason -> lines.addAll(reason(reason, held.witness(), excerpts)));
+        Reason.in(verdict)
+            .ifPresent(reason -> lines.addAll(reason(reason, held.witness(), excerpts)));
         lines.add("witness: " + cut(held.witness()));
         yield lines;
       }
       case Outcome.NeverHeld never ->
           List.of(query, "False at every consistent cut: " + never.coverage());
       case Outcome.Avoidable _ ->
-          List.of(query, "Some schedule never passes a cut where this is true; --json --proofs gives it.");
+          List.of(
+              query,
+              "Some schedule never passes a cut where this is true; --json --proofs gives it.");
       case Outcome.Incomplete incomplete ->
           List.of(
               query,
@@ -66,7 +69,9 @@ final class VerdictText {
           place.event() == 0 || places.indexOf(place) < index
               ? ""
               : excerpts.of(witness.processes().indexOf(place.process()), place.event());
-      lines.add(("  " + Text.padded(facts.get(index), width) + "  " + where + "  " + excerpt).stripTrailing());
+      lines.add(
+          ("  " + Text.padded(facts.get(index), width) + "  " + where + "  " + excerpt)
+              .stripTrailing());
     }
     return lines;
   }

@@ -18,19 +18,29 @@ class ArchitectureTest {
   @Test
   void modulesKnowOnlyThoseBeforeThem() {
     var modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
-    for (String module : "trace query detect verify generate testkit check cluster cli".split(" ")) {
+    for (String module :
+        "trace query detect verify generate testkit check cluster cli".split(" ")) {
       modules = modules.layer(module).definedBy("io.cutcheck." + module + "..");
     }
     modules
-        .whereLayer("trace").mayNotAccessAnyLayer()
-        .whereLayer("query").mayOnlyAccessLayers("trace")
-        .whereLayer("detect").mayOnlyAccessLayers("trace", "query")
-        .whereLayer("verify").mayOnlyAccessLayers("trace", "query")
-        .whereLayer("generate").mayOnlyAccessLayers("trace", "query")
-        .whereLayer("testkit").mayOnlyAccessLayers("trace", "query")
-        .whereLayer("testkit").mayNotBeAccessedByAnyLayer()
-        .whereLayer("check").mayOnlyAccessLayers("trace", "query", "detect", "verify")
-        .whereLayer("cli").mayNotBeAccessedByAnyLayer()
+        .whereLayer("trace")
+        .mayNotAccessAnyLayer()
+        .whereLayer("query")
+        .mayOnlyAccessLayers("trace")
+        .whereLayer("detect")
+        .mayOnlyAccessLayers("trace", "query")
+        .whereLayer("verify")
+        .mayOnlyAccessLayers("trace", "query")
+        .whereLayer("generate")
+        .mayOnlyAccessLayers("trace", "query")
+        .whereLayer("testkit")
+        .mayOnlyAccessLayers("trace", "query")
+        .whereLayer("testkit")
+        .mayNotBeAccessedByAnyLayer()
+        .whereLayer("check")
+        .mayOnlyAccessLayers("trace", "query", "detect", "verify")
+        .whereLayer("cli")
+        .mayNotBeAccessedByAnyLayer()
         .check(PRODUCT);
   }
 

@@ -52,7 +52,8 @@ class QueriesTest {
 
   @Test
   void layoutIsFree() {
-    Query query = Queries.parse("\n definitely(\r\n\ttrue # a comment with \" and (\n and \\\n false)\n");
+    Query query =
+        Queries.parse("\n definitely(\r\n\ttrue # a comment with \" and (\n and \\\n false)\n");
     assertThat(query.modality()).isEqualTo(Modality.DEFINITELY);
     assertThat(query.predicate().span().in(query.text())).startsWith("true").endsWith("false");
   }
@@ -171,6 +172,9 @@ class QueriesTest {
   }
 
   private static String shape(String predicate) {
-    return Queries.parse("possibly " + predicate).predicate().toString().replaceAll("Span\\[.*?]", "");
+    return Queries.parse("possibly " + predicate)
+        .predicate()
+        .toString()
+        .replaceAll("Span\\[.*?]", "");
   }
 }

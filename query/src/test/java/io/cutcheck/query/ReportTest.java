@@ -32,7 +32,8 @@ class ReportTest {
             .map(verdict -> verdict.withDetail("more", new Json.Raw("{\"a\":[1,true]}")))
             .map(verdict -> verdict.withStats(Map.of("millis", 9L)))
             .toList();
-    return new Report("r17", "1.0", 2, 14, true, true, List.of("w"), verdicts, Map.of("millis", 3L));
+    return new Report(
+        "r17", "1.0", 2, 14, true, true, List.of("w"), verdicts, Map.of("millis", 3L));
   }
 
   @Test
@@ -42,7 +43,8 @@ class ReportTest {
 
   @Test
   void whatVariesIsUnderStatsAlone() {
-    assertThat(report().toJson()).contains("\"stats\":{\"millis\":9}", "\"cut\":{\"n1\":12,\"n2\":0}");
+    assertThat(report().toJson())
+        .contains("\"stats\":{\"millis\":9}", "\"cut\":{\"n1\":12,\"n2\":0}");
     assertThat(report().withoutStats().toJson()).doesNotContain("stats", "millis");
   }
 

@@ -82,7 +82,8 @@ class SuiteTest {
   @ParameterizedTest
   @ValueSource(strings = {"[", "{a=", "a."})
   void deepNestingIsRefused(String level) {
-    String toml = level.equals("a.") ? level.repeat(100_000) + "a = 1" : "a = " + level.repeat(100_000);
+    String toml =
+        level.equals("a.") ? level.repeat(100_000) + "a = 1" : "a = " + level.repeat(100_000);
     assertThatThrownBy(() -> Suite.parse(toml)).isInstanceOf(SuiteError.class);
   }
 }

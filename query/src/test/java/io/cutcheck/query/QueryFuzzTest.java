@@ -1,0 +1,49 @@
+package io.cutcheck.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.DictionaryEntries;
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.cutcheck.trace.ValueType;
+import java.util.Map;
+
+/**
+ * Any text is a query or a clear error. Replays the inputs in {@code QueryFuzzTestInputs}. To
+ * search for new ones: {@code JAZZER_FUZZ=1 mvn -pl query -am test -Dtest=QueryFuzzTest#queries}.
+ */
+class QueryFuzzTest {
+  @DictionaryEntries({
+    "any(", "all(", "sum(", "count(", "min(", "max(", "abs(", " for p in procs",
+        " for m in inflight",
+    " for p, q in pairs(procs)", " if ", " else ", " and ", " or ", "not ", " in [", "p.x",
+        "q.role",
+    "p.committed", "m.kind", "m.credits", "p.unset", "name(p)", "dst(m)", "lost(m)", " == ", " // "
+  })
+  @FuzzTest(maxDuration = "3m")
+  void queries(byte[] input) {
+    String text = new String(input, UTF_8);
+    try {
+      Query query = Queries.parse(text);
+      Fit.of(query, FitTest.TRACE, Map.of("unset", ValueType.STRING))
+          .error()
+          .ifPresent(error -> assertPointsInto(text, error));
+    } catch (QueryError error) {
+      assertPointsInto(text, error);
+    }
+  }
+
+  private static void assertPointsInto(String text, QueryError error) {
+    assertThat(error.span().end()).isBetween(error.span().start(), text.length());
+    assertThat(error.span().underline(text)).contains("^");
+  }
+
+  @FuzzTest(maxDuration = "3m")
+  void suites(byte[] input) {
+    try {
+      assertThat(Suite.parse(new String(input, UTF_8)).questions()).isNotEmpty();
+    } catch (SuiteError error) {
+      assertThat(error.getMessage()).isNotBlank();
+    }
+  }
+}
