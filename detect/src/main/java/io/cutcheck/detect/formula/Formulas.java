@@ -108,7 +108,7 @@ public final class Formulas {
         }
       } else if (all ? part instanceof All : part instanceof Any) {
         flat.addAll(all ? conjuncts(part) : disjuncts(part));
-      } else {
+      } else if (flat.isEmpty() || flat.getLast() != part) {
         flat.add(part);
       }
     }

@@ -131,6 +131,9 @@ final class Thresholds implements Matcher {
     if (bestOfPartners.getLong(side) < ~score) {
       return NO_MATCH;
     }
+    if (columns[side] >= 0) {
+      push(side, interval, score); // first, as one message can be both halves of a case
+    }
     int[] linked = links.get(side).elements();
     for (int i = links.get(side).size() - 1; i >= 0; i--) {
       int partner = linked[i] >> 1;
@@ -138,9 +141,6 @@ final class Thresholds implements Matcher {
       if (best >= 0 && ((linked[i] & 1) == 0 || stackedScores[best] > ~score)) {
         return stackedIntervals[best];
       }
-    }
-    if (columns[side] >= 0) {
-      push(side, interval, score);
     }
     return NO_MATCH;
   }
