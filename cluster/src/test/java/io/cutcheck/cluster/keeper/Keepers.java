@@ -45,10 +45,10 @@ final class Keepers implements AutoCloseable {
   }
 
   /** Not started yet. */
-  static Keepers of(Path folder, int count) throws IOException {
+  static Keepers of(Path folder, int count, String... flags) throws IOException {
     Keepers keepers = new Keepers(folder, count);
     for (int index = 0; index < count; index++) {
-      keepers.add();
+      keepers.add(flags);
     }
     return keepers;
   }
@@ -123,11 +123,18 @@ final class Keepers implements AutoCloseable {
   }
 
   int leader() {
+    return leader(new Standings(Optional.empty()));
+  }
+
+  int leader(Standings standings) {
     AtomicInteger next = new AtomicInteger();
     Eventually.holds(
         "a leader",
         () ->
-            standing(next.updateAndGet(k -> (k + 1) % machines.size())).orElseThrow().phase()
+            standings
+                    .ask(address(next.updateAndGet(k -> (k + 1) % machines.size())))
+                    .orElseThrow()
+                    .phase()
                 == Phase.LEADING);
     return next.get();
   }
