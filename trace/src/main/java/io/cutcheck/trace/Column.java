@@ -4,11 +4,14 @@ import java.util.Arrays;
 
 /** The values of one variable or field while they are read. */
 final class Column {
+  final int number;
   final String name;
   final ValueType type;
+  final boolean isField;
 
-  /** Where the name was first given its type. */
-  final String origin;
+  // Where the name was given its type.
+  final String firstFile;
+  final long firstLine;
 
   /** The object that named it last, which shows a repeated key. */
   long lastObject;
@@ -18,21 +21,22 @@ final class Column {
   private final int[] first;
   private int lastProcess;
 
-  Column(String name, ValueType type, String origin, int processCount) {
+  /** The process count is 0 for a field, which is not indexed by process. */
+  Column(int number, String name, ValueType type, int processCount, String file, long line) {
+    this.number = number;
     this.name = name;
     this.type = type;
-    this.origin = origin;
+    this.isField = processCount == 0;
+    this.firstFile = file;
+    this.firstLine = line;
     this.first = new int[processCount + 1];
   }
 
-  void addAssignment(int process, int state, long value) {
+  /** The key is a variable's state, or a field's message. A field's process is always 0. */
+  void add(int process, int key, long value) {
     if (process != lastProcess) {
       startProcess(process);
     }
-    add(state, value);
-  }
-
-  void add(int key, long value) {
     keys.add(key);
     values.add(value);
   }

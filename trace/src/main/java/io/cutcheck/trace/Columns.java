@@ -5,8 +5,7 @@ import java.util.List;
 
 /** All variables of a run, or all its fields, by name. */
 final class Columns {
-  /** "variable" or "field". */
-  final String kind;
+  
 
   private final int processCount;
   private final MemoryAccount memory;
@@ -14,8 +13,8 @@ final class Columns {
   private final List<Column> columns = new ArrayList<>();
 
   /** The process count is 0 for fields, which are not indexed by process. */
-  Columns(String kind, int processCount, MemoryAccount memory) {
-    this.kind = kind;
+  Columns(int processCount, MemoryAccount memory) {
+    
     this.processCount = processCount;
     this.memory = memory;
   }
@@ -26,11 +25,11 @@ final class Columns {
     return number == TextTable.ABSENT ? null : columns.get(number);
   }
 
-  Column add(JsonText name, ValueType type, String origin) {
+  Column add(JsonText name, ValueType type, String file, long line) {
     memory.spend(
         MemoryAccount.NAME + 4L * processCount + (long) MemoryAccount.TEXT_BYTE * name.length);
     names.add(name.bytes, name.from, name.length);
-    columns.add(new Column(name.toString(), type, origin, processCount));
+    columns.add(new Column(columns.size(), name.toString(), type, processCount, file, line));
     return columns.getLast();
   }
 

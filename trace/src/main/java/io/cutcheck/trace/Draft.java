@@ -28,78 +28,60 @@ final class Draft {
   private int messageCount;
   private int receiptCount;
   private int repeatCount;
-  private int number = 1;
+  private int number;
+ private String file;
+ private long otherLines;
 
   Draft(List<String> processNames, Limits limits) {
     memory = new MemoryAccount(limits.memoryBytes());
     eventLimit = limits.events();
     processes = TextTable.of(processNames);
-    variables = new Columns("variable", processNames.size(), memory);
-    fields = new Columns("field", 0, memory);
+    variables = new Columns( processNames.size(), memory);
+    fields = new Columns( 0, memory);
     ids = new MessageIds(memory);
     firstEvent = new int[processNames.size() + 1];
     firstSent.add(0);
     firstReceipt.add(0);
   }
 
-  void startProcess() {
-    firstEvent[++process] = eventCount;
-    number = 1;
-  }
+void startProcess(String logFile) { firstEvent[++process] = eventCount; file = logFile; number = 1; otherLines = 0; places.add(eventCount, 1); }
 
-  /** The number, in its log, of the event that is being read. */
-  int number() {
-    return number;
-  }
+/** The number, in its log, of the event that is being read. */
+int number() { return number; }
 
-  void endEvent(long line) {
-    if (eventCount == eventLimit) {
-      throw Fault.tooLarge("too many events", "on a run's events", eventLimit);
-    }
-    memory.spend(MemoryAccount.EVENT);
-    places.add(eventCount++, line);
-    firstSent.add(messageCount);
-    firstReceipt.add(receiptCount);
-    number++;
-  }
+String file() { return file; }
 
-  void assign(Column variable, int state, long value) {
-    memory.spend(MemoryAccount.VALUE);
-    variable.addAssignment(process, state, value);
-  }
+/** The line that is being read. */
+long line() { return number + otherLines; }
 
-  /** Sets a field of the message that is being read. */
-  void setField(Column field, long value) {
-    memory.spend(MemoryAccount.VALUE);
-    field.add(messageCount, value);
-  }
+/** Passes lines that are no events. */
+void skipLines(int count) { otherLines += count; places.add(eventCount, line()); }
 
-  void nameMessage(byte[] id, int from, int length) {
-    ids.mention(sends, id, from, length, (long) eventCount << 32 | messageCount);
-  }
+void endEvent() {
+ if (eventCount == eventLimit) { throw Fault.tooLarge("too many events", "on a run's events", eventLimit); }
+ memory.spend(MemoryAccount.EVENT);
+ firstSent.add(messageCount); firstReceipt.add(receiptCount); eventCount++; number++; }
 
-  void endMessage(int destination) {
-    sendEvents.add(eventCount);
-    destinations.add(destination);
-    messageCount++;
-  }
+void initialise(Column variable, long value) { memory.spend(MemoryAccount.VALUE); variable.add(process, 0, value); }
 
-  void receive(byte[] id, int from, int length) {
-    ids.mention(receipts, id, from, length, (long) eventCount << 32 | receiptCount++);
-  }
+/** Sets a variable, or a field of the message that is being read. */
+void set(Column column, boolean addressed, long value) { memory.spend(MemoryAccount.VALUE);
+ column.add(column.isField ? 0 : process, column.isField ? message(addressed) : number, value); }
 
-  void receiveAgain(byte[] id, int from, int length) {
-    ids.mention(repeats, id, from, length, (long) eventCount << 32 | repeatCount++);
-  }
+/** A message is counted when its destination is read, which may be before its other keys. */
+void address(int destination) { sendEvents.add(eventCount); destinations.add(destination); messageCount++; }
 
-  int codeOf(byte[] text, int from, int length) {
-    int code = strings.find(text, from, length);
-    if (code != TextTable.ABSENT) {
-      return code;
-    }
-    memory.spend(MemoryAccount.STRING + (long) MemoryAccount.TEXT_BYTE * length);
-    return strings.add(text, from, length);
-  }
+private int message(boolean addressed) { return addressed ? messageCount - 1 : messageCount; }
+
+/** The role is {@link Step#ID}, {@link Step#RECV} or {@link Step#RECV_AGAIN}. */
+void mention(int role, boolean addressed, JsonText id) {
+ IdList list = role == Step.ID ? sends : role == Step.RECV ? receipts : repeats;
+ int index = role == Step.ID ? message(addressed) : role == Step.RECV ? receiptCount++ : repeatCount++;
+ ids.mention(list, id.bytes, id.from, id.length, (long) eventCount << 32 | index); }
+
+int codeOf(JsonText text) { int code = strings.find(text); return code == TextTable.ABSENT ? addString(text) : code; }
+
+private int addString(JsonText text) { memory.spend(MemoryAccount.STRING + (long) MemoryAccount.TEXT_BYTE * text.length); return strings.add(text.bytes, text.from, text.length); }
 
   int receiptCount() {
     return receiptCount;

@@ -13,9 +13,9 @@ final class JsonCursor {
   private int lineStart;
   private int at;
 
-  void start(byte[] line, int from) {
-    bytes = line;
-    lineStart = from;
+  void start(byte[] line, int from) { start(line, from, from); }
+
+void start(byte[] line, int startOfLine, int from) { bytes = line; lineStart = startOfLine;
     at = from;
   }
 
@@ -67,12 +67,11 @@ final class JsonCursor {
     return false;
   }
 
-  /** Passes the end of the line, and returns the start of the next. */
-  int endLine() {
+  void endLine() {
     if (peek() != '\n') {
       throw expected("the end of the line");
     }
-    return at + 1;
+    
   }
 
   /** Valid until the next string is read. */
@@ -114,7 +113,13 @@ final class JsonCursor {
     }
   }
 
-  boolean atNumber() {
+  boolean truth() { boolean truth = takeWord("true"); if (!truth && !takeWord("false")) { throw expected("true or false"); } return truth; }
+
+/** The type of the variable's or field's value that starts here. */
+ValueType typeOfNext() { if (atNumber()) { return ValueType.INTEGER; }
+return switch (peek()) { case '"' -> ValueType.STRING; case 't', 'f' -> ValueType.BOOLEAN; default -> throw expected("an integer, a boolean or a string"); }; }
+
+private boolean atNumber() {
     return peek() == '-' || isDigit(bytes[at]);
   }
 
@@ -151,7 +156,7 @@ final class JsonCursor {
   }
 
   /** Passes {@code true}, {@code false} or {@code null}, if that is next. */
-  boolean takeWord(String word) {
+  private boolean takeWord(String word) {
     peek();
     for (int i = 0; i < word.length(); i++) {
       if (bytes[at + i] != word.charAt(i)) {
@@ -193,7 +198,7 @@ final class JsonCursor {
     }
   }
 
-  Fault expected(String what) {
+  private Fault expected(String what) {
     int column = at - lineStart + 1;
     int next = bytes[at] & 0xff;
     String found;

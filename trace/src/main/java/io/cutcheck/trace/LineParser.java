@@ -1,9 +1,11 @@
 package io.cutcheck.trace;
 
-import java.util.List;
 import java.util.Locale;
 
-/** The grammar of a log's line, in every legal spelling. It adds what it reads to the draft. */
+/**
+ * The grammar of a log's line, in every legal spelling. It adds what it reads to the draft, and
+ * shows it to {@link Shapes}.
+ */
 final class LineParser {
   enum Kind {
     BLANK,
@@ -12,79 +14,55 @@ final class LineParser {
     END
   }
 
-  private enum Key {
-    INIT,
-    END,
-    SEQ,
-    RECV,
-    RECV_AGAIN,
-    SEND,
-    SET,
-    LABEL,
-    TS,
-    META,
-    ID,
-    TO,
-    DATA;
-
-    int bit() {
-      return 1 << ordinal();
-    }
-
-    @Override
-    public String toString() {
-      return name().toLowerCase(Locale.ROOT);
-    }
-  }
-
-  private static final List<Key> KEYS = List.of(Key.values());
-  private static final TextTable KEY_NAMES =
-      TextTable.of(KEYS.stream().map(Key::toString).toList());
-  private static final int MESSAGE_KEYS = Key.ID.bit() | Key.TO.bit() | Key.DATA.bit();
-  private static final int LINE_KEYS = Key.ID.bit() - 1;
+  /** A state is the keys seen, the line's current key and the message's current key. */
+  static final int STATE_BITS = 13 + 4 + 4;
 
   private final JsonCursor json = new JsonCursor();
   private final Draft draft;
-  private String file;
-  private long line;
+  private final Shapes shapes;
   private long objects;
-  private int seen;
   private long declaredEvents;
-  private int next;
+  private int valuesToPass;
+  private int valueStart;
+  private int seen;
+  private Key lineKey;
+  private Key messageKey;
 
   /** A fault of meaning waits for the end of the line: if that is not JSON, it has no meaning. */
   private Fault deferred;
 
-  LineParser(Draft draft) {
+  LineParser(Draft draft, Shapes shapes) {
     this.draft = draft;
+    this.shapes = shapes;
   }
 
-  Kind parse(byte[] bytes, int from, String fileName, long lineNumber) {
+  /** Reads a line whose first {@code valuesDone} values are in the draft already. */
+  Kind parse(byte[] bytes, int from, int valuesDone) {
     json.start(bytes, from);
     if (json.peek() == '\n') {
-      next = json.endLine();
       return Kind.BLANK;
     }
-    file = fileName;
-    line = lineNumber;
+    valuesToPass = valuesDone;
     deferred = null;
     seen = 0;
     for (boolean more = json.openObject("the line"); more; more = json.more('}')) {
-      Key key = key(LINE_KEYS, seen);
-      seen |= key.bit();
-      member(key);
+      lineKey = Key.of(json.key(), Key.OF_LINE, seen);
+      messageKey = lineKey;
+      seen |= lineKey.bit();
+      member();
     }
-    next = json.endLine();
+    json.endLine();
     Kind kind = isAlone(Key.INIT) ? Kind.INIT : isAlone(Key.END) ? Kind.END : Kind.EVENT;
     if (deferred != null) {
       throw deferred;
     }
+    shapes.learn(Step.END_OF_EVENT, null, next(), next(), 0, false, false);
     return kind;
   }
 
-  /** Where the next line starts. */
+  /** Where the line after the one just parsed starts. */
   int next() {
-    return next;
+    return json.position() + 1;
   }
 
   /** The number on the last {@code end} line. */
@@ -93,175 +71,160 @@ final class LineParser {
   }
 
   private boolean isAlone(Key key) {
-    if ((seen & key.bit()) != 0 && seen != key.bit()) {
+    if (key.isIn(seen) && seen != key.bit()) {
       throw Fault.malformed("\"" + key + "\" must be alone on its line");
     }
     return seen == key.bit();
   }
 
-  private Key key(int allowed, int before) {
-    JsonText name = json.key();
-    int number = KEY_NAMES.find(name);
-    if (number == TextTable.ABSENT || (allowed & 1 << number) == 0) {
-      List<Key> known = KEYS.stream().filter(key -> (allowed & key.bit()) != 0).toList();
-      throw Fault.malformed("unknown key " + name.quoted() + "; the keys here are " + known);
-    }
-    if ((before & 1 << number) != 0) {
-      throw Fault.malformed("the key " + name.quoted() + " is repeated");
-    }
-    return KEYS.get(number);
-  }
-
-  private void member(Key key) {
-    switch (key) {
-      case INIT -> values(draft.variables, "\"init\"", 0);
-      case SET -> values(draft.variables, "\"set\"", draft.number());
-      case END -> declaredEvents = json.integer("\"end\"");
+  private void member() {
+    startValue();
+    switch (lineKey) {
+      case INIT -> {
+        shapes.stop();
+        values(draft.variables, "\"init\"");
+      }
+      case END -> {
+        shapes.stop();
+        declaredEvents = json.integer("\"end\"");
+      }
+      case SET -> values(draft.variables, "\"set\"");
       case SEQ -> sequenceNumber();
-      case RECV, RECV_AGAIN -> receipts(key == Key.RECV);
-      case SEND -> sends();
-      case LABEL -> json.string("\"label\"");
-      case TS -> json.skipNumber("\"ts\"");
-      default -> json.skipValue();
+      case RECV -> receipts(Step.RECV, "\"recv\"");
+      case RECV_AGAIN -> receipts(Step.RECV_AGAIN, "\"recv_again\"");
+      case SEND -> {
+        for (boolean more = json.openArray("\"send\""); more; more = json.more(']')) {
+          message();
+        }
+      }
+      case LABEL -> {
+        json.string("\"label\"");
+        endValue(Step.LABEL);
+      }
+      case TS -> {
+        json.skipNumber("\"ts\"");
+        endValue(Step.TS);
+      }
+      default -> {
+        json.skipValue();
+        endValue(Step.META);
+      }
     }
   }
 
   private void sequenceNumber() {
     long seq = json.integer("\"seq\"");
-    if (seq != draft.number()) {
-      defer(
-          Problem.Code.SEQUENCE_GAP,
-          "\"seq\" is " + seq + ", but this is event " + draft.number() + " of its log");
+    if (seq != draft.number() && deferred == null) {
+      defer(Problem.Code.SEQUENCE_GAP, "\"seq\" is " + seq + ", but this is event " + draft.number() + " of its log");
+    }
+    endValue(Step.SEQ);
+  }
+
+  private void receipts(int role, String what) {
+    for (boolean more = json.openArray(what); more; more = json.more(']')) {
+      id(role);
     }
   }
 
-  private void receipts(boolean first) {
-    for (boolean more = json.openArray(first ? "\"recv\"" : "\"recv_again\"");
-        more;
-        more = json.more(']')) {
-      JsonText id = id();
-      if (first) {
-        draft.receive(id.bytes, id.from, id.length);
-      } else {
-        draft.receiveAgain(id.bytes, id.from, id.length);
-      }
-    }
-  }
-
-  private JsonText id() {
+  private void id(int role) {
+    startValue();
     JsonText id = json.string("a message's id");
     if (id.length == 0) {
       throw Fault.malformed("a message's id must not be empty");
     }
-    return id;
-  }
-
-  private void sends() {
-    for (boolean more = json.openArray("\"send\""); more; more = json.more(']')) {
-      message();
+    if (endValue(role)) {
+      draft.mention(role, Key.TO.isIn(seen), id);
     }
   }
 
   private void message() {
-    int keys = 0;
-    int destination = 0;
     for (boolean more = json.openObject("a message"); more; more = json.more('}')) {
-      Key key = key(MESSAGE_KEYS, keys);
-      keys |= key.bit();
-      if (key == Key.ID) {
-        JsonText id = id();
-        draft.nameMessage(id.bytes, id.from, id.length);
-      } else if (key == Key.TO) {
-        destination = destination();
-      } else {
-        values(draft.fields, "\"data\"", 0);
+      messageKey = Key.of(json.key(), Key.OF_MESSAGE, seen);
+      seen |= messageKey.bit();
+      switch (messageKey) {
+        case ID -> id(Step.ID);
+        case TO -> destination();
+        default -> values(draft.fields, "\"data\"");
       }
     }
-    if ((keys | Key.DATA.bit()) != MESSAGE_KEYS) {
+    if (!Key.ID.isIn(seen) || !Key.TO.isIn(seen)) {
       throw Fault.malformed("a message needs both \"id\" and \"to\"");
     }
-    draft.endMessage(destination);
+    seen &= Key.OF_LINE;
   }
 
-  private int destination() {
+  private void destination() {
+    startValue();
     JsonText name = json.string("\"to\"");
     int process = draft.processes.find(name);
     if (process == TextTable.ABSENT && deferred == null) {
       defer(Problem.Code.UNKNOWN_PROCESS, "sends to " + name.quoted() + ", which has no log");
     }
-    return process;
-  }
-
-  private void values(Columns columns, String what, int state) {
-    objects++;
-    for (boolean more = json.openObject(what); more; more = json.more('}')) {
-      JsonText name = json.key();
-      ValueType type = typeOfNext();
-      Column column = column(columns, name, type);
-      long value = value(type);
-      if (columns == draft.fields) {
-        draft.setField(column, value);
-      } else {
-        draft.assign(column, state, value);
-      }
+    if (endValue(Step.TO)) {
+      draft.address(process);
     }
   }
 
-  private ValueType typeOfNext() {
-    return switch (json.peek()) {
-      case '"' -> ValueType.STRING;
-      case 't', 'f' -> ValueType.BOOLEAN;
-      default -> {
-        if (!json.atNumber()) {
-          throw json.expected("an integer, a boolean or a string");
-        }
-        yield ValueType.INTEGER;
+  private void values(Columns columns, String what) {
+    objects++;
+    boolean first = true;
+    for (boolean more = json.openObject(what); more; more = json.more('}')) {
+      JsonText name = json.key();
+      startValue();
+      ValueType type = json.typeOfNext();
+      Column column = column(columns, name, type);
+      long value = switch (type) {
+        case INTEGER -> json.integer("a value");
+        case BOOLEAN -> json.truth() ? 1 : 0;
+        case STRING -> draft.codeOf(json.string("a value"));
+      };
+      if (lineKey == Key.INIT) {
+        draft.initialise(column, value);
+      } else if (endValue(Step.valueOf(type), column, !first)) {
+        draft.set(column, Key.TO.isIn(seen), value);
       }
-    };
+      first = false;
+    }
   }
 
   private Column column(Columns columns, JsonText name, ValueType type) {
     Column column = columns.find(name);
     if (column == null) {
-      column = columns.add(name, type, file + ":" + line);
+      column = columns.add(name, type, draft.file(), draft.line());
     }
     if (column.lastObject == objects) {
-      throw Fault.malformed("the key " + name.quoted() + " is repeated");
+      throw Fault.repeatedKey(column.name);
     }
     column.lastObject = objects;
     if (column.type != type && deferred == null) {
-      defer(
-          Problem.Code.TYPE_CONFLICT,
-          "the %s %s is %s here, but %s at %s"
-              .formatted(columns.kind, name.quoted(), a(type), a(column.type), column.origin));
+      String kind = column.isField ? "field" : "variable";
+      defer(Problem.Code.TYPE_CONFLICT, "the %s %s is %s here, but %s at %s:%s".formatted(kind, name.quoted(), a(type), a(column.type), column.firstFile, column.firstLine));
     }
     return column;
-  }
-
-  private long value(ValueType type) {
-    if (type == ValueType.INTEGER) {
-      return json.integer("a value");
-    }
-    if (type == ValueType.STRING) {
-      JsonText text = json.string("a value");
-      return draft.codeOf(text.bytes, text.from, text.length);
-    }
-    if (json.takeWord("true")) {
-      return 1;
-    }
-    if (json.takeWord("false")) {
-      return 0;
-    }
-    throw json.expected("true or false");
   }
 
   private static String a(ValueType type) {
     return (type == ValueType.INTEGER ? "an " : "a ") + type.name().toLowerCase(Locale.ROOT);
   }
 
+  private void startValue() {
+    json.peek();
+    valueStart = json.position();
+  }
+
+  private boolean endValue(int value) {
+    return endValue(value, null, false);
+  }
+
+  /** Tells whether the value has yet to be added to the draft. */
+  private boolean endValue(int value, Column column, boolean inSameObject) {
+    int state = seen << 8 | lineKey.ordinal() << 4 | messageKey.ordinal();
+    shapes.learn(value, column, valueStart, json.position(), state, Key.TO.isIn(seen), inSameObject);
+    return --valuesToPass < 0;
+  }
+
   private void defer(Problem.Code code, String message) {
-    if (deferred == null) {
-      deferred = new Fault(code, message);
-    }
+    deferred = new Fault(code, message);
+    shapes.stop();
   }
 }

@@ -9,76 +9,97 @@ final class LogReader {
    */
   record Result(Problem problem, int events, boolean hasEnd) {}
 
+  /** Where lines never repeat a shape, learning is wasted: after these, only one in so many. */
+  private static final int FREE_LESSONS = 8192;
+
+  private static final int LINES_PER_LESSON = 64;
+
   private final Draft draft;
   private final LineBuffer buffer;
+  private final Shapes shapes = new Shapes();
+  private final ShapeReader fast;
   private final LineParser parser;
-  private String file;
-  private long line;
-  private boolean started;
+  private long slowLines;
+  private boolean hasInit;
   private long endLine;
 
   LogReader(Draft draft, Limits limits) {
     this.draft = draft;
     this.buffer = new LineBuffer(limits);
-    this.parser = new LineParser(draft);
+    this.fast = new ShapeReader(draft, shapes);
+    this.parser = new LineParser(draft, shapes);
   }
 
   Result read(RunFiles.Log log) throws IOException {
-    draft.startProcess();
-    file = log.file();
-    line = 1;
-    started = false;
+    draft.startProcess(log.file());
+    hasInit = false;
     endLine = 0;
     try (var input = new LogInput(log)) {
       buffer.start(input);
-      readChunks();
+      while (buffer.next()) {
+        readChunk(buffer.bytes(), buffer.end());
+      }
     } catch (Fault fault) {
-      return new Result(fault.at(file, line), 0, false);
+      return new Result(fault.at(log.file(), draft.line()), 0, false);
     }
     int events = draft.number() - 1;
     if (endLine > 0 && parser.declaredEvents() != events) {
-      String message =
-          "\"end\" says " + parser.declaredEvents() + " events, but the log has " + events;
-      return new Result(new Problem(Problem.Code.TRUNCATED, message, file, endLine), 0, false);
+      String message = "\"end\" says " + parser.declaredEvents() + " events, but the log has " + events;
+      return new Result(new Problem(Problem.Code.TRUNCATED, message, log.file(), endLine), 0, false);
     }
     return new Result(null, events, endLine > 0);
   }
 
-  private void readChunks() {
-    while (buffer.next()) {
-      try {
-        readLines(buffer.bytes(), buffer.end());
-      } catch (Fault fault) {
-        // Damaged compression yields nonsense before its checksum fails: blame the damage, if any.
-        if (!fault.isTooLarge()) {
-          buffer.drain();
+  private void readChunk(byte[] bytes, int end) {
+    try {
+      for (int at = 0; at < end; ) {
+        at = endLine > 0 ? at : fast.readLines(bytes, at, end);
+        if (at < end) {
+          at = parseLine(bytes, at, endLine > 0 ? 0 : fast.valuesDone());
         }
-        throw fault;
       }
+    } catch (Fault fault) {
+      // Damaged compression yields nonsense before its checksum fails: blame the damage, if any.
+      if (!fault.isTooLarge()) {
+        buffer.drain();
+      }
+      throw fault;
     }
   }
 
-  private void readLines(byte[] bytes, int end) {
-    for (int at = 0; at < end; line++) {
-      at = readLine(bytes, at);
+  private int parseLine(byte[] bytes, int at, int valuesDone) {
+    if (bytes[at] == '\n') {
+      return skipEmptyLines(bytes, at);
     }
-  }
-
-  private int readLine(byte[] bytes, int at) {
-    LineParser.Kind kind = parser.parse(bytes, at, file, line);
-    if (kind != LineParser.Kind.BLANK) {
-      if (endLine > 0) {
-        throw Fault.malformed("\"end\" must be the last line, but is on line " + endLine);
-      }
-      if (kind == LineParser.Kind.EVENT) {
-        draft.endEvent(line);
-      } else if (kind == LineParser.Kind.END) {
-        endLine = line;
-      } else if (started) {
-        throw Fault.malformed("\"init\" must be the first line");
-      }
-      started = true;
+    if (slowLines++ < FREE_LESSONS || slowLines % LINES_PER_LESSON == 0) {
+      shapes.startLine(bytes, at);
+    } else {
+      shapes.stop();
+    }
+    LineParser.Kind kind = parser.parse(bytes, at, valuesDone);
+    if (kind != LineParser.Kind.BLANK && endLine > 0) {
+      throw Fault.malformed("\"end\" must be the last line, but is on line " + endLine);
+    }
+    if (kind == LineParser.Kind.INIT && (hasInit || draft.number() > 1)) {
+      throw Fault.malformed("\"init\" must be the first line");
+    }
+    hasInit |= kind == LineParser.Kind.INIT;
+    endLine = kind == LineParser.Kind.END ? draft.line() : endLine;
+    if (kind == LineParser.Kind.EVENT) {
+      draft.endEvent();
+    } else {
+      draft.skipLines(1);
     }
     return parser.next();
+  }
+
+  /** In bulk, so that a bomb of line breaks reaches its limit in seconds. */
+  private int skipEmptyLines(byte[] bytes, int from) {
+    int at = from;
+    while (at < buffer.end() && bytes[at] == '\n') {
+      at++;
+    }
+    draft.skipLines(at - from);
+    return at;
   }
 }

@@ -47,7 +47,7 @@ record Manifest(SortedMap<String, Long> events) {
         throw Fault.malformed(Fault.quote(process) + " is no process name");
       }
       if (events.put(process, json.integer("a number of events")) != null) {
-        throw Fault.malformed("the key " + Fault.quote(process) + " is repeated");
+        throw Fault.repeatedKey(process);
       }
       if (events.size() > Archive.MOST_ENTRIES) {
         throw Fault.tooLarge("too many processes", "on a manifest's entries", Archive.MOST_ENTRIES);

@@ -28,22 +28,14 @@ final class Places {
   static final class Builder {
     private final IntBlocks events = new IntBlocks();
     private final LongBlocks lines = new LongBlocks();
-    private long offset = Long.MIN_VALUE;
+private int lastEvent;
+private long lastLine;
 
-    void add(int event, long line) {
-      if (line - event != offset) {
-        offset = line - event;
-        events.add(event);
-        lines.add(line);
-      }
-    }
+/** The event is on this line, unless a later call names it again; those after it follow it. */
+void add(int event, long line) { if (event != lastEvent) { flush(); } lastEvent = event; lastLine = line; }
 
-    Places build(List<String> files) {
-      return new Places(files, events.drain(), lines.drain());
-    }
-  }
+private void flush() { events.add(lastEvent); lines.add(lastLine); }
 
-  long memoryBytes() {
-    return 12L * events.length + 64L * files.size();
-  }
-}
+Places build(List<String> files) { flush(); return new Places(files, events.drain(), lines.drain()); } } 
+
+long memoryBytes() { return 12L * events.length + 64L * files.size(); } }
