@@ -46,15 +46,31 @@ final class Bytes {
   }
 
   /** How many of the word's first bytes are digits. */
-static int leadingDigits(long word) { long values = word ^ '0' * ONES; return Long.numberOfTrailingZeros((values + 0x76 * ONES | values) & HIGH_BITS) >>> 3; }
+  static int leadingDigits(long word) {
+    long values = word ^ '0' * ONES;
+    return Long.numberOfTrailingZeros((values + 0x76 * ONES | values) & HIGH_BITS) >>> 3;
+  }
 
-static int digitsEnd(byte[] bytes, int from) { int at = from; int count; do { count = leadingDigits(word(bytes, at)); at += count; } while (count == 8); return at; }
+  static int digitsEnd(byte[] bytes, int from) {
+    int at = from;
+    int count;
+    do {
+      count = leadingDigits(word(bytes, at));
+      at += count;
+    } while (count == 8);
+    return at;
+  }
 
-/** The value of the word's first bytes, which are digits: summed in pairs, fours and eights. */
-static long decimal(long word, int count) { int unused = 32 - 4 * count; long digits = (word & 0x0f * ONES) << unused << unused;
-long pairs = digits * (10 << 8 | 1) >>> 8 & 0x00ff00ff00ff00ffL; long fours = pairs * (100 << 16 | 1) >>> 16 & 0x0000ffff0000ffffL; return fours * (10_000L << 32 | 1) >>> 32; }
+  /** The value of the word's first bytes, which are digits: summed in pairs, fours and eights. */
+  static long decimal(long word, int count) {
+    int unused = 32 - 4 * count;
+    long digits = (word & 0x0f * ONES) << unused << unused;
+    long pairs = digits * (10 << 8 | 1) >>> 8 & 0x00ff00ff00ff00ffL;
+    long fours = pairs * (100 << 16 | 1) >>> 16 & 0x0000ffff0000ffffL;
+    return fours * (10_000L << 32 | 1) >>> 32;
+  }
 
-/** The first line feed. */
+  /** The first line feed. */
   static int lineEnd(byte[] bytes, int from) {
     for (int at = from; ; at += 8) {
       long word = word(bytes, at) ^ '\n' * ONES;

@@ -24,6 +24,9 @@ final class CausalOrder {
   /** By event, from 1; 0 until it is known. */
   private final int[] times;
 
+  /** By receipt slot, the send event. Looked up ahead, where cache misses can overlap. */
+  private final int[] senders;
+
   // By process.
   private final int[] nextEvent;
   private final int[] nextSlot;
@@ -40,6 +43,7 @@ final class CausalOrder {
     this.messages = messages;
     int processes = events.processCount();
     times = new int[events.count()];
+    senders = senders(messages, messages.firstReceipt(events.count()));
     nextEvent = new int[processes];
     nextSlot = new int[processes];
     clocks = new int[processes];
@@ -49,6 +53,14 @@ final class CausalOrder {
       nextEvent[process] = events.first(process);
       nextSlot[process] = messages.firstReceipt(nextEvent[process]);
     }
+  }
+
+  private static int[] senders(Messages messages, int slots) {
+    int[] senders = new int[slots];
+    for (int slot = 0; slot < slots; slot++) {
+      senders[slot] = messages.sendEvent(messages.received(slot));
+    }
+    return senders;
   }
 
   int[] sort(List<String> processNames, Places places) throws RejectedRun {
@@ -62,7 +74,7 @@ final class CausalOrder {
       }
       latest = Math.max(latest, clocks[process]);
     }
-    return sortByTime(latest);
+    return place(Sums.running(countByTime(latest)));
   }
 
   /** Times the event and all before it. Returns -1, or else the send that closes a cycle. */
@@ -99,7 +111,7 @@ final class CausalOrder {
         times[event++] = ++clock;
         continue;
       }
-      int send = messages.sendEvent(messages.received(slot));
+      int send = senders[slot];
       if (times[send] == 0) {
         needed = send;
         break;
@@ -113,14 +125,15 @@ final class CausalOrder {
     return needed;
   }
 
-  private int[] sortByTime(int latest) {
-    int[] ranks = new int[latest + 2];
+  private int[] countByTime(int latest) {
+    int[] counts = new int[latest + 2];
     for (int time : times) {
-      ranks[time + 1]++;
+      counts[time + 1]++;
     }
-    for (int time = 1; time < ranks.length; time++) {
-      ranks[time] += ranks[time - 1];
-    }
+    return counts;
+  }
+
+  private int[] place(int[] ranks) {
     int[] order = new int[times.length];
     for (int event = 0; event < times.length; event++) {
       order[ranks[times[event]]++] = event;

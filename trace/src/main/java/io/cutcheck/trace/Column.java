@@ -4,6 +4,8 @@ import java.util.Arrays;
 
 /** The values of one variable or field while they are read. */
 final class Column {
+  private static final int WIDE = Integer.MIN_VALUE;
+
   final int number;
   final String name;
   final ValueType type;
@@ -16,8 +18,10 @@ final class Column {
   /** The object that named it last, which shows a repeated key. */
   long lastObject;
 
-  private final IntBlocks keys = new IntBlocks();
-  private final LongBlocks values = new LongBlocks();
+  /** Keys with their values. Nearly all values fit an int; the rest are marked, and kept apart. */
+  private final LongBlocks entries = new LongBlocks();
+
+  private final LongBlocks wideValues = new LongBlocks();
   private final int[] first;
   private int lastProcess;
 
@@ -37,21 +41,39 @@ final class Column {
     if (process != lastProcess) {
       startProcess(process);
     }
-    keys.add(key);
-    values.add(value);
+    int narrow = value == (int) value ? (int) value : WIDE;
+    entries.add(key, narrow);
+    if (narrow == WIDE) {
+      wideValues.add(value);
+    }
   }
 
   private void startProcess(int process) {
-    Arrays.fill(first, lastProcess + 1, process + 1, keys.size());
+    Arrays.fill(first, lastProcess + 1, process + 1, entries.size());
     lastProcess = process;
   }
 
   Variable toVariable() {
     startProcess(first.length - 1);
-    return new Variable(name, type, first, keys.drain(), values.drain());
+    int[] states = new int[entries.size()];
+    return new Variable(name, type, first, states, drain(states));
   }
 
   Field toField() {
-    return new Field(name, type, keys.drain(), values.drain());
+    int[] messages = new int[entries.size()];
+    return new Field(name, type, messages, drain(messages));
+  }
+
+  /** Fills in the keys, and returns the values. */
+  private long[] drain(int[] keys) {
+    long[] values = new long[keys.length];
+    entries.drainPairs(keys, values);
+    long[] wide = wideValues.drain();
+    for (int i = 0, next = 0; next < wide.length; i++) {
+      if (values[i] == WIDE) {
+        values[i] = wide[next++];
+      }
+    }
+    return values;
   }
 }

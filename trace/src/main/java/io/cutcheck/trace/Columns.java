@@ -5,7 +5,6 @@ import java.util.List;
 
 /** All variables of a run, or all its fields, by name. */
 final class Columns {
-  
 
   private final int processCount;
   private final MemoryAccount memory;
@@ -14,7 +13,7 @@ final class Columns {
 
   /** The process count is 0 for fields, which are not indexed by process. */
   Columns(int processCount, MemoryAccount memory) {
-    
+
     this.processCount = processCount;
     this.memory = memory;
   }

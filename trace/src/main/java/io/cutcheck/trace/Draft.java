@@ -10,10 +10,9 @@ final class Draft {
   final TextTable strings = TextTable.of(List.of(""));
   final MessageIds ids;
   final Places.Builder places = new Places.Builder();
-  final IntBlocks firstSent = new IntBlocks();
-  final IntBlocks firstReceipt = new IntBlocks();
-  final IntBlocks sendEvents = new IntBlocks();
-  final IntBlocks destinations = new IntBlocks();
+
+  /** For each message, its send event and its destination. */
+  final LongBlocks routes = new LongBlocks();
 
   // A mention's payload has its event in the high half, and its message or slot in the low half.
   final IdList sends = new IdList();
@@ -29,59 +28,94 @@ final class Draft {
   private int receiptCount;
   private int repeatCount;
   private int number;
- private String file;
- private long otherLines;
+  private String file;
+  private long otherLines;
 
   Draft(List<String> processNames, Limits limits) {
     memory = new MemoryAccount(limits.memoryBytes());
     eventLimit = limits.events();
     processes = TextTable.of(processNames);
-    variables = new Columns( processNames.size(), memory);
-    fields = new Columns( 0, memory);
+    variables = new Columns(processNames.size(), memory);
+    fields = new Columns(0, memory);
     ids = new MessageIds(memory);
     firstEvent = new int[processNames.size() + 1];
-    firstSent.add(0);
-    firstReceipt.add(0);
   }
 
-void startProcess(String logFile) { firstEvent[++process] = eventCount; file = logFile; number = 1; otherLines = 0; places.add(eventCount, 1); }
+  void startProcess(String logFile) {
+    firstEvent[++process] = eventCount;
+    file = logFile;
+    number = 1;
+    otherLines = 0;
+    places.add(eventCount, 1);
+  }
 
-/** The number, in its log, of the event that is being read. */
-int number() { return number; }
+  /** The number, in its log, of the event that is being read. */
+  int number() {
+    return number;
+  }
 
-String file() { return file; }
+  String file() {
+    return file;
+  }
 
-/** The line that is being read. */
-long line() { return number + otherLines; }
+  /** The line that is being read. */
+  long line() {
+    return number + otherLines;
+  }
 
-/** Passes lines that are no events. */
-void skipLines(int count) { otherLines += count; places.add(eventCount, line()); }
+  /** Passes lines that are no events. */
+  void skipLines(int count) {
+    otherLines += count;
+    places.add(eventCount, line());
+  }
 
-void endEvent() {
- if (eventCount == eventLimit) { throw Fault.tooLarge("too many events", "on a run's events", eventLimit); }
- memory.spend(MemoryAccount.EVENT);
- firstSent.add(messageCount); firstReceipt.add(receiptCount); eventCount++; number++; }
+  void endEvent() {
+    if (eventCount == eventLimit) {
+      throw Fault.tooLarge("too many events", "on a run's events", eventLimit);
+    }
+    memory.spend(MemoryAccount.EVENT);
+    eventCount++;
+    number++;
+  }
 
-void initialise(Column variable, long value) { memory.spend(MemoryAccount.VALUE); variable.add(process, 0, value); }
+  void initialise(Column variable, long value) {
+    memory.spend(MemoryAccount.VALUE);
+    variable.add(process, 0, value);
+  }
 
-/** Sets a variable, or a field of the message that is being read. */
-void set(Column column, boolean addressed, long value) { memory.spend(MemoryAccount.VALUE);
- column.add(column.isField ? 0 : process, column.isField ? message(addressed) : number, value); }
+  /** Sets a variable, or a field of the message that is being read. */
+  void set(Column column, boolean addressed, long value) {
+    memory.spend(MemoryAccount.VALUE);
+    column.add(column.isField ? 0 : process, column.isField ? message(addressed) : number, value);
+  }
 
-/** A message is counted when its destination is read, which may be before its other keys. */
-void address(int destination) { sendEvents.add(eventCount); destinations.add(destination); messageCount++; }
+  /** A message is counted when its destination is read, which may be before its other keys. */
+  void address(int destination) {
+    routes.add(eventCount, destination);
+    messageCount++;
+  }
 
-private int message(boolean addressed) { return addressed ? messageCount - 1 : messageCount; }
+  private int message(boolean addressed) {
+    return addressed ? messageCount - 1 : messageCount;
+  }
 
-/** The role is {@link Step#ID}, {@link Step#RECV} or {@link Step#RECV_AGAIN}. */
-void mention(int role, boolean addressed, JsonText id) {
- IdList list = role == Step.ID ? sends : role == Step.RECV ? receipts : repeats;
- int index = role == Step.ID ? message(addressed) : role == Step.RECV ? receiptCount++ : repeatCount++;
- ids.mention(list, id.bytes, id.from, id.length, (long) eventCount << 32 | index); }
+  /** The role is {@link Step#ID}, {@link Step#RECV} or {@link Step#RECV_AGAIN}. */
+  void mention(int role, boolean addressed, JsonText id) {
+    IdList list = role == Step.ID ? sends : role == Step.RECV ? receipts : repeats;
+    int index =
+        role == Step.ID ? message(addressed) : role == Step.RECV ? receiptCount++ : repeatCount++;
+    ids.mention(list, id.bytes, id.from, id.length, (long) eventCount << 32 | index);
+  }
 
-int codeOf(JsonText text) { int code = strings.find(text); return code == TextTable.ABSENT ? addString(text) : code; }
+  int codeOf(JsonText text) {
+    int code = strings.find(text);
+    return code == TextTable.ABSENT ? addString(text) : code;
+  }
 
-private int addString(JsonText text) { memory.spend(MemoryAccount.STRING + (long) MemoryAccount.TEXT_BYTE * text.length); return strings.add(text.bytes, text.from, text.length); }
+  private int addString(JsonText text) {
+    memory.spend(MemoryAccount.STRING + (long) MemoryAccount.TEXT_BYTE * text.length);
+    return strings.add(text.bytes, text.from, text.length);
+  }
 
   int receiptCount() {
     return receiptCount;

@@ -15,9 +15,11 @@ final class Fault extends RuntimeException {
     return new Fault(Problem.Code.MALFORMED, message);
   }
 
-  static Fault repeatedKey(String key) { return malformed("the key " + quote(key) + " is repeated"); }
+  static Fault repeatedKey(String key) {
+    return malformed("the key " + quote(key) + " is repeated");
+  }
 
-static Fault tooLarge(String what, String limit, long value) {
+  static Fault tooLarge(String what, String limit, long value) {
     return new Fault(Problem.Code.TOO_LARGE, what + ": the limit " + limit + " is " + value);
   }
 

@@ -26,7 +26,7 @@ final class IdList {
   }
 
   /** The partition's mentions, in the order in which they were added. */
-  long[] drain(int partition) {
-    return partitions[partition].drain();
+  LongBlocks partition(int number) {
+    return partitions[number];
   }
 }

@@ -13,9 +13,13 @@ final class JsonCursor {
   private int lineStart;
   private int at;
 
-  void start(byte[] line, int from) { start(line, from, from); }
+  void start(byte[] line, int from) {
+    start(line, from, from);
+  }
 
-void start(byte[] line, int startOfLine, int from) { bytes = line; lineStart = startOfLine;
+  void start(byte[] line, int startOfLine, int from) {
+    bytes = line;
+    lineStart = startOfLine;
     at = from;
   }
 
@@ -26,7 +30,7 @@ void start(byte[] line, int startOfLine, int from) { bytes = line; lineStart = s
   /** Passes any spacing, and shows the next byte. */
   int peek() {
     int next = bytes[at];
-    while (next <= ' ' && (next == ' ' || next == '\t' || next == '\r')) {
+    while (isSpace(next)) {
       next = bytes[++at];
     }
     return next;
@@ -71,7 +75,6 @@ void start(byte[] line, int startOfLine, int from) { bytes = line; lineStart = s
     if (peek() != '\n') {
       throw expected("the end of the line");
     }
-    
   }
 
   /** Valid until the next string is read. */
@@ -113,13 +116,27 @@ void start(byte[] line, int startOfLine, int from) { bytes = line; lineStart = s
     }
   }
 
-  boolean truth() { boolean truth = takeWord("true"); if (!truth && !takeWord("false")) { throw expected("true or false"); } return truth; }
+  boolean truth() {
+    boolean truth = takeWord("true");
+    if (!truth && !takeWord("false")) {
+      throw expected("true or false");
+    }
+    return truth;
+  }
 
-/** The type of the variable's or field's value that starts here. */
-ValueType typeOfNext() { if (atNumber()) { return ValueType.INTEGER; }
-return switch (peek()) { case '"' -> ValueType.STRING; case 't', 'f' -> ValueType.BOOLEAN; default -> throw expected("an integer, a boolean or a string"); }; }
+  /** The type of the variable's or field's value that starts here. */
+  ValueType typeOfNext() {
+    if (atNumber()) {
+      return ValueType.INTEGER;
+    }
+    return switch (peek()) {
+      case '"' -> ValueType.STRING;
+      case 't', 'f' -> ValueType.BOOLEAN;
+      default -> throw expected("an integer, a boolean or a string");
+    };
+  }
 
-private boolean atNumber() {
+  private boolean atNumber() {
     return peek() == '-' || isDigit(bytes[at]);
   }
 
@@ -216,6 +233,10 @@ private boolean atNumber() {
 
   private String number(int start) {
     return Bytes.decode(bytes, start, Math.min(at - start, 40)) + (at - start > 40 ? "..." : "");
+  }
+
+  static boolean isSpace(int b) {
+    return b <= ' ' && (b == ' ' || b == '\t' || b == '\r');
   }
 
   private static boolean isDigit(int b) {

@@ -6,7 +6,19 @@ import java.util.Locale;
 
 /** The keys of a line and of a message. A set of them is a bit mask. */
 enum Key {
-  INIT, END, SEQ, RECV, RECV_AGAIN, SEND, SET, LABEL, TS, META, ID, TO, DATA;
+  INIT,
+  END,
+  SEQ,
+  RECV,
+  RECV_AGAIN,
+  SEND,
+  SET,
+  LABEL,
+  TS,
+  META,
+  ID,
+  TO,
+  DATA;
 
   static final int OF_LINE = ID.bit() - 1;
   static final int OF_MESSAGE = ID.bit() | TO.bit() | DATA.bit();
@@ -18,7 +30,11 @@ enum Key {
   static Key of(JsonText name, int allowed, int seen) {
     int number = NAMES.find(name);
     if (number == TextTable.ABSENT || (allowed & 1 << number) == 0) {
-      throw Fault.malformed("unknown key " + name.quoted() + "; the keys here are " + String.join(", ", names(allowed)));
+      throw Fault.malformed(
+          "unknown key "
+              + name.quoted()
+              + "; the keys here are "
+              + String.join(", ", names(allowed)));
     }
     if ((seen & 1 << number) != 0) {
       throw Fault.repeatedKey(name.toString());

@@ -8,7 +8,6 @@ import java.util.Locale;
  */
 final class LineParser {
   enum Kind {
-    BLANK,
     INIT,
     EVENT,
     END
@@ -36,12 +35,10 @@ final class LineParser {
     this.shapes = shapes;
   }
 
-  /** Reads a line whose first {@code valuesDone} values are in the draft already. */
+  /** Reads a line that is not blank. Its first few values may be in the draft already. */
   Kind parse(byte[] bytes, int from, int valuesDone) {
     json.start(bytes, from);
-    if (json.peek() == '\n') {
-      return Kind.BLANK;
-    }
+
     valuesToPass = valuesDone;
     deferred = null;
     seen = 0;
@@ -115,7 +112,9 @@ final class LineParser {
   private void sequenceNumber() {
     long seq = json.integer("\"seq\"");
     if (seq != draft.number() && deferred == null) {
-      defer(Problem.Code.SEQUENCE_GAP, "\"seq\" is " + seq + ", but this is event " + draft.number() + " of its log");
+      defer(
+          Problem.Code.SEQUENCE_GAP,
+          "\"seq\" is " + seq + ", but this is event " + draft.number() + " of its log");
     }
     endValue(Step.SEQ);
   }
@@ -173,11 +172,12 @@ final class LineParser {
       startValue();
       ValueType type = json.typeOfNext();
       Column column = column(columns, name, type);
-      long value = switch (type) {
-        case INTEGER -> json.integer("a value");
-        case BOOLEAN -> json.truth() ? 1 : 0;
-        case STRING -> draft.codeOf(json.string("a value"));
-      };
+      long value =
+          switch (type) {
+            case INTEGER -> json.integer("a value");
+            case BOOLEAN -> json.truth() ? 1 : 0;
+            case STRING -> draft.codeOf(json.string("a value"));
+          };
       if (lineKey == Key.INIT) {
         draft.initialise(column, value);
       } else if (endValue(Step.valueOf(type), column, !first)) {
@@ -198,7 +198,16 @@ final class LineParser {
     column.lastObject = objects;
     if (column.type != type && deferred == null) {
       String kind = column.isField ? "field" : "variable";
-      defer(Problem.Code.TYPE_CONFLICT, "the %s %s is %s here, but %s at %s:%s".formatted(kind, name.quoted(), a(type), a(column.type), column.firstFile, column.firstLine));
+      defer(
+          Problem.Code.TYPE_CONFLICT,
+          "the %s %s is %s here, but %s at %s:%s"
+              .formatted(
+                  kind,
+                  name.quoted(),
+                  a(type),
+                  a(column.type),
+                  column.firstFile,
+                  column.firstLine));
     }
     return column;
   }
@@ -219,7 +228,8 @@ final class LineParser {
   /** Tells whether the value has yet to be added to the draft. */
   private boolean endValue(int value, Column column, boolean inSameObject) {
     int state = seen << 8 | lineKey.ordinal() << 4 | messageKey.ordinal();
-    shapes.learn(value, column, valueStart, json.position(), state, Key.TO.isIn(seen), inSameObject);
+    shapes.learn(
+        value, column, valueStart, json.position(), state, Key.TO.isIn(seen), inSameObject);
     return --valuesToPass < 0;
   }
 

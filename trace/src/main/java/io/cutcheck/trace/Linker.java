@@ -23,52 +23,57 @@ final class Linker {
   private final TreeMap<Long, Problem> badRepeats = new TreeMap<>();
 
   /** The current partition's sends, and an open-addressing table of their places plus one. */
-  private long[] sends;
+  private long[] sends = {};
 
-  private int[] slots;
+  private int[] slots = {};
 
   Linker(Draft draft, Events events, Places places) {
     this.draft = draft;
     this.events = events;
     this.places = places;
-    this.sendEvents = draft.sendEvents.drain();
-    this.receiveEvents = new int[sendEvents.length];
-    this.destinations = new char[sendEvents.length];
-    this.receipts = new int[draft.receiptCount()];
+    int count = draft.routes.size();
+    sendEvents = new int[count];
+    receiveEvents = new int[count];
+    destinations = new char[count];
+    receipts = new int[draft.receiptCount()];
+    long[] wide = new long[count];
+    draft.routes.drainPairs(sendEvents, wide);
+    narrow(wide, destinations);
   }
 
   Messages link() throws RejectedRun {
     Arrays.fill(receiveEvents, Messages.LOST);
-    narrow(draft.destinations.drain(), destinations);
+    long[] mentions = {};
     for (int partition = 0; partition < IdList.PARTITIONS; partition++) {
-      index(draft.sends.drain(partition));
-      receive(draft.receipts.drain(partition));
-      repeat(draft.repeats.drain(partition));
+      index(draft.sends.partition(partition));
+      LongBlocks firstReceipts = draft.receipts.partition(partition);
+      mentions = firstReceipts.drainInto(mentions);
+      receive(mentions, firstReceipts.size());
+      repeat(draft.repeats.partition(partition).drain());
     }
     // With an id sent twice, or a receipt refused, the later checks could blame the innocent.
     RejectedRun.throwIfAny(new ArrayList<>(badSends.values()));
     RejectedRun.throwIfAny(new ArrayList<>(badReceipts.values()));
     RejectedRun.throwIfAny(new ArrayList<>(badRepeats.values()));
-    return new Messages(
-        draft.firstSent.drain(),
-        sendEvents,
-        receiveEvents,
-        destinations,
-        draft.firstReceipt.drain(),
-        receipts);
+    return new Messages(events.count(), sendEvents, receiveEvents, destinations, receipts);
   }
 
-  private static void narrow(int[] wide, char[] narrow) {
+  private static void narrow(long[] wide, char[] narrow) {
     for (int i = 0; i < wide.length; i++) {
       narrow[i] = (char) wide[i];
     }
   }
 
-  private void index(long[] mentions) {
-    sends = mentions;
-    slots = new int[Integer.highestOneBit(mentions.length + 1) * 2];
-    for (int at = 0; at < mentions.length; at += WIDTH) {
-      int slot = slotOf(mentions[at], mentions[at + 1]);
+  private void index(LongBlocks partition) {
+    int end = partition.size();
+    sends = partition.drainInto(sends);
+    if (slots.length <= end) {
+      slots = new int[Integer.highestOneBit(end + 1) * 2];
+    } else {
+      Arrays.fill(slots, 0);
+    }
+    for (int at = 0; at < end; at += WIDTH) {
+      int slot = slotOf(sends[at], sends[at + 1]);
       if (slots[slot] == 0) {
         slots[slot] = at + 1;
       } else {
@@ -94,8 +99,8 @@ final class Linker {
     return found == 0 ? -1 : (int) sends[found + 1];
   }
 
-  private void receive(long[] mentions) {
-    for (int at = 0; at < mentions.length; at += WIDTH) {
+  private void receive(long[] mentions, int end) {
+    for (int at = 0; at < end; at += WIDTH) {
       int message = messageOf(mentions, at);
       int event = eventOf(mentions, at);
       if (message >= 0

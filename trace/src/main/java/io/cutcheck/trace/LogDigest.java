@@ -12,13 +12,14 @@ import java.util.List;
 final class LogDigest {
   private LogDigest() {}
 
-  static String of(List<RunFiles.Log> logs, Limits limits) throws IOException, RejectedRun {
+  static String of(RunFiles files, Limits limits) throws IOException, RejectedRun {
     MessageDigest run = sha256();
     MessageDigest content = sha256();
     byte[] chunk = new byte[1 << 17];
     long total = 0;
-    for (RunFiles.Log log : logs) {
-      try (var input = new LogInput(log)) {
+    for (RunFiles.Log log : files.logs()) {
+      LogInput input = files.open(log);
+      try {
         int count;
         do {
           count = input.read(chunk, 0, chunk.length);

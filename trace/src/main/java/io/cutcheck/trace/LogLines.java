@@ -42,8 +42,8 @@ public final class LogLines implements Closeable {
     var buffer = new LineBuffer(limits);
     long line = 1;
     int number = 0;
-    try (var input = new LogInput(logs.get(process))) {
-      buffer.start(input);
+    buffer.start(files.open(logs.get(process)));
+    try {
       while (buffer.next()) {
         byte[] bytes = buffer.bytes();
         for (int at = 0; at < buffer.end(); line++) {

@@ -1,7 +1,5 @@
 package io.cutcheck.trace;
 
-import java.io.IOException;
-
 /** Reads logs into a draft, one after another, and keeps the rules about the order of lines. */
 final class LogReader {
   /**
@@ -30,12 +28,12 @@ final class LogReader {
     this.parser = new LineParser(draft, shapes);
   }
 
-  Result read(RunFiles.Log log) throws IOException {
+  Result read(RunFiles.Log log, LogInput input) {
     draft.startProcess(log.file());
     hasInit = false;
     endLine = 0;
-    try (var input = new LogInput(log)) {
-      buffer.start(input);
+    buffer.start(input);
+    try {
       while (buffer.next()) {
         readChunk(buffer.bytes(), buffer.end());
       }
@@ -44,8 +42,10 @@ final class LogReader {
     }
     int events = draft.number() - 1;
     if (endLine > 0 && parser.declaredEvents() != events) {
-      String message = "\"end\" says " + parser.declaredEvents() + " events, but the log has " + events;
-      return new Result(new Problem(Problem.Code.TRUNCATED, message, log.file(), endLine), 0, false);
+      String message =
+          "\"end\" says " + parser.declaredEvents() + " events, but the log has " + events;
+      return new Result(
+          new Problem(Problem.Code.TRUNCATED, message, log.file(), endLine), 0, false);
     }
     return new Result(null, events, endLine > 0);
   }
@@ -55,7 +55,7 @@ final class LogReader {
       for (int at = 0; at < end; ) {
         at = endLine > 0 ? at : fast.readLines(bytes, at, end);
         if (at < end) {
-          at = parseLine(bytes, at, endLine > 0 ? 0 : fast.valuesDone());
+          at = parseLine(bytes, at, fast.valuesDone());
         }
       }
     } catch (Fault fault) {
@@ -68,8 +68,12 @@ final class LogReader {
   }
 
   private int parseLine(byte[] bytes, int at, int valuesDone) {
-    if (bytes[at] == '\n') {
-      return skipEmptyLines(bytes, at);
+    int next = skipBlankLines(bytes, at);
+    if (next > at) {
+      return next;
+    }
+    if (endLine > 0) {
+      throw Fault.malformed("\"end\" must be the last line, but is on line " + endLine);
     }
     if (slowLines++ < FREE_LESSONS || slowLines % LINES_PER_LESSON == 0) {
       shapes.startLine(bytes, at);
@@ -77,9 +81,6 @@ final class LogReader {
       shapes.stop();
     }
     LineParser.Kind kind = parser.parse(bytes, at, valuesDone);
-    if (kind != LineParser.Kind.BLANK && endLine > 0) {
-      throw Fault.malformed("\"end\" must be the last line, but is on line " + endLine);
-    }
     if (kind == LineParser.Kind.INIT && (hasInit || draft.number() > 1)) {
       throw Fault.malformed("\"init\" must be the first line");
     }
@@ -94,12 +95,20 @@ final class LogReader {
   }
 
   /** In bulk, so that a bomb of line breaks reaches its limit in seconds. */
-  private int skipEmptyLines(byte[] bytes, int from) {
-    int at = from;
-    while (at < buffer.end() && bytes[at] == '\n') {
-      at++;
+  private int skipBlankLines(byte[] bytes, int from) {
+    int next = from;
+    int lines = 0;
+    for (int at = from; at < buffer.end(); at++) {
+      if (bytes[at] == '\n') {
+        next = at + 1;
+        lines++;
+      } else if (!JsonCursor.isSpace(bytes[at])) {
+        break;
+      }
     }
-    draft.skipLines(at - from);
-    return at;
+    if (lines > 0) {
+      draft.skipLines(lines);
+    }
+    return next;
   }
 }

@@ -17,18 +17,23 @@ public final class Messages {
   private final int[] receipts;
 
   Messages(
-      int[] firstSent,
-      int[] sendEvents,
-      int[] receiveEvents,
-      char[] destinations,
-      int[] firstReceipt,
-      int[] receipts) {
-    this.firstSent = firstSent;
+      int eventCount, int[] sendEvents, int[] receiveEvents, char[] destinations, int[] receipts) {
+    this.firstSent = firstOfEach(sendEvents, eventCount);
     this.sendEvents = sendEvents;
     this.receiveEvents = receiveEvents;
     this.destinations = destinations;
-    this.firstReceipt = firstReceipt;
+    this.firstReceipt = firstOfEach(receiveEvents, eventCount);
     this.receipts = receipts;
+  }
+
+  /** For each event, how many of the given events are before it. */
+  private static int[] firstOfEach(int[] events, int eventCount) {
+    int[] first = new int[eventCount + 1];
+    for (int event : events) {
+      first[event + 1]++;
+    }
+    first[0] = 0; // the lost messages were counted here
+    return Sums.running(first);
   }
 
   public int count() {

@@ -6,10 +6,10 @@ import java.util.List;
 /** The file and line of every event. Only events that don't follow the last line are recorded. */
 final class Places {
   private final List<String> files;
-  private final int[] events;
+  private final long[] events;
   private final long[] lines;
 
-  private Places(List<String> files, int[] events, long[] lines) {
+  private Places(List<String> files, long[] events, long[] lines) {
     this.files = List.copyOf(files);
     this.events = events;
     this.lines = lines;
@@ -26,16 +26,32 @@ final class Places {
   }
 
   static final class Builder {
-    private final IntBlocks events = new IntBlocks();
+    private final LongBlocks events = new LongBlocks();
     private final LongBlocks lines = new LongBlocks();
-private int lastEvent;
-private long lastLine;
+    private int lastEvent;
+    private long lastLine;
 
-/** The event is on this line, unless a later call names it again; those after it follow it. */
-void add(int event, long line) { if (event != lastEvent) { flush(); } lastEvent = event; lastLine = line; }
+    /** The event is on this line, unless a later call names it again; those after it follow it. */
+    void add(int event, long line) {
+      if (event != lastEvent) {
+        flush();
+      }
+      lastEvent = event;
+      lastLine = line;
+    }
 
-private void flush() { events.add(lastEvent); lines.add(lastLine); }
+    private void flush() {
+      events.add(lastEvent);
+      lines.add(lastLine);
+    }
 
-Places build(List<String> files) { flush(); return new Places(files, events.drain(), lines.drain()); } } 
+    Places build(List<String> files) {
+      flush();
+      return new Places(files, events.drain(), lines.drain());
+    }
+  }
 
-long memoryBytes() { return 12L * events.length + 64L * files.size(); } }
+  long memoryBytes() {
+    return 16L * events.length + 64L * files.size();
+  }
+}

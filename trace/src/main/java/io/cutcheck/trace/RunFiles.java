@@ -18,6 +18,7 @@ final class RunFiles implements Closeable {
   }
 
   private final Archive archive;
+  private final LogInput input = new LogInput();
   private final List<Problem> problems = new ArrayList<>();
   private final List<String> ignored = new ArrayList<>();
   private final TreeMap<String, Log> logs = new TreeMap<>();
@@ -120,6 +121,12 @@ final class RunFiles implements Closeable {
     return List.copyOf(logs.values());
   }
 
+  /** Valid until the next log is opened. */
+  LogInput open(Log log) throws IOException {
+    input.start(log);
+    return input;
+  }
+
   /** Null if there is none. */
   Archive.Entry manifest() {
     return manifest;
@@ -142,6 +149,8 @@ final class RunFiles implements Closeable {
 
   @Override
   public void close() throws IOException {
-    archive.close();
+    try (archive) {
+      input.close();
+    }
   }
 }

@@ -75,7 +75,7 @@ final class RunReader {
     var withoutEnd = new ArrayList<String>();
     String withEnd = null;
     for (RunFiles.Log log : logs) {
-      LogReader.Result result = reader.read(log);
+      LogReader.Result result = reader.read(log, files.open(log));
       Problem problem =
           result.problem() == null && manifest != null
               ? manifest.compare(log, result.events())

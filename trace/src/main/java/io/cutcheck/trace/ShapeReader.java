@@ -9,7 +9,9 @@ final class ShapeReader {
   private static final int STUCK = -1;
   private static final long TRUE = 0x65757274L;
   private static final long FALSE = 0x65736c6166L;
-  private static final int[] POWERS_OF_TEN = {1, 10, 100, 1000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000};
+  private static final int[] POWERS_OF_TEN = {
+    1, 10, 100, 1000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
+  };
 
   private final Draft draft;
   private final Step.Place start;
@@ -24,9 +26,15 @@ final class ShapeReader {
   }
 
   /** Reads events' lines, and returns the start of the first that it is stuck in, or the end. */
-int readLines(byte[] lines, int from, int end) { int at = from; for (int next; at < end && (next = read(lines, at)) != STUCK; at = next) { draft.endEvent(); } return at; }
+  int readLines(byte[] lines, int from, int end) {
+    int at = from;
+    for (int next; at < end && (next = read(lines, at)) != STUCK; at = next) {
+      draft.endEvent();
+    }
+    return at;
+  }
 
-private int read(byte[] line, int from) {
+  private int read(byte[] line, int from) {
     int done = 0;
     int at = from;
     Step step = start.first;
@@ -34,7 +42,10 @@ private int read(byte[] line, int from) {
       if (step.value == Step.END_OF_EVENT) {
         return at + step.length;
       }
-      int end = step.value >= Step.STRING ? string(step, line, at + step.length) : bare(step, line, from, at + step.length);
+      int end =
+          step.value >= Step.STRING
+              ? string(step, line, at + step.length)
+              : bare(step, line, from, at + step.length);
       if (end == STUCK) {
         step = step.alternative;
       } else {

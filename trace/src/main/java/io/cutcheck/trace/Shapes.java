@@ -44,11 +44,19 @@ final class Shapes {
    * @param keys its state, but for the names in the object of variables or fields that it is in
    * @param inSameObject whether the last value was in that object too
    */
-  void learn(int value, Column column, int from, int to, int keys, boolean addressed, boolean inSameObject) {
+  void learn(
+      int value,
+      Column column,
+      int from,
+      int to,
+      int keys,
+      boolean addressed,
+      boolean inSameObject) {
     if (place == null) {
       return;
     }
-    long names = column == null ? 0 : (column.number + 1L) * MOST_PLACES + (inSameObject ? place.number : 0);
+    long names =
+        column == null ? 0 : (column.number + 1L) * MOST_PLACES + (inSameObject ? place.number : 0);
     long state = names << LineParser.STATE_BITS | keys;
     int textEnd = value >= Step.STRING ? from + 1 : from;
     while (place != null && textEnd - position > Step.MOST_TEXT_BYTES) {

@@ -67,15 +67,21 @@ final class Step {
     word2 = Bytes.word(line, from + 16) & mask2;
   }
 
-  static int valueOf(ValueType type) { return type == ValueType.INTEGER ? INTEGER : type == ValueType.BOOLEAN ? BOOLEAN : STRING; }
+  static int valueOf(ValueType type) {
+    return type == ValueType.INTEGER ? INTEGER : type == ValueType.BOOLEAN ? BOOLEAN : STRING;
+  }
 
-/** The step or the first of its alternatives whose text is there, or null. */
+  /** The step or the first of its alternatives whose text is there, or null. */
   static Step find(Step first, byte[] line, int at) {
     long third = Bytes.word(line, at + 16);
     long second = Bytes.word(line, at + 8);
     long head = Bytes.word(line, at);
     Step step = first;
-    while (step != null && (head & step.mask0 ^ step.word0 | second & step.mask1 ^ step.word1 | third & step.mask2 ^ step.word2) != 0) {
+    while (step != null
+        && (head & step.mask0 ^ step.word0
+                | second & step.mask1 ^ step.word1
+                | third & step.mask2 ^ step.word2)
+            != 0) {
       step = step.alternative;
     }
     return step;

@@ -30,7 +30,12 @@ final class TextTable {
     return size;
   }
 
-  int find(JsonText text) { byte[] bytes = text.bytes; int from = text.from; int length = text.length; long head = head(bytes, from, length); for (int slot = home(head, bytes, from, length); ; slot = slot + 1 & slots.length - 1) {
+  int find(JsonText text) {
+    byte[] bytes = text.bytes;
+    int from = text.from;
+    int length = text.length;
+    long head = head(bytes, from, length);
+    for (int slot = home(head, bytes, from, length); ; slot = slot + 1 & slots.length - 1) {
       int number = slots[slot] - 1;
       if (number == ABSENT
           || heads[number] == head && (length < 8 || matches(number, bytes, from, length))) {
@@ -73,7 +78,9 @@ final class TextTable {
     return Arrays.equals(texts, starts[number], starts[number + 1], bytes, from, from + length);
   }
 
-  private int home(long head, byte[] bytes, int from, int length) { long hash = length < 8 ? Bytes.hash(head, 0) : Bytes.hash(bytes, from, length); return (int) (hash >>> 32) & slots.length - 1;
+  private int home(long head, byte[] bytes, int from, int length) {
+    long hash = length < 8 ? Bytes.hash(head, 0) : Bytes.hash(bytes, from, length);
+    return (int) (hash >>> 32) & slots.length - 1;
   }
 
   private void place(int number) {

@@ -29,7 +29,7 @@ public final class Traces {
    */
   public static String digest(RunSource source, Limits limits) throws RejectedRun, IOException {
     try (var files = RunFiles.open(source, limits)) {
-      return LogDigest.of(files.logs(), limits);
+      return LogDigest.of(files, limits);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

@@ -1,0 +1,190 @@
+package io.cutcheck.trace;
+
+import static io.cutcheck.trace.Runs.json;
+import static io.cutcheck.trace.Runs.rejection;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.Zstd;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.apache.commons.compress.archivers.tar.TarConstants;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArchiveTest {
+  @TempDir Path scratch;
+
+  /** A path is a folder if it ends in "/"; "a -> b" is a symbolic link, and "a => b" a hard one. */
+  private static byte[] tar(int longNames, String... paths) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var tar = new TarArchiveOutputStream(bytes)) {
+      tar.setLongFileMode(longNames);
+      for (String path : paths) {
+        String[] parts = path.split(" [-=]> ");
+        byte type =
+            path.contains("->")
+                ? TarConstants.LF_SYMLINK
+                : path.contains("=>")
+                    ? TarConstants.LF_LINK
+                    : path.endsWith("/") ? TarConstants.LF_DIR : TarConstants.LF_NORMAL;
+        byte[] content = json(type == TarConstants.LF_NORMAL ? "{}\n" : "");
+        var entry = new TarArchiveEntry(parts[0], type, true);
+        entry.setLinkName(parts.length > 1 ? parts[1] : "");
+        entry.setSize(content.length);
+        tar.putArchiveEntry(entry);
+        tar.write(content);
+        tar.closeArchiveEntry();
+      }
+    }
+    return bytes.toByteArray();
+  }
+
+  private RunSource tar(String... paths) throws IOException {
+    return file(tar(TarArchiveOutputStream.LONGFILE_POSIX, paths));
+  }
+
+  private RunSource file(byte[] bytes) throws IOException {
+    return RunSource.of(Files.write(Files.createTempFile(scratch, "run", ".tar"), bytes));
+  }
+
+  private RunSource repacked(RunSource source) throws Exception {
+    var bytes = new ByteArrayOutputStream();
+    Traces.writeTar(source, bytes);
+    return file(bytes.toByteArray());
+  }
+
+  @Test
+  void everyLayoutGivesTheSameTrace() throws Exception {
+    List<String> facts = Facts.of(Traces.read(Runs.of("a.jsonl", "{}", "b.jsonl", "{}")));
+    for (RunSource source :
+        List.of(
+            tar("b.jsonl", "a.jsonl"),
+            tar("./", "./a.jsonl", "./b.jsonl", "docs/x.txt"),
+            tar("r/", "r/b.jsonl", "r//a.jsonl", "README", "../x -> /etc"),
+            tar("./r.jsonl/", "./r.jsonl/a.jsonl", "./r.jsonl/b.jsonl => ./r.jsonl/a.jsonl"))) {
+      assertThat(Facts.of(Traces.read(source))).isEqualTo(facts);
+      assertThat(Facts.of(Traces.read(repacked(source)))).isEqualTo(facts);
+    }
+  }
+
+  @Test
+  void longNamesAreRead() throws Exception {
+    String name = "n".repeat(128);
+    for (int mode :
+        List.of(TarArchiveOutputStream.LONGFILE_GNU, TarArchiveOutputStream.LONGFILE_POSIX)) {
+      RunSource source =
+          file(tar(mode, "run/" + name + ".jsonl", "run/z.jsonl => run/" + name + ".jsonl"));
+      assertThat(Traces.read(repacked(source)).processNames()).containsExactly(name, "z");
+    }
+  }
+
+  @Test
+  void aLogAnywhereElseIsMalformed() throws Exception {
+    for (String stray :
+        List.of(
+            "r/deep/b.jsonl",
+            "s/b.jsonl",
+            "../b.jsonl",
+            "r/../b.jsonl",
+            "/b.jsonl",
+            "b.jsonl",
+            "r/a.jsonl",
+            "r/b.jsonl -> a.jsonl",
+            "r/b.jsonl => /etc/passwd")) {
+      assertThat(rejection(tar("r/a.jsonl", stray)))
+          .as(stray)
+          .singleElement()
+          .asString()
+          .startsWith("malformed");
+      assertThat(rejection(repacked(tar(stray, "r/a.jsonl"))))
+          .isEqualTo(rejection(tar("r/a.jsonl", stray)));
+    }
+    for (String alone : List.of("../a.jsonl", "/a.jsonl", "r/s/a.jsonl")) {
+      assertThat(rejection(tar(alone))).containsExactly("malformed " + alone + ":0");
+    }
+    assertThat(rejection(tar())).containsExactly("empty_run null:0");
+  }
+
+  @Test
+  void aTarCutOffAnywhereIsMalformed() throws Exception {
+    byte[] whole =
+        tar(TarArchiveOutputStream.LONGFILE_POSIX, "a.jsonl", "b".repeat(120) + ".jsonl");
+    for (int length = 0; length < whole.length; length += length % 256 == 1 ? 254 : 1) {
+      assertThat(rejection(file(Arrays.copyOf(whole, length))))
+          .as("%d bytes", length)
+          .containsExactly("malformed null:0");
+    }
+  }
+
+  @Test
+  void aDamagedHeaderNeverHidesALog() throws Exception {
+    byte[] whole = tar(TarArchiveOutputStream.LONGFILE_POSIX, "a.jsonl", "b.jsonl");
+    byte[] renamed = whole.clone();
+    renamed[1024 + 3] = 'x';
+    byte[] zeroed = whole.clone();
+    Arrays.fill(zeroed, 1024, 1536, (byte) 0);
+    for (byte[] damaged : List.of(renamed, zeroed, Runs.join(whole, whole))) {
+      assertThat(rejection(file(damaged))).containsExactly("malformed null:0");
+    }
+  }
+
+  @Test
+  void aFolderAndItsTarAreOneRun() throws Exception {
+    Path folder = Files.createDirectory(scratch.resolve("r17"));
+    for (var log : RandomLogs.of(new Random(5), 200).entrySet()) {
+      Files.write(folder.resolve(log.getKey() + ".jsonl.zst"), Zstd.compress(log.getValue()));
+    }
+    Files.writeString(folder.resolve("x.jsonl.tmp"), "");
+    RunSource source = RunSource.of(folder.resolve("."));
+    assertThat(source.name()).isEqualTo("r17");
+    Trace trace = Traces.read(source);
+    Trace fromTar = Traces.read(repacked(source));
+    assertThat(Facts.of(fromTar)).isEqualTo(Facts.of(trace));
+    assertThat(fromTar.warnings()).isNotEmpty().isEqualTo(trace.warnings());
+    assertThat(Traces.estimateMemory(source, Limits.DEFAULT))
+        .isBetween(trace.memoryBytes(), 8L << 20);
+
+    Files.writeString(Files.createDirectory(folder.resolve("old")).resolve("a.jsonl"), "");
+    assertThat(rejection(source))
+        .containsExactly("malformed old/a.jsonl:0")
+        .isEqualTo(rejection(repacked(source)));
+  }
+
+  @Test
+  void theDigestTellsRunsApart() throws Exception {
+    var runs =
+        List.of(
+            Runs.of("a.jsonl", "{}", "b.jsonl", ""),
+            Runs.of("a.jsonl", "", "b.jsonl", "{}"),
+            Runs.of("a.jsonl", "{}", "c.jsonl", ""),
+            Runs.of("a.jsonl", "{}\n", "b.jsonl", ""),
+            Runs.of("a.jsonl", "{}"));
+    assertThat(runs).extracting(run -> Traces.digest(run, Limits.DEFAULT)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void ourOwnFailureIsNoRejection() throws Exception {
+    assertThatThrownBy(() -> Traces.read(RunSource.of(scratch.resolve("absent"))))
+        .isInstanceOf(IOException.class);
+    for (Compression compression : Compression.values()) {
+      InputStream closed = InputStream.nullInputStream();
+      closed.close();
+      var log = new RunFiles.Log("a", new Archive.Entry("a", 9, () -> closed), compression);
+      try (var input = new LogInput()) {
+        input.start(log);
+        assertThatThrownBy(() -> input.read(new byte[9], 0, 9))
+            .isInstanceOf(UncheckedIOException.class);
+      }
+    }
+  }
+}

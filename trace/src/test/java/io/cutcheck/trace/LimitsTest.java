@@ -1,0 +1,93 @@
+package io.cutcheck.trace;
+
+import static io.cutcheck.trace.Runs.rejection;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.Zstd;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LimitsTest {
+  @Test
+  void theDefaultsAdmitWhatTheContractSays() throws Exception {
+    String longest = "{'label':'" + "x".repeat((16 << 20) - 12) + "'}";
+    assertThat(Traces.read(Runs.of("a.jsonl", "{}\n" + longest + "\r\n{}")).events().count())
+        .isEqualTo(3);
+    assertThat(rejection(Runs.of("a.jsonl", "{}\n" + longest + " \n{}")))
+        .containsExactly("too_large a.jsonl:2");
+
+    var logs = new HashMap<String, String>();
+    for (int process = 0; process < 4096; process++) {
+      logs.put("n" + process + ".jsonl", "{}\n".repeat(1024));
+    }
+    assertThat(Traces.read(RunSource.ofLogs("run", logs)).events().count()).isEqualTo(4 << 20);
+    logs.put("one-more.jsonl", "");
+    assertThat(rejection(RunSource.ofLogs("run", logs))).containsExactly("too_large null:0");
+  }
+
+  @Test
+  void eachLimitIsExact() throws Exception {
+    RunSource run = Runs.of("a.jsonl", "{}\n{}\n{'ts':1}\n{}", "b.jsonl", "{}");
+    Limits exact = Limits.DEFAULT.withLineBytes(8).withProcesses(2).withEvents(5).withLogBytes(19);
+    assertThat(Traces.read(run, exact).events().count()).isEqualTo(5);
+    assertThat(rejection(run, exact.withLineBytes(7))).containsExactly("too_large a.jsonl:3");
+    assertThat(rejection(run, exact.withProcesses(1))).containsExactly("too_large null:0");
+    assertThat(rejection(run, exact.withEvents(4))).containsExactly("too_large b.jsonl:1");
+    assertThat(rejection(run, exact.withLogBytes(18))).containsExactly("too_large b.jsonl:1");
+  }
+
+  /** Each would be 64 GiB. */
+  @Test
+  void bombsEndInTooLarge() {
+    for (String unit : new String[] {"\0\0\0\0", "    ", "\n\n\n\n", "   \n", "{ }\n"}) {
+      byte[] frame = Zstd.compress(Runs.json(unit.repeat(1 << 24)));
+      byte[] bomb = Runs.join(Collections.nCopies(1024, frame).toArray(byte[][]::new));
+      RunSource run = RunSource.ofFiles("run", Map.of("a.jsonl.zst", bomb));
+      assertThat(rejection(run, Limits.DEFAULT.withLogBytes(1 << 27)))
+          .singleElement()
+          .asString()
+          .startsWith("too_large");
+    }
+  }
+
+  @Test
+  void whateverTakesMemoryIsCounted() throws Exception {
+    assertCounted(i -> "{'set':{'v" + i + "':1}}");
+    assertCounted(i -> "{'set':{'s':'" + i + "'}}");
+    assertCounted(i -> "{'set':{'a':1,'b':1,'c':1}}");
+    assertCounted(i -> "{'send':[{'id':'" + i + "','to':'a'}]}");
+  }
+
+  private static void assertCounted(IntFunction<String> line) throws Exception {
+    RunSource run =
+        Runs.of(
+            "a.jsonl", IntStream.range(0, 20_000).mapToObj(line).collect(Collectors.joining("\n")));
+    long size = Traces.read(run).memoryBytes();
+    assertThat(rejection(run, Limits.DEFAULT.withMemoryBytes(size)))
+        .singleElement()
+        .asString()
+        .startsWith("too_large");
+  }
+
+  /** "Aa" and "BB" have one {@link String#hashCode}, so all these strings collide under it. */
+  @Test
+  void collidingStringsAreKeptApart() throws Exception {
+    int count = 1 << 16;
+    var log = new StringBuilder();
+    for (int i = 0; i < count; i++) {
+      String text = Integer.toBinaryString(count | i).replace("0", "Aa").replace("1", "BB");
+      log.append(
+          "{'set':{'s':'%s'},'send':[{'id':'%s','to':'a'}]}\n{'recv':['%s']}\n"
+              .formatted(text, text, text));
+    }
+    Trace trace = Traces.read(Runs.of("a.jsonl", log.toString()));
+    assertThat(trace.strings().size()).isEqualTo(count + 1);
+    assertThat(IntStream.range(0, count))
+        .allMatch(m -> trace.messages().receiveEvent(m) == 2 * m + 1);
+  }
+}
