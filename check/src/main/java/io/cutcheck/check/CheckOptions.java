@@ -8,13 +8,14 @@ import io.cutcheck.detect.search.Workers;
  *
  * @param budget the search's limit in steps, for questions that give none of their own
  * @param proofs whether verdicts carry their full evidence, which may be large
+ * @param certify whether the independent checker examines every verdict before it is published
  * @param workers where a search's units run; this never changes a verdict
  */
-public record CheckOptions(long budget, boolean proofs, Workers workers) {
+public record CheckOptions(long budget, boolean proofs, boolean certify, Workers workers) {
   public static final long DEFAULT_BUDGET = Search.DEFAULT_BUDGET;
 
   public static final CheckOptions DEFAULT =
-      new CheckOptions(DEFAULT_BUDGET, false, Workers.inline());
+      new CheckOptions(DEFAULT_BUDGET, false, false, Workers.inline());
 
   public CheckOptions {
     if (budget < 0) {
@@ -23,14 +24,18 @@ public record CheckOptions(long budget, boolean proofs, Workers workers) {
   }
 
   public CheckOptions withBudget(long steps) {
-    return new CheckOptions(steps, proofs, workers);
+    return new CheckOptions(steps, proofs, certify, workers);
   }
 
   public CheckOptions withProofs(boolean full) {
-    return new CheckOptions(budget, full, workers);
+    return new CheckOptions(budget, full, certify, workers);
+  }
+
+  public CheckOptions withCertify(boolean every) {
+    return new CheckOptions(budget, proofs, every, workers);
   }
 
   public CheckOptions withWorkers(Workers others) {
-    return new CheckOptions(budget, proofs, others);
+    return new CheckOptions(budget, proofs, certify, others);
   }
 }

@@ -28,12 +28,14 @@ public final class Checker {
   private final Fitter fitter;
   private final Detector detector;
   private final Verifier verifier;
+  private final Certifier certifier;
 
   public Checker(Trace trace) {
     this.trace = trace;
     this.fitter = new Fitter(trace);
     this.detector = new Detector(trace);
     this.verifier = new Verifier(trace);
+    this.certifier = new Certifier(trace, verifier);
   }
 
   /** Answers the whole suite, in its order. */
@@ -95,6 +97,7 @@ public final class Checker {
   Verdict publish(
       Question question, Decision decision, List<String> warnings, CheckOptions options) {
     Verdict verdict = Verdict.of(question, confirmed(question, decision, options), warnings);
+    verdict = certifier.complete(verdict, question, decision, options);
     if (decision instanceof Decision.Held held && verdict.isUnexpected()) {
       return verdict.withDetail(Reason.DETAIL, Reason.of(trace, question.query(), held.witness()));
     }

@@ -46,6 +46,11 @@ final class CheckCommand implements Callable<Integer> {
   private boolean proofs;
 
   @Option(
+      names = "--certify",
+      description = "Have the independent checker confirm every verdict, not just witnesses.")
+  private boolean certify;
+
+  @Option(
       names = "--budget",
       paramLabel = "STEPS",
       converter = Steps.class,
@@ -71,6 +76,7 @@ final class CheckCommand implements Callable<Integer> {
         CheckOptions.DEFAULT
             .withBudget(budget)
             .withProofs(proofs)
+            .withCertify(certify)
             .withWorkers(Workers.threads(threads));
     Batch batch = new Batch(suite, options, limits.limits(), threads);
     CommandLine line = spec.commandLine();

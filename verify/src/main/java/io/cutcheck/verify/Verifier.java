@@ -25,7 +25,7 @@ public final class Verifier {
   public static final String PROOF = "proof";
 
   /** The work that one verdict may take before it is published: some ten seconds. */
-  static final long STEPS = 1_500_000_000;
+  static final long STEPS = 600_000_000;
 
   /** A proof that was whole when it was published gets this much more, as the readers differ. */
   private static final int MARGIN = 4;

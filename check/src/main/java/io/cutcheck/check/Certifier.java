@@ -1,0 +1,53 @@
+package io.cutcheck.check;
+
+import io.cutcheck.detect.Decision;
+import io.cutcheck.query.Outcome;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.query.proof.Proof;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.Finding;
+import io.cutcheck.verify.Verifier;
+import java.util.Optional;
+
+/**
+ * Adds a verdict's proof and its certification, where they are asked for. No proof is published
+ * unexamined: what the checker can't finish is written into it, so that whoever verifies it later
+ * may refuse any other shortfall.
+ */
+record Certifier(Trace trace, Verifier verifier) {
+  Verdict complete(Verdict verdict, Question question, Decision decision, CheckOptions options) {
+    boolean hasProof = Verifier.needsProof(question.query(), verdict.status());
+    boolean showsProof = options.proofs() && hasProof;
+    if (!showsProof && !(options.certify() && verdict.status().isDecided())) {
+      return verdict;
+    }
+    Verifier.Certificate certificate =
+        verifier.certify(
+            question.query(),
+            withSchedule(verdict.outcome(), decision),
+            hasProof ? proofOf(decision) : Proof.UNAIDED);
+    Finding finding = certificate.finding();
+    if (finding.isRefused()) {
+      throw new Unconfirmed(question, decision.method(), finding.note());
+    }
+    Verdict said = options.certify() ? Certification.add(verdict, finding) : verdict;
+    return showsProof ? said.withDetail(Verifier.PROOF, certificate.proof()) : said;
+  }
+
+  private static Proof proofOf(Decision decision) {
+    return decision instanceof Decision.Held held
+        ? held.proof().get()
+        : ((Decision.NeverHeld) decision).proof().get();
+  }
+
+  private Outcome withSchedule(Outcome outcome, Decision decision) {
+    if (outcome instanceof Outcome.Avoidable bare
+        && bare.schedule().isEmpty()
+        && decision instanceof Decision.Avoidable avoidable) {
+      var schedule = new Outcome.NamedSchedule(trace.processNames(), avoidable.schedule().get());
+      return new Outcome.Avoidable(bare.method(), Optional.of(schedule));
+    }
+    return outcome;
+  }
+}
