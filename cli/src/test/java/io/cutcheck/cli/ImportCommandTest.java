@@ -1,0 +1,68 @@
+package io.cutcheck.cli;
+
+import static io.cutcheck.cli.Ran.cutcheck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ImportCommandTest {
+  private static final String LOG = """
+      enter
+      a {"a":1}
+      leave
+      a {"a":2}
+      enter
+      b {"a":1, "b":1}
+      """;
+  private static final String PATTERN = "(?<event>.*)\\n(?<host>\\S*) (?<clock>{.*})";
+
+  @TempDir private Path scratch;
+
+  @Test
+  void anImportedLogAnswersQuestionsButWarnsOfThoseAboutMessages() throws Exception {
+    Path run = scratch.resolve("run");
+    assertThat(importLog(LOG, PATTERN, run).exit()).isZero();
+    assertThat(cutcheck("cuts", run).out()).isEqualToIgnoringNewLines("5");
+    assertThat(cutcheck("check", run, "--strict", "--query", "definitely any(p.event == \"enter\" for p in procs)").exit()).isZero();
+    assertThat(cutcheck("check", run, "--query", "possibly all(p.event == \"enter\" for p in procs)").exit()).isOne();
+
+    Ran doubtful = cutcheck("check", run, "--strict", "--json", "--query", "possibly count(true for m in inflight) > 1");
+    assertThat(doubtful.exit()).isEqualTo(2);
+    assertThat(doubtful.out()).contains("this run was imported");
+  }
+
+  @Test
+  void severalExecutionsGetAFolderEach() throws Exception {
+    importLog("=== one ===\n" + LOG + "=== two ===\n" + LOG, PATTERN, scratch.resolve("runs"));
+    assertThat(scratch.resolve("runs/one/a.jsonl")).exists();
+    assertThat(cutcheck("cuts", scratch.resolve("runs/two")).out()).isEqualToIgnoringNewLines("5");
+  }
+
+  @Test
+  void aWrongPatternIsBadUsageAndWritesNothing() throws Exception {
+    for (String pattern : new String[] {"(?<host>x)(?<clock>y)", "(?<host>.*)", "(?<host>(?<clock>"}) {
+      Ran refused = importLog(LOG, pattern, scratch.resolve("run"));
+      assertThat(refused.exit()).as(pattern).isEqualTo(2);
+      assertThat(refused.err()).contains("the pattern");
+    }
+    assertThat(scratch.resolve("run")).doesNotExist();
+  }
+
+  @Test
+  void importsSpans() throws Exception {
+    Path file = Files.writeString(scratch.resolve("traces.json"), """
+        {"resourceSpans":[{"scopeSpans":[{"spans":[
+          {"traceId":"1","spanId":"2","name":"charge card","startTimeUnixNano":"1","endTimeUnixNano":"2"}]}]}]}
+        """);
+    Path run = scratch.resolve("run");
+    assertThat(cutcheck("import", "otlp", file, "--out", run).err()).contains("order assumed");
+    assertThat(cutcheck("check", run, "--strict", "--query", "definitely any(p[\"open.charge card\"] > 0 for p in procs)").exit()).isZero();
+  }
+
+  private Ran importLog(String log, String pattern, Path out) throws Exception {
+    return cutcheck("import", "shiviz", Files.writeString(scratch.resolve("app.log"), log), "--pattern", pattern, "--out", out);
+  }
+}
