@@ -21,7 +21,21 @@ class GenerateCommandTest {
   void runsTooLargeForBruteForceGetTheirPlantedTruth(String shape) throws Exception {
     for (int seed = 1; seed <= 6; seed++) {
       Path run = scratch.resolve(shape + "-seed-" + seed);
-      assertThat(cutcheck("generate", "--shape", shape, "--seed", seed, "--processes", 9 * seed, "--events", 8_000, "--out", run).exit()).isZero();
+      assertThat(
+              cutcheck(
+                      "generate",
+                      "--shape",
+                      shape,
+                      "--seed",
+                      seed,
+                      "--processes",
+                      9 * seed,
+                      "--events",
+                      8_000,
+                      "--out",
+                      run)
+                  .exit())
+          .isZero();
       assertGetsItsTruth(run);
     }
   }
@@ -29,7 +43,20 @@ class GenerateCommandTest {
   @Test
   void aHotRunHasTheCutsThatWerePrintedAndItsNeedleIsFound() throws Exception {
     Path run = scratch.resolve("hot");
-    Ran made = cutcheck("generate", "--shape", "hot", "--needle", "--cuts", 100_000, "--processes", 5, "--events", 500, "--out", run);
+    Ran made =
+        cutcheck(
+            "generate",
+            "--shape",
+            "hot",
+            "--needle",
+            "--cuts",
+            100_000,
+            "--processes",
+            5,
+            "--events",
+            500,
+            "--out",
+            run);
     assertThat(cutcheck("cuts", run).out()).isNotBlank().isEqualTo(made.out());
     assertGetsItsTruth(run);
   }
@@ -38,13 +65,15 @@ class GenerateCommandTest {
   void writesBrokenRunsAsTars() {
     Path tar = scratch.resolve("bad.tar");
     cutcheck("generate", "--broken", "causal_cycle", "--zstd", "--out", tar);
-    assertThat(cutcheck("check", tar, "--query", "possibly true", "--json").out()).contains("\"causal_cycle\"", "n0.jsonl.zst");
+    assertThat(cutcheck("check", tar, "--query", "possibly true", "--json").out())
+        .contains("\"causal_cycle\"", "n0.jsonl.zst");
   }
 
   @Test
   void refusesImpossibleSizesAndAFolderInUse() {
     assertThat(cutcheck("generate", "--processes", 1, "--out", scratch).exit()).isEqualTo(2);
-    assertThat(cutcheck("generate", "--shape", "hot", "--events", 9, "--out", scratch).exit()).isEqualTo(2);
+    assertThat(cutcheck("generate", "--shape", "hot", "--events", 9, "--out", scratch).exit())
+        .isEqualTo(2);
     assertThat(cutcheck("generate", "--out", scratch).exit()).isZero();
     assertThat(cutcheck("generate", "--out", scratch).err()).contains("not empty");
   }
@@ -54,6 +83,8 @@ class GenerateCommandTest {
     JSON.readTree(cutcheck("check", run, "--suite", run.resolve("suite.toml"), "--json").out())
         .path("verdicts")
         .forEach(verdict -> found.set(verdict.path("name").asText(), verdict.path("status")));
-    assertThat(found).as("%s", run.getFileName()).isEqualTo(JSON.readTree(run.resolve("expected.json").toFile()));
+    assertThat(found)
+        .as("%s", run.getFileName())
+        .isEqualTo(JSON.readTree(run.resolve("expected.json").toFile()));
   }
 }

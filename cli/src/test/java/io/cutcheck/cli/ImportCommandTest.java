@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ImportCommandTest {
-  private static final String LOG = """
+  private static final String LOG =
+      """
       enter
       a {"a":1}
       leave
@@ -26,10 +27,28 @@ class ImportCommandTest {
     Path run = scratch.resolve("run");
     assertThat(importLog(LOG, PATTERN, run).exit()).isZero();
     assertThat(cutcheck("cuts", run).out()).isEqualToIgnoringNewLines("5");
-    assertThat(cutcheck("check", run, "--strict", "--query", "definitely any(p.event == \"enter\" for p in procs)").exit()).isZero();
-    assertThat(cutcheck("check", run, "--query", "possibly all(p.event == \"enter\" for p in procs)").exit()).isOne();
+    assertThat(
+            cutcheck(
+                    "check",
+                    run,
+                    "--strict",
+                    "--query",
+                    "definitely any(p.event == \"enter\" for p in procs)")
+                .exit())
+        .isZero();
+    assertThat(
+            cutcheck("check", run, "--query", "possibly all(p.event == \"enter\" for p in procs)")
+                .exit())
+        .isOne();
 
-    Ran doubtful = cutcheck("check", run, "--strict", "--json", "--query", "possibly count(true for m in inflight) > 1");
+    Ran doubtful =
+        cutcheck(
+            "check",
+            run,
+            "--strict",
+            "--json",
+            "--query",
+            "possibly count(true for m in inflight) > 1");
     assertThat(doubtful.exit()).isEqualTo(2);
     assertThat(doubtful.out()).contains("this run was imported");
   }
@@ -43,7 +62,8 @@ class ImportCommandTest {
 
   @Test
   void aWrongPatternIsBadUsageAndWritesNothing() throws Exception {
-    for (String pattern : new String[] {"(?<host>x)(?<clock>y)", "(?<host>.*)", "(?<host>(?<clock>"}) {
+    for (String pattern :
+        new String[] {"(?<host>x)(?<clock>y)", "(?<host>.*)", "(?<host>(?<clock>"}) {
       Ran refused = importLog(LOG, pattern, scratch.resolve("run"));
       assertThat(refused.exit()).as(pattern).isEqualTo(2);
       assertThat(refused.err()).contains("the pattern");
@@ -53,16 +73,34 @@ class ImportCommandTest {
 
   @Test
   void importsSpans() throws Exception {
-    Path file = Files.writeString(scratch.resolve("traces.json"), """
-        {"resourceSpans":[{"scopeSpans":[{"spans":[
-          {"traceId":"1","spanId":"2","name":"charge card","startTimeUnixNano":"1","endTimeUnixNano":"2"}]}]}]}
-        """);
+    Path file =
+        Files.writeString(
+            scratch.resolve("traces.json"),
+            """
+            {"resourceSpans":[{"scopeSpans":[{"spans":[
+              {"traceId":"1","spanId":"2","name":"charge card","startTimeUnixNano":"1","endTimeUnixNano":"2"}]}]}]}
+            """);
     Path run = scratch.resolve("run");
     assertThat(cutcheck("import", "otlp", file, "--out", run).err()).contains("order assumed");
-    assertThat(cutcheck("check", run, "--strict", "--query", "definitely any(p[\"open.charge card\"] > 0 for p in procs)").exit()).isZero();
+    assertThat(
+            cutcheck(
+                    "check",
+                    run,
+                    "--strict",
+                    "--query",
+                    "definitely any(p[\"open.charge card\"] > 0 for p in procs)")
+                .exit())
+        .isZero();
   }
 
   private Ran importLog(String log, String pattern, Path out) throws Exception {
-    return cutcheck("import", "shiviz", Files.writeString(scratch.resolve("app.log"), log), "--pattern", pattern, "--out", out);
+    return cutcheck(
+        "import",
+        "shiviz",
+        Files.writeString(scratch.resolve("app.log"), log),
+        "--pattern",
+        pattern,
+        "--out",
+        out);
   }
 }
