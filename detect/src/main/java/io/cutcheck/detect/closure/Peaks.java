@@ -59,8 +59,7 @@ final class Peaks {
 
   /** The least of the heaviest cuts. No other of them has an earlier tick. */
   Peak highest() {
-    int likeliest = ceiling.highestTick();
-    long bound = peakOf(new Stretch(likeliest, likeliest)).map(Peak::weight).orElse(0L);
+    long bound = goodGuess();
     Peak best = null;
     for (Stretch next = stretch(0, bound); next != null; next = stretch(next.lastTick + 1, bound)) {
       Peak peak = peakOf(next).orElse(null);
@@ -70,6 +69,13 @@ final class Peaks {
       }
     }
     return best;
+  }
+
+  /** The weight of some cut: the best under the highest ceiling, if that is cheap to find. */
+  private long goodGuess() {
+    int tick = ceiling.highestTick();
+    boolean cheap = timeline.eventsOpenDuring(tick, tick) <= order.openCount() / SIZE_TO_OVERLAP;
+    return cheap ? peakOf(new Stretch(tick, tick)).map(Peak::weight).orElse(0L) : 0;
   }
 
   /** The next stretch from this tick on, or null where the ceiling stays below the bound. */

@@ -1,14 +1,13 @@
 package io.cutcheck.detect.order;
 
 import io.cutcheck.trace.Events;
-import io.cutcheck.trace.Messages;
 import java.util.function.IntPredicate;
 
 /**
- * Dates every cut of an order by how far the best connected process, the <em>hub</em>, has come in
- * it. The hub's states are divided evenly into <em>ticks</em>. An open event can be done only
- * {@link #since} the last tick that it has heard of, and undone only {@link #until} the hub hears
- * of it. So the cuts of a few ticks all lie in a box that is small wherever news travels fast.
+ * Dates every cut of an order by how much of one chain of events, the {@link Hub}, it holds. That
+ * count is divided evenly into <em>ticks</em>. An open event can be done only {@link #since} the
+ * last tick that it has heard of, and undone only {@link #until} the hub hears of it. So the cuts
+ * of a few ticks all lie in a box that is small wherever news travels fast.
  *
  * <p>These are one column of the vector clocks and one of their mirror image. Cost: two sweeps, and
  * four bytes an event.
@@ -32,14 +31,12 @@ public final class Timeline {
     Events events = order.events();
     since = new char[events.count()];
     untilFromEnd = new char[events.count()];
-    int hub = hub();
-    int first = events.first(hub) + order.least()[hub];
-    int length = order.greatest()[hub] - order.least()[hub];
-    int statesInTick = length / MAX_TICKS + 1;
-    lastTick = length / statesInTick;
-    for (int state = 0; state < length; state++) {
-      since[first + state] = (char) ((state + 1) / statesInTick);
-      untilFromEnd[first + state] = (char) (lastTick - state / statesInTick);
+    int[] hub = Hub.of(order);
+    int statesInTick = hub.length / MAX_TICKS + 1;
+    lastTick = hub.length / statesInTick;
+    for (int done = 0; done < hub.length; done++) {
+      since[hub[done]] = (char) ((done + 1) / statesInTick);
+      untilFromEnd[hub[done]] = (char) (lastTick - done / statesInTick);
     }
     sweepForward();
     sweepBackward();
@@ -75,31 +72,6 @@ public final class Timeline {
   /** About how many events lie between {@link #leastFrom} and {@link #greatestUpTo}. */
   public int eventsOpenDuring(int firstTick, int finalTick) {
     return Math.max(0, begunBy[finalTick] - doneBefore[firstTick]);
-  }
-
-  /**
-   * News must flow both ways, so a process counts as its sends or receipts, whichever are fewer.
-   */
-  private int hub() {
-    Events events = order.events();
-    Messages messages = order.trace().messages();
-    int[] least = order.least();
-    int[] greatest = order.greatest();
-    int hub = 0;
-    int most = -1;
-    for (int process = 0; process < least.length; process++) {
-      int from = events.first(process) + least[process];
-      int to = events.first(process) + greatest[process];
-      int traffic =
-          Math.min(
-              messages.firstSent(to) - messages.firstSent(from),
-              messages.firstReceipt(to) - messages.firstReceipt(from));
-      if (traffic > most) {
-        most = traffic;
-        hub = process;
-      }
-    }
-    return hub;
   }
 
   private void sweepForward() {

@@ -1,0 +1,84 @@
+package io.cutcheck.detect.order;
+
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Messages;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.stream.IntStream;
+
+/**
+ * Picks a chain of open events, each needed by the next, that much news passes through. Any chain
+ * makes a correct {@link Timeline}; a well-connected one makes a sharp one.
+ *
+ * <p>The critical path follows the action when a token goes round or the busiest process crashes,
+ * but a process that only listens captures it. So it competes with each single process. News must
+ * flow both ways, so a chain counts as its sends or its receipts, whichever are fewer.
+ */
+final class Hub {
+  private static final int NONE = -1;
+
+  private Hub() {}
+
+  static int[] of(Order order) {
+    Events events = order.events();
+    Messages messages = order.trace().messages();
+    int[] least = order.least();
+    int[] greatest = order.greatest();
+    int[] best = criticalPath(order);
+    int most = traffic(messages, best);
+    for (int process = 0; process < least.length; process++) {
+      int from = events.first(process) + least[process];
+      int to = events.first(process) + greatest[process];
+      int traffic = Math.min(sends(messages, from, to), receipts(messages, from, to));
+      if (traffic > most) {
+        most = traffic;
+        best = IntStream.range(from, to).toArray();
+      }
+    }
+    return best;
+  }
+
+  /** Walks back from the end of the sweep, always to the latest event that is needed. */
+  private static int[] criticalPath(Order order) {
+    IntArrayList path = new IntArrayList();
+    int[] ranks = order.ranks();
+    int event = order.openCount() == 0 ? NONE : order.eventAt(order.openCount() - 1);
+    for (; event != NONE; event = latestNeeded(order, ranks, event)) {
+      path.add(event);
+    }
+    return IntArrays.reverse(path.toIntArray());
+  }
+
+  /** Within a group it takes only steps along a process, so it can't go round in a circle. */
+  private static int latestNeeded(Order order, int[] ranks, int event) {
+    int rank = order.events().numberOf(event) > 1 ? ranks[event - 1] : Order.BEFORE;
+    int latest = rank == Order.BEFORE ? NONE : event - 1;
+    Edges needs = order.needs();
+    for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
+      int target = needs.target(edge);
+      if (ranks[target] > rank && ranks[target] < ranks[event]) {
+        rank = ranks[target];
+        latest = target;
+      }
+    }
+    return latest;
+  }
+
+  private static int traffic(Messages messages, int[] chain) {
+    int sends = 0;
+    int receipts = 0;
+    for (int event : chain) {
+      sends += sends(messages, event, event + 1);
+      receipts += receipts(messages, event, event + 1);
+    }
+    return Math.min(sends, receipts);
+  }
+
+  private static int sends(Messages messages, int from, int to) {
+    return messages.firstSent(to) - messages.firstSent(from);
+  }
+
+  private static int receipts(Messages messages, int from, int to) {
+    return messages.firstReceipt(to) - messages.firstReceipt(from);
+  }
+}
