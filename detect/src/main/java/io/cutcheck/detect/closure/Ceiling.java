@@ -2,6 +2,7 @@ package io.cutcheck.detect.closure;
 
 import io.cutcheck.detect.order.Order;
 import io.cutcheck.detect.order.Timeline;
+import java.util.Arrays;
 
 /**
  * For each tick of an order's {@link Timeline}, a weight that no cut of that tick exceeds.
@@ -19,8 +20,8 @@ final class Ceiling {
   private final long[] heights;
 
   // The states of one process that may yet be its heaviest: weights fall as their last ticks rise.
-  private final long[] weights;
-  private final int[] lastTicks;
+  private long[] weights = new long[16];
+  private int[] lastTicks = new int[16];
   private int front;
   private int back;
   private long current;
@@ -28,8 +29,6 @@ final class Ceiling {
   Ceiling(Order order, long[] weightOfEvent) {
     timeline = order.timeline();
     heights = new long[timeline.lastTick() + 2];
-    weights = new long[timeline.lastTick() + 2];
-    lastTicks = new int[timeline.lastTick() + 2];
     Box box = Box.of(order);
     int[] batch = new int[BATCH];
     for (int process = 0; process < box.processCount(); process++) {
@@ -99,8 +98,19 @@ final class Ceiling {
     } else if (lastTicks[back - 1] == lastTick) {
       return;
     }
+    if (back == weights.length) {
+      makeRoom();
+    }
     weights[back] = weight;
     lastTicks[back++] = lastTick;
+  }
+
+  private void makeRoom() {
+    int size = back - front;
+    weights = Arrays.copyOfRange(weights, front, back + size + 16);
+    lastTicks = Arrays.copyOfRange(lastTicks, front, back + size + 16);
+    front = 0;
+    back = size;
   }
 
   private void expire(int tick) {

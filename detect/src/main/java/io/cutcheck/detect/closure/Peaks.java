@@ -25,9 +25,9 @@ final class Peaks {
   private final Tuning tuning;
   private final Ceiling ceiling;
 
-  // Where the hub is of no help there is one box for every bound, and it is solved only once.
+  // Where the hub is of no help there is one box for every bound. Its peak is found only once.
   private Stretch lastStretch;
-  private Optional<Peak> lastPeak;
+  private Peak lastPeak;
 
   // What the open events of the cut weigh. It follows the boxes, so that each costs only its size.
   private final int[] cursor;
@@ -49,7 +49,7 @@ final class Peaks {
   /** The peak of the earliest box that has a cut of at least this weight. */
   Optional<Peak> firstReaching(long bound) {
     for (Stretch next = stretch(0, bound); next != null; next = stretch(next.lastTick + 1, bound)) {
-      Optional<Peak> peak = peakOf(next).filter(found -> found.weight >= bound);
+      Optional<Peak> peak = peakOf(next, bound);
       if (peak.isPresent()) {
         return peak;
       }
@@ -62,10 +62,10 @@ final class Peaks {
     long bound = goodGuess();
     Peak best = null;
     for (Stretch next = stretch(0, bound); next != null; next = stretch(next.lastTick + 1, bound)) {
-      Peak peak = peakOf(next).orElse(null);
-      if (peak != null && peak.weight >= bound) {
-        best = peak;
-        bound = peak.weight + 1;
+      Optional<Peak> peak = peakOf(next, bound);
+      if (peak.isPresent()) {
+        best = peak.get();
+        bound = best.weight + 1;
       }
     }
     return best;
@@ -75,7 +75,7 @@ final class Peaks {
   private long goodGuess() {
     int tick = ceiling.highestTick();
     boolean cheap = timeline.eventsOpenDuring(tick, tick) <= order.openCount() / SIZE_TO_OVERLAP;
-    return cheap ? peakOf(new Stretch(tick, tick)).map(Peak::weight).orElse(0L) : 0;
+    return cheap ? peakOf(new Stretch(tick, tick), 0).map(Peak::weight).orElse(0L) : 0;
   }
 
   /** The next stretch from this tick on, or null where the ceiling stays below the bound. */
@@ -100,22 +100,27 @@ final class Peaks {
     return new Stretch(first, last);
   }
 
-  private Optional<Peak> peakOf(Stretch stretch) {
-    if (!stretch.equals(lastStretch)) {
-      int[] least = timeline.leastFrom(stretch.firstTick);
-      Box box = new Box(order, least, timeline.greatestUpTo(stretch.lastTick));
-      lastPeak = box.isEmpty() ? Optional.empty() : Optional.of(solve(box, weightOf(least)));
-      lastStretch = stretch;
+  /** The peak of the stretch's box, unless it is below the bound. */
+  private Optional<Peak> peakOf(Stretch stretch, long bound) {
+    if (stretch.equals(lastStretch)) {
+      return Optional.of(lastPeak).filter(peak -> peak.weight >= bound);
     }
-    return lastPeak;
-  }
-
-  private Peak solve(Box box, long weightBelow) {
+    int[] least = timeline.leastFrom(stretch.firstTick);
+    Box box = new Box(order, least, timeline.greatestUpTo(stretch.lastTick));
+    if (box.isEmpty()) {
+      return Optional.empty();
+    }
+    long below = weightOf(least);
     Contraction contraction = new Contraction(box, weightOfEvent);
     Network network = contraction.network;
-    SlidingWindow.solve(network, Long.MIN_VALUE, tuning);
-    int[] cut = contraction.cutOf(network.reachOfSurplus());
-    return new Peak(weightBelow + network.surplus(), box.trim(cut, weightOfEvent));
+    SlidingWindow.solve(network, bound - below, tuning);
+    if (below + network.surplus() < bound) {
+      return Optional.empty();
+    }
+    int[] cut = box.trim(contraction.cutOf(network.reachOfSurplus()), weightOfEvent);
+    lastStretch = stretch;
+    lastPeak = new Peak(below + network.surplus(), cut);
+    return Optional.of(lastPeak);
   }
 
   private long weightOf(int[] cut) {

@@ -50,22 +50,20 @@ final class Pseudoflow {
     Arrays.fill(label, OUT);
   }
 
-  /**
-   * Moves flow among these nodes until no surplus there can reach a deficit there. Labels that rise
-   * one at a time can cost quadratic time, so it starts afresh from true distances after a number
-   * of steps that doubles each time.
-   */
-  void solve(int from, int to, int stepsPerNode) {
-    long allowed = (long) stepsPerNode * (to - from);
-    do {
-      start(from, to);
-      steps = 0;
-      while (highest >= 0 && steps <= allowed) {
-        takeNextRoot();
-      }
-      allowed *= 2;
-    } while (highest >= 0);
+  /** Moves flow among these nodes until no surplus there can reach a deficit there. */
+  void solve(int from, int to) {
+    solveWithin(from, to, Long.MAX_VALUE);
+  }
+
+  /** The same, but gives up after about so many steps, and says whether it finished. */
+  boolean solveWithin(int from, int to, long mostSteps) {
+    start(from, to);
+    steps = 0;
+    while (highest >= 0 && steps <= mostSteps) {
+      takeNextRoot();
+    }
     Arrays.fill(label, from, to, OUT);
+    return highest < 0;
   }
 
   private void start(int from, int to) {

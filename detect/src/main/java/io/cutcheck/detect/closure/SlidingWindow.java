@@ -7,29 +7,36 @@ package io.cutcheck.detect.closure;
  * Here deficits travel forward instead: each that the window leaves behind moves one arc along the
  * longest path ahead of it. Those paths soon meet, at nodes that nearly all later ones reach, so
  * next to nothing is lost. A last solve over all nodes repairs what is, and alone makes the result
- * exact.
+ * exact. Where news flows only one way much is lost, and a fresh start is quicker than the repair.
  */
 final class SlidingWindow {
   private static final int NONE = -1;
 
   private SlidingWindow() {}
 
-  /** Stops early, short of a maximum flow, if the surplus falls below the bound. */
+  /** Leaves a maximum flow, or else one whose surplus is below the bound. */
   static void solve(Network network, long bound, Tuning tuning) {
     Pseudoflow pseudoflow = new Pseudoflow(network);
     if (network.nodes > tuning.windowStep() + tuning.windowOverlap()) {
-      int[] ahead = slotsAhead(network);
-      int from = 0;
-      for (int to = 0; to < network.nodes; ) {
-        for (; from < to - tuning.windowOverlap(); from++) {
-          carry(network, from, ahead[from]);
-        }
-        to = Math.min(network.nodes, to + tuning.windowStep());
-        pseudoflow.solve(from, to, tuning.stepsPerNode());
+      slide(network, pseudoflow, tuning);
+      long repairSteps = (long) tuning.repairStepsPerNode() * network.nodes;
+      if (network.surplus() < bound || pseudoflow.solveWithin(0, network.nodes, repairSteps)) {
+        return;
       }
+      network.clearFlow();
     }
-    if (network.surplus() >= bound) {
-      pseudoflow.solve(0, network.nodes, tuning.stepsPerNode());
+    pseudoflow.solve(0, network.nodes);
+  }
+
+  private static void slide(Network network, Pseudoflow pseudoflow, Tuning tuning) {
+    int[] ahead = slotsAhead(network);
+    int from = 0;
+    for (int to = 0; to < network.nodes; ) {
+      for (; from < to - tuning.windowOverlap(); from++) {
+        carry(network, from, ahead[from]);
+      }
+      to = Math.min(network.nodes, to + tuning.windowStep());
+      pseudoflow.solve(from, to);
     }
   }
 

@@ -7,9 +7,9 @@ package io.cutcheck.detect.closure;
  * @param boxEvents the size up to which a box may always grow
  * @param windowStep how many new nodes each window takes in
  * @param windowOverlap how many nodes it keeps of the one before
- * @param stepsPerNode how long pseudoflow runs before it first measures distances again
+ * @param repairStepsPerNode how long the windows' flow is repaired before it is thrown away
  */
 record Tuning(
-    int glanceEvents, int boxEvents, int windowStep, int windowOverlap, int stepsPerNode) {
-  static final Tuning DEFAULT = new Tuning(1 << 16, 1 << 14, 4096, 2048, 32);
+    int glanceEvents, int boxEvents, int windowStep, int windowOverlap, int repairStepsPerNode) {
+  static final Tuning DEFAULT = new Tuning(1 << 16, 1 << 14, 4096, 2048, 8);
 }

@@ -4,24 +4,23 @@ import io.cutcheck.trace.Events;
 import java.util.function.IntPredicate;
 
 /**
- * Dates every cut of an order by how much of one chain of events, the {@link Hub}, it holds. That
- * count is divided evenly into <em>ticks</em>. An open event can be done only {@link #since} the
- * last tick that it has heard of, and undone only {@link #until} the hub hears of it. So the cuts
- * of a few ticks all lie in a box that is small wherever news travels fast.
+ * Dates every cut of an order: its <em>tick</em> is how many events of one chain, the {@link Hub},
+ * it holds. An open event can be done only {@link #since} the last tick that it has heard of, and
+ * undone only {@link #until} the hub hears of it. So the cuts of a few ticks all lie in a box that
+ * is small wherever news travels fast.
  *
  * <p>These are one column of the vector clocks and one of their mirror image. Cost: two sweeps, and
- * four bytes an event.
+ * eight bytes for each event and each tick.
  */
 public final class Timeline {
-  private static final int MAX_TICKS = 1 << 16;
   private static final int SAMPLES = 1 << 16;
 
   private final Order order;
   private final int lastTick;
-  private final char[] since;
+  private final int[] since;
 
   /** Ticks counted back from the last, so that 0 says nothing in either array. */
-  private final char[] untilFromEnd;
+  private final int[] untilFromEnd;
 
   private final int[] begunBy;
   private final int[] doneBefore;
@@ -29,14 +28,13 @@ public final class Timeline {
   Timeline(Order order) {
     this.order = order;
     Events events = order.events();
-    since = new char[events.count()];
-    untilFromEnd = new char[events.count()];
+    since = new int[events.count()];
+    untilFromEnd = new int[events.count()];
     int[] hub = Hub.of(order);
-    int statesInTick = hub.length / MAX_TICKS + 1;
-    lastTick = hub.length / statesInTick;
+    lastTick = hub.length;
     for (int done = 0; done < hub.length; done++) {
-      since[hub[done]] = (char) ((done + 1) / statesInTick);
-      untilFromEnd[hub[done]] = (char) (lastTick - done / statesInTick);
+      since[hub[done]] = done + 1;
+      untilFromEnd[hub[done]] = lastTick - done;
     }
     sweepForward();
     sweepBackward();
@@ -88,10 +86,10 @@ public final class Timeline {
         tick = Math.max(tick, since[needs.target(edge)]);
       }
       if (order.endsGroup(rank)) {
-        latest[process] = since[event] = (char) tick;
+        latest[process] = since[event] = tick;
         for (; groupStart < rank; groupStart++) {
           int member = order.eventAt(groupStart);
-          latest[events.processOf(member)] = since[member] = (char) tick;
+          latest[events.processOf(member)] = since[member] = tick;
         }
         groupStart++;
         tick = 0;
@@ -124,10 +122,10 @@ public final class Timeline {
 
   private void passBack(int event, int ticks) {
     Edges needs = order.needs();
-    untilFromEnd[event] = (char) ticks;
+    untilFromEnd[event] = ticks;
     for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
       int target = needs.target(edge);
-      untilFromEnd[target] = (char) Math.max(untilFromEnd[target], ticks);
+      untilFromEnd[target] = Math.max(untilFromEnd[target], ticks);
     }
   }
 

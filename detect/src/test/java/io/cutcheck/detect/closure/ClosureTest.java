@@ -47,18 +47,10 @@ class ClosureTest {
   @Property(tries = 6)
   void agreesWithOrToolsAtTheRealBoxAndWindowSizes(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    Trace trace = RandomRuns.of(seed, random.nextInt(2, 40), 40_000).trace();
+    Trace trace = RandomRuns.of(seed, random.nextInt(2, 40), 80_000).trace();
     WeightedOrder problem = WeightedOrder.random(trace, random);
     assertAgreesWithOrTools(
         new WeightedOrder(problem.order(), problem.weights(), Tuning.DEFAULT), random);
-  }
-
-  /** So many hub events that several share a tick. A witness and a flow pin down the maximum. */
-  @Property(tries = 3)
-  void provesItsMaximumWhereTicksAreCoarse(@ForAll long seed) {
-    SplittableRandom random = new SplittableRandom(seed);
-    WeightedOrder problem = WeightedOrder.random(RandomRuns.of(seed, 2, 200_000).trace(), random);
-    assertAnswers(problem, problem.closure().maximum(), random);
   }
 
   @Example

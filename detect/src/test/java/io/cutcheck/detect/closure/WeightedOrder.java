@@ -23,7 +23,7 @@ record WeightedOrder(Order order, long[] weights, Tuning tuning) {
             1 << random.nextInt(9),
             1 << random.nextInt(7),
             random.nextInt(40),
-            random.nextInt(1, 4));
+            random.nextInt(4));
     return new WeightedOrder(
         order, weights(trace, random), random.nextInt(4) == 0 ? Tuning.DEFAULT : small);
   }
