@@ -108,4 +108,8 @@ public final class Trace {
     }
     return bytes + strings.memoryBytes() + places.memoryBytes();
   }
+
+  Places places() {
+    return places;
+  }
 }
