@@ -10,7 +10,12 @@ import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.program.Tracks;
 import io.cutcheck.detect.search.program.ValueSets;
 import io.cutcheck.detect.search.walk.Sweeps;
+import io.cutcheck.detect.search.walk.Hunt;
+import io.cutcheck.detect.search.walk.Retreats;
+import io.cutcheck.query.Schedule;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Decides any formula, given steps enough. It looks only at the events that can change the formula.
@@ -22,17 +27,25 @@ public final class Search {
 
   private static final String METHOD = "search";
   private static final long LEAST_SUGGESTION = 1_000_000;
+  private static final long LEAST_MOVES_TO_WALK = 128;
+  private static final long MAX_STEPS_FOR_WALKING = 500_000_000;
 
   private Search() {}
 
   public static Decision possibly(Order order, Formula formula, long budget, Workers workers) {
-    Program program = Program.compile(order, formula).projected();
+    Program whole = Program.compile(order, formula);
+    Program program = whole.projected();
     Tracks tracks = new Tracks(program);
     if (ValueSets.ruleOut(tracks)) {
       return new Decision.NeverHeld(METHOD, "no values that its terms can have make it true");
     }
+    long walking = stepsForWalking(whole, budget);
+    Optional<int[]> hunted = walking == 0 ? Optional.empty() : Hunt.witness(whole, walking);
+    if (hunted.isPresent()) {
+      return new Decision.Held(METHOD, hunted.get());
+    }
     BoxSearch search =
-        BoxSearch.run(program.space(), () -> new Seeker(program, tracks), budget, workers);
+        BoxSearch.run(program.space(), () -> new Seeker(program, tracks), budget - walking, workers);
     Ledger ledger = search.ledger();
     String work =
         text(
@@ -49,7 +62,14 @@ public final class Search {
   /** The order must be that of a whole run. */
   public static Decision definitely(Order order, Formula formula, long budget, Workers workers) {
     Program program = Program.compile(order, formula);
-    return switch (new Levels(program.projected(), budget).search(workers)) {
+    Program projected = program.projected();
+    long walking = stepsForWalking(program, budget);
+    Optional<Supplier<Schedule>> walked =
+        walking == 0 ? Optional.empty() : Retreats.avoid(projected, walking);
+    if (walked.isPresent()) {
+      return new Decision.Avoidable(METHOD, walked.get());
+    }
+    return switch (new Levels(projected, budget - walking).search(workers)) {
       case Levels.Unavoidable _ -> new Decision.Held(METHOD, Sweeps.plain(program).orElseThrow());
       case Levels.Avoided avoided -> new Decision.Avoidable(METHOD, avoided.schedule());
       case Levels.OutOfBudget(int levels, int allLevels, long cuts) ->
@@ -61,6 +81,17 @@ public final class Search {
                   levels, allLevels, cuts),
               budget);
     };
+  }
+
+  /**
+   * The share of the budget for walks that may find an answer but can't cover the space. The less
+   * hope there is of covering it, the more they get.
+   */
+  private static long stepsForWalking(Program program, long budget) {
+    long moves = program.relevantMoves();
+    long lanes = program.lanesWithEffects().length;
+    long wanted = moves < LEAST_MOVES_TO_WALK ? 0 : 8 * moves * lanes * lanes;
+    return Math.min(Math.min(wanted, MAX_STEPS_FOR_WALKING), budget / 2);
   }
 
   /** Suggests twice what the share promises, but from 4 to 100 times the budget. */

@@ -1,6 +1,7 @@
 package io.cutcheck.detect.search.program;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The formula's value at a cut that moves. Only the nodes above a change are computed again, lowest
@@ -9,10 +10,14 @@ import java.util.Arrays;
 public final class Evaluator {
   private static final int NONE = -1;
   private static final int CLEAN = -2;
+  private static final int MAX_SIZE_TO_RECOMPUTE = 20;
 
   private final Nodes nodes;
   private final Effects effects;
   private final long[] values;
+
+  /** All nodes but the inputs, if they are so few that keeping track would cost more. */
+  private final int[] inner;
 
   /** What an input or a sum will be once it is settled. */
   private final long[] totals;
@@ -34,6 +39,10 @@ public final class Evaluator {
           nodes.op(node) == Op.INPUT ? nodes.constant(node) : nodes.compute(node, values);
     }
     totals = values.clone();
+    inner =
+        program.size() <= MAX_SIZE_TO_RECOMPUTE
+            ? IntStream.range(0, values.length).filter(n -> nodes.op(n) != Op.INPUT).toArray()
+            : null;
     firstStale = new int[nodes.height(nodes.root()) + 1];
     nextStale = new int[values.length];
     Arrays.fill(firstStale, NONE);
@@ -53,13 +62,23 @@ public final class Evaluator {
     int start = effects.first(Math.min(from, to));
     int end = effects.first(Math.max(from, to));
     for (int effect = start; effect < end; effect++) {
-      add(effects.input(effect), sign * effects.amount(effect));
+      if (inner != null) {
+        values[effects.input(effect)] += sign * effects.amount(effect);
+      } else {
+        add(effects.input(effect), sign * effects.amount(effect));
+      }
     }
     work += end - start;
   }
 
   /** Only where all shifts so far add up to a cut does the answer mean anything. */
   public boolean isTrue() {
+    if (inner != null) {
+      for (int node : inner) {
+        values[node] = nodes.compute(node, values);
+      }
+      work += inner.length;
+    }
     for (int height = 0; staleCount > 0; height++) {
       int node = firstStale[height];
       firstStale[height] = NONE;

@@ -32,7 +32,7 @@ public record Filter(int input, long start, long low, long span) {
 
   private static Filter necessary(Nodes nodes, Bounds bounds, int node, boolean lookInside) {
     Op op = nodes.op(node);
-    if (op != Op.LESS && op != Op.AT_MOST && op != Op.EQUAL && op != Op.NOT_EQUAL) {
+    if (!op.isComparison()) {
       return NONE;
     }
     int left = nodes.operand(node, 0);

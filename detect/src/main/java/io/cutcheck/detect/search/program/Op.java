@@ -17,5 +17,9 @@ enum Op {
   LESS,
   AT_MOST,
   EQUAL,
-  NOT_EQUAL
+  NOT_EQUAL;
+
+  boolean isComparison() {
+    return compareTo(LESS) >= 0;
+  }
 }

@@ -43,6 +43,23 @@ public final class Program {
     return nodes.count() + nodes.firstOperand(nodes.count());
   }
 
+  public int nodeCount() {
+    return nodes.count();
+  }
+
+  /** How many moves have an effect. */
+  public int relevantMoves() {
+    return (int) IntStream.range(0, space.moves()).filter(effects::any).count();
+  }
+
+  public int[] lanesWithEffects() {
+    int[] least = space.least();
+    int[] greatest = space.greatest();
+    return IntStream.range(0, space.lanes())
+        .filter(lane -> effects.first(least[lane]) < effects.first(greatest[lane]))
+        .toArray();
+  }
+
   Nodes nodes() {
     return nodes;
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search.walk;
 
+import io.cutcheck.detect.search.program.Distance;
 import io.cutcheck.detect.search.program.Evaluator;
 import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.space.Cursor;
@@ -52,6 +53,10 @@ public final class Walker {
 
   public long work() {
     return cursor.work() + evaluator.work();
+  }
+
+  Distance distance(Program program) {
+    return new Distance(program, evaluator);
   }
 
   boolean has(int move) {
