@@ -1,7 +1,9 @@
 package io.cutcheck.check;
 
 import io.cutcheck.detect.search.Search;
+import io.cutcheck.detect.search.Spill;
 import io.cutcheck.detect.search.Workers;
+import java.nio.file.Path;
 
 /**
  * How to check.
@@ -10,12 +12,19 @@ import io.cutcheck.detect.search.Workers;
  * @param proofs whether verdicts carry their full evidence, which may be large
  * @param certify whether the independent checker examines every verdict before it is published
  * @param workers where a search's units run; this never changes a verdict
+ * @param spill where a search keeps what does not fit in memory
  */
-public record CheckOptions(long budget, boolean proofs, boolean certify, Workers workers) {
+public record CheckOptions(
+    long budget, boolean proofs, boolean certify, Workers workers, Spill spill) {
   public static final long DEFAULT_BUDGET = Search.DEFAULT_BUDGET;
 
   public static final CheckOptions DEFAULT =
-      new CheckOptions(DEFAULT_BUDGET, false, false, Workers.inline());
+      new CheckOptions(
+          DEFAULT_BUDGET,
+          false,
+          false,
+          Workers.inline(),
+          DiskSpill.in(Path.of(System.getProperty("java.io.tmpdir"))));
 
   public CheckOptions {
     if (budget < 0) {
@@ -24,18 +33,22 @@ public record CheckOptions(long budget, boolean proofs, boolean certify, Workers
   }
 
   public CheckOptions withBudget(long steps) {
-    return new CheckOptions(steps, proofs, certify, workers);
+    return new CheckOptions(steps, proofs, certify, workers, spill);
   }
 
   public CheckOptions withProofs(boolean full) {
-    return new CheckOptions(budget, full, certify, workers);
+    return new CheckOptions(budget, full, certify, workers, spill);
   }
 
   public CheckOptions withCertify(boolean every) {
-    return new CheckOptions(budget, proofs, every, workers);
+    return new CheckOptions(budget, proofs, every, workers, spill);
   }
 
   public CheckOptions withWorkers(Workers others) {
-    return new CheckOptions(budget, proofs, certify, others);
+    return new CheckOptions(budget, proofs, certify, others, spill);
+  }
+
+  public CheckOptions withSpill(Spill other) {
+    return new CheckOptions(budget, proofs, certify, workers, other);
   }
 }

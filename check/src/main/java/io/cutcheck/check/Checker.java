@@ -67,7 +67,8 @@ public final class Checker {
           Verdict.of(question, new Outcome.Invalid(error.getMessage(), error.span()), List.of());
     } else {
       long budget = question.budget().orElse(options.budget());
-      Decision decision = detector.decide(question.query(), budget, options.workers());
+      Decision decision =
+          detector.decide(question.query(), budget, options.workers().spillingTo(options.spill()));
       verdict = publish(question, decision, fit.warnings(), options);
     }
     return verdict.withStats(Map.of("millis", millisSince(start)));

@@ -26,6 +26,7 @@ final class CutsCommand implements Callable<Integer> {
 
   @Option(
       names = "--budget",
+      converter = Steps.class,
       paramLabel = "STEPS",
       description = "Give up, with exit code 3, after so many steps. The default is no limit.")
   private long budget = Long.MAX_VALUE;
@@ -35,8 +36,8 @@ final class CutsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, RejectedRun {
-    if (budget < 0 || threads < 1) {
-      throw new UsageError("--budget must be at least 0, and --threads at least 1");
+    if (threads < 1 || threads > 1024) {
+      throw new UsageError("cutcheck: --threads must be from 1 to 1024");
     }
     Cuts cuts = Cuts.count(Traces.read(Inputs.run(run)), budget, Workers.threads(threads));
     if (!cuts.complete()) {

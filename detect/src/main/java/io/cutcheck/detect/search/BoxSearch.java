@@ -7,48 +7,83 @@ import io.cutcheck.detect.search.ledger.Ledger;
 import io.cutcheck.detect.search.ledger.Outcome;
 import io.cutcheck.detect.search.ledger.Unit;
 import io.cutcheck.detect.search.space.Space;
+import java.nio.BufferUnderflowException;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Carries units from a ledger to a crew, and outcomes back, until the ledger has a result. */
-record BoxSearch(Ledger ledger, Ledger.Result result) {
+final class BoxSearch implements Workers.Task {
   private static final long LEAST_STEP_LIMIT = 1 << 12;
 
   /** A smaller unit is over sooner than it could be handed to anyone. */
   private static final long LEAST_STEPS_TO_HAND_OUT = 1 << 16;
 
-  static BoxSearch run(Space space, Supplier<Judge> judges, long budget, Workers workers) {
-    Workers.Task task = unit -> Explorer.run(space, judges.get(), Unit.of(unit)).toBytes();
+  private final Space space;
+  private final Supplier<Judge> judges;
+  private final LongSupplier fingerprint;
+  private Ledger ledger;
+
+  BoxSearch(Space space, Supplier<Judge> judges, LongSupplier fingerprint) {
+    this.fingerprint = fingerprint;
+    this.space = space;
+    this.judges = judges;
     // A unit must do more than find its box again, which may take a pass over all edges.
-    long leastStepLimit = LEAST_STEP_LIMIT + 2L * space.needs().count();
-    try (Crew crew = workers.hire(task)) {
-      Ledger ledger = crew.checkpoint(budget).map(Ledger::of).orElse(new Ledger(leastStepLimit));
-      return new BoxSearch(ledger, drive(ledger, task, crew, budget));
-    }
+    this.ledger = new Ledger(LEAST_STEP_LIMIT + 2L * space.needs().count());
   }
 
-  private static Ledger.Result drive(Ledger ledger, Workers.Task task, Crew crew, long budget) {
-    Supplier<Optional<Checkpoint>> checkpoint =
-        () -> Optional.of(new Checkpoint(ledger.tally().steps(), ledger.toBytes()));
+  @Override
+  public byte[] run(byte[] unit) {
+    return Explorer.run(space, judges.get(), Unit.of(unit)).toBytes();
+  }
+
+  @Override
+  public long fingerprint() {
+    return fingerprint.getAsLong();
+  }
+
+  Ledger ledger() {
+    return ledger;
+  }
+
+  Ledger.Result drive(Crew crew, long budget) {
+    ledger = crew.checkpoint(budget).map(this::resumed).orElse(ledger);
     Queue<Supplier<byte[]>> running = new ArrayDeque<>();
     long unsubmitted = 0;
     Optional<Ledger.Result> result = ledger.book(budget);
     while (result.isEmpty()) {
-      crew.passed(new Progress(ledger.tally().steps(), budget, ledger.share()), checkpoint);
+      crew.passed(this::progress, this::checkpoint);
       for (Unit unit : ledger.openFrom(unsubmitted)) {
         byte[] bytes = unit.toBytes();
         boolean small = unit.stepLimit() < LEAST_STEPS_TO_HAND_OUT;
-        running.add(small ? () -> task.run(bytes) : crew.submit(bytes));
+        running.add(small ? () -> run(bytes) : crew.submit(bytes));
         unsubmitted = unit.serial() + 1;
       }
       ledger.receive(Outcome.of(running.remove().get()));
       result = ledger.book(budget);
     }
     if (result.get() instanceof Ledger.OutOfBudget) {
-      crew.suspend(checkpoint);
+      crew.suspend(this::checkpoint);
     }
     return result.get();
+  }
+
+  /** A checkpoint that is refused costs only time: the search starts afresh. */
+  private Ledger resumed(byte[] checkpoint) {
+    try {
+      return Ledger.of(checkpoint);
+    } catch (IllegalArgumentException | IllegalStateException | BufferUnderflowException _) {
+      return ledger;
+    }
+  }
+
+  private Progress progress() {
+    return new Progress(ledger.tally().steps(), ledger.tally().cuts(), ledger.share());
+  }
+
+  private Optional<Checkpoint> checkpoint() {
+    return Optional.of(new Checkpoint(ledger.tally().steps(), ledger.toBytes()));
   }
 }

@@ -23,7 +23,7 @@ public interface Crew extends AutoCloseable {
   }
 
   /** Called often. A checkpoint can be had during the call, unless it would be too large. */
-  default void passed(Progress progress, Supplier<Optional<Checkpoint>> checkpoint) {}
+  default void passed(Supplier<Progress> progress, Supplier<Optional<Checkpoint>> checkpoint) {}
 
   /** The budget has run out, and a larger one could go on from here. */
   default void suspend(Supplier<Optional<Checkpoint>> checkpoint) {}

@@ -16,7 +16,10 @@ import java.math.BigInteger;
 public record Cuts(BigInteger count, boolean complete) {
   public static Cuts count(Trace trace, long budget, Workers workers) {
     Space space = Space.of(Order.of(trace));
-    BoxSearch search = BoxSearch.run(space, () -> new Counter(space), budget, workers);
-    return new Cuts(search.ledger().tally().cuts(), search.result() instanceof Ledger.AllCovered);
+    BoxSearch search = new BoxSearch(space, () -> new Counter(space), space::fingerprint);
+    try (Crew crew = workers.hire(search)) {
+      boolean complete = search.drive(crew, budget) instanceof Ledger.AllCovered;
+      return new Cuts(search.ledger().tally().cuts(), complete);
+    }
   }
 }

@@ -1,8 +1,11 @@
 package io.cutcheck.detect.search;
 
+import java.math.BigInteger;
+
 /**
  * How far a search has come.
  *
- * @param share about how much of the space is covered, from 0 to 1
+ * @param cuts how many were visited; bounds may have covered far more
+ * @param share of the boxes or levels, from 0 to 1. It knows nothing of how many cuts they hold
  */
-public record Progress(long steps, long budget, double share) {}
+public record Progress(long steps, BigInteger cuts, double share) {}

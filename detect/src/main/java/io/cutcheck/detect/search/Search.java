@@ -5,13 +5,14 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.order.Order;
 import io.cutcheck.detect.search.boxes.Seeker;
 import io.cutcheck.detect.search.ledger.Ledger;
+import io.cutcheck.detect.search.ledger.Tally;
 import io.cutcheck.detect.search.levels.Levels;
 import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.program.Tracks;
 import io.cutcheck.detect.search.program.ValueSets;
-import io.cutcheck.detect.search.walk.Sweeps;
 import io.cutcheck.detect.search.walk.Hunt;
 import io.cutcheck.detect.search.walk.Retreats;
+import io.cutcheck.detect.search.walk.Sweeps;
 import io.cutcheck.query.Schedule;
 import java.util.Locale;
 import java.util.Optional;
@@ -26,6 +27,9 @@ public final class Search {
   public static final long DEFAULT_BUDGET = 1_000_000_000;
 
   private static final String METHOD = "search";
+  private static final String LEVELS_DONE =
+      "of the way: every schedule was followed through its first %,d of the %,d events that"
+          + " could make it true, by way of %,d cuts";
   private static final long LEAST_SUGGESTION = 1_000_000;
   private static final long LEAST_MOVES_TO_WALK = 128;
   private static final long MAX_STEPS_FOR_WALKING = 500_000_000;
@@ -39,48 +43,51 @@ public final class Search {
     if (ValueSets.ruleOut(tracks)) {
       return new Decision.NeverHeld(METHOD, "no values that its terms can have make it true");
     }
-    long walking = stepsForWalking(whole, budget);
-    Optional<int[]> hunted = walking == 0 ? Optional.empty() : Hunt.witness(whole, walking);
-    if (hunted.isPresent()) {
-      return new Decision.Held(METHOD, hunted.get());
-    }
     BoxSearch search =
-        BoxSearch.run(program.space(), () -> new Seeker(program, tracks), budget - walking, workers);
-    Ledger ledger = search.ledger();
-    String work =
-        text(
-            "%,d cuts visited and %,d boxes of cuts ruled out by bounds, in %,d steps",
-            ledger.tally().cuts(), ledger.tally().dropped(), ledger.tally().steps());
-    return switch (search.result()) {
-      case Ledger.Witness witness ->
-          new Decision.Held(METHOD, program.space().cutAt(witness.positions()));
-      case Ledger.AllCovered _ -> new Decision.NeverHeld(METHOD, "the whole space: " + work);
-      case Ledger.OutOfBudget _ -> incomplete(ledger.share(), "of the space: " + work, budget);
-    };
+        new BoxSearch(program.space(), () -> new Seeker(program, tracks), program::fingerprint);
+    try (Crew crew = workers.hire(search)) {
+      long walking = stepsForWalking(whole, budget);
+      Optional<int[]> hunted = walking == 0 ? Optional.empty() : Hunt.witness(whole, walking);
+      if (hunted.isPresent()) {
+        return new Decision.Held(METHOD, hunted.get());
+      }
+      return switch (search.drive(crew, budget - walking)) {
+        case Ledger.Witness(int[] positions) ->
+            new Decision.Held(METHOD, program.space().cutAt(positions));
+        case Ledger.AllCovered _ ->
+            new Decision.NeverHeld(METHOD, "the whole space: " + work(search.ledger().tally()));
+        case Ledger.OutOfBudget _ ->
+            incomplete(
+                search.ledger().share(), "of the boxes: " + work(search.ledger().tally()), budget);
+      };
+    }
   }
 
   /** The order must be that of a whole run. */
   public static Decision definitely(Order order, Formula formula, long budget, Workers workers) {
-    Program program = Program.compile(order, formula);
-    Program projected = program.projected();
-    long walking = stepsForWalking(program, budget);
-    Optional<Supplier<Schedule>> walked =
-        walking == 0 ? Optional.empty() : Retreats.avoid(projected, walking);
-    if (walked.isPresent()) {
-      return new Decision.Avoidable(METHOD, walked.get());
+    Program whole = Program.compile(order, formula);
+    Program program = whole.projected();
+    long walking = stepsForWalking(whole, budget);
+    Levels levels = new Levels(program, budget - walking);
+    try (Crew crew = workers.hire(levels)) {
+      Optional<Supplier<Schedule>> walked =
+          walking == 0 ? Optional.empty() : Retreats.avoid(program, walking);
+      if (walked.isPresent()) {
+        return new Decision.Avoidable(METHOD, walked.get());
+      }
+      return switch (levels.search(crew, workers.spill())) {
+        case Levels.Unavoidable _ -> new Decision.Held(METHOD, Sweeps.plain(whole).orElseThrow());
+        case Levels.Avoided avoided -> new Decision.Avoidable(METHOD, avoided.schedule());
+        case Levels.OutOfBudget(int done, int all, long cuts) ->
+            incomplete((double) done / all, text(LEVELS_DONE, done, all, cuts), budget);
+      };
     }
-    return switch (new Levels(projected, budget - walking).search(workers)) {
-      case Levels.Unavoidable _ -> new Decision.Held(METHOD, Sweeps.plain(program).orElseThrow());
-      case Levels.Avoided avoided -> new Decision.Avoidable(METHOD, avoided.schedule());
-      case Levels.OutOfBudget(int levels, int allLevels, long cuts) ->
-          incomplete(
-              (double) levels / allLevels,
-              text(
-                  "of the way: it can be avoided for the first %,d of the %,d events that could"
-                      + " make it true, through %,d cuts",
-                  levels, allLevels, cuts),
-              budget);
-    };
+  }
+
+  private static String work(Tally tally) {
+    return text(
+        "%,d cuts visited and %,d boxes of cuts ruled out by bounds, in %,d steps",
+        tally.cuts(), tally.dropped(), tally.steps());
   }
 
   /**

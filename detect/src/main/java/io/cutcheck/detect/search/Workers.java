@@ -8,6 +8,9 @@ public interface Workers {
    */
   interface Task {
     byte[] run(byte[] unit);
+
+    /** A hash of what is searched, by which two machines can tell that they agree on it. */
+    long fingerprint();
   }
 
   Crew hire(Task task);

@@ -11,6 +11,7 @@ import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.walk.Schedules;
 import io.cutcheck.detect.search.walk.Stepper;
 import io.cutcheck.query.Schedule;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -23,7 +24,7 @@ import java.util.function.Supplier;
  * level is all false cuts that can be reached with so many risky moves. If a level is empty, every
  * schedule has met a true cut; the last level can only be the greatest cut.
  */
-public final class Levels {
+public final class Levels implements Workers.Task {
   private static final int MAX_UNITS_AT_ONCE = 64;
   private static final long MAX_CHECKPOINT_BYTES = 1 << 25;
 
@@ -56,13 +57,21 @@ public final class Levels {
   /** So many levels were finished, of all, and so many false cuts were on them. */
   public record OutOfBudget(int levels, int allLevels, long cuts) implements Result {}
 
-  public Result search(Workers workers) {
-    try (Crew crew = workers.hire(expansion::run)) {
-      // A checkpoint has no way back, so a schedule that was found from one is searched again.
-      return search(crew, workers.spill(), crew.checkpoint(budget))
-          .or(() -> search(crew, workers.spill(), Optional.empty()))
-          .orElseThrow();
-    }
+  @Override
+  public byte[] run(byte[] unit) {
+    return expansion.run(unit);
+  }
+
+  @Override
+  public long fingerprint() {
+    return ~program.fingerprint();
+  }
+
+  public Result search(Crew crew, Spill spill) {
+    // A checkpoint has no way back, so a schedule that was found from one is searched again.
+    return search(crew, spill, crew.checkpoint(budget))
+        .or(() -> search(crew, spill, Optional.empty()))
+        .orElseThrow();
   }
 
   private Optional<Result> search(Crew crew, Spill spill, Optional<byte[]> checkpoint) {
@@ -71,7 +80,7 @@ public final class Levels {
       checkpoint.ifPresentOrElse(this::resume, this::start);
       frontiers.advance();
       while (level < last && frontiers.bytes() > 0) {
-        crew.passed(new Progress(steps, budget, (double) level / last), this::checkpoint);
+        crew.passed(this::progress, this::checkpoint);
         if (!expand(crew)) {
           crew.suspend(this::checkpoint);
           return Optional.of(new OutOfBudget(level, last, cuts));
@@ -105,7 +114,7 @@ public final class Levels {
     for (int part = 0, next = 0; part < parts; part++) {
       for (; next < Math.min(parts, part + MAX_UNITS_AT_ONCE); next++) {
         byte[] unit = Expansion.unit(next, frontiers.block(frontiers.newest(), next));
-        running.add(parts == 1 ? () -> expansion.run(unit) : crew.submit(unit));
+        running.add(parts == 1 ? () -> run(unit) : crew.submit(unit));
       }
       Expansion.Successors successors = Expansion.Successors.of(running.remove().get());
       if (successors.steps() > budget - spent) {
@@ -134,6 +143,10 @@ public final class Levels {
       lanes[back - 1] = origin.lane();
     }
     return new Avoided(() -> Schedules.replay(program, risky, lanes));
+  }
+
+  private Progress progress() {
+    return new Progress(steps, BigInteger.valueOf(cuts), (double) level / last);
   }
 
   private Optional<Checkpoint> checkpoint() {

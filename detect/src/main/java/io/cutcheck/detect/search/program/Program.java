@@ -2,6 +2,7 @@ package io.cutcheck.detect.search.program;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.search.space.Fingerprint;
 import io.cutcheck.detect.search.space.Projection;
 import io.cutcheck.detect.search.space.Space;
 import java.util.stream.IntStream;
@@ -58,6 +59,22 @@ public final class Program {
     return IntStream.range(0, space.lanes())
         .filter(lane -> effects.first(least[lane]) < effects.first(greatest[lane]))
         .toArray();
+  }
+
+  public long fingerprint() {
+    Fingerprint hash = new Fingerprint().add(space.fingerprint());
+    for (int node = 0; node < nodes.count(); node++) {
+      hash.add(nodes.op(node).ordinal()).add(nodes.constant(node));
+      for (int slot = nodes.firstOperand(node); slot < nodes.firstOperand(node + 1); slot++) {
+        hash.add(nodes.operandAt(slot)).add(nodes.factorAt(slot));
+      }
+    }
+    for (int move = 0; move < space.moves(); move++) {
+      for (int effect = effects.first(move); effect < effects.first(move + 1); effect++) {
+        hash.add(move).add(effects.input(effect)).add(effects.amount(effect));
+      }
+    }
+    return hash.value();
   }
 
   Nodes nodes() {

@@ -100,6 +100,20 @@ public final class Space {
     return greatest.clone();
   }
 
+  public long fingerprint() {
+    Fingerprint hash = new Fingerprint();
+    for (int lane = 0; lane < lanes(); lane++) {
+      hash.add(first[lane]).add(least[lane]).add(greatest[lane]);
+    }
+    for (int move = 0; move < moves(); move++) {
+      hash.add(eventOf(move)).add(needs.first(move + 1));
+    }
+    for (int edge = 0; edge < needs.count(); edge++) {
+      hash.add(needs.target(edge));
+    }
+    return hash.value();
+  }
+
   /** Each open move's place in a topological order. The moves of a group share theirs. */
   public synchronized int[] ranks() {
     if (ranks == null) {

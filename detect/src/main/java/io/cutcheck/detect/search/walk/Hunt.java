@@ -12,8 +12,8 @@ import java.util.Random;
 /**
  * Looks for a true cut where the space is too large to cover. Each round takes the formula as if it
  * were linear, jumps to the heaviest cut under those weights, and anneals from there. The pulls of
- * all rounds add up, so a part that keeps being missed weighs more and more. The program must not be
- * projected.
+ * all rounds add up, so a part that keeps being missed weighs more and more. The program must not
+ * be projected.
  */
 public final class Hunt {
   private static final long STEPS_PER_EVENT_OF_A_JUMP = 40;
@@ -117,7 +117,8 @@ public final class Hunt {
       if (move >= least[lane] && move < greatest[lane]) {
         walker.reach(move, forwards);
         double next = distance.get();
-        if (next <= present || next - present < -temperature * StrictMath.log(random.nextDouble())) {
+        if (next <= present
+            || next - present < -temperature * StrictMath.log(random.nextDouble())) {
           present = next;
         } else {
           walker.undo(0);
