@@ -14,6 +14,7 @@ public final class Evaluation {
   private final Trace trace;
   private final int[] cut;
   private Map<Object, Long> remembered;
+  private int depth;
 
   /** The cut is read, not copied, and must not change while this is in use. */
   public Evaluation(Trace trace, int[] cut) {
@@ -22,39 +23,62 @@ public final class Evaluation {
   }
 
   public boolean isTrue(Formula formula) {
-    return switch (formula) {
-      case Formula.Truth(boolean value) -> value;
-      case Formula.Local(Steps holds) -> valueOf(holds) != 0;
-      case Formula.Compare(Relation relation, Term left, Term right) ->
-          Operation.of(relation).applyAsLong(valueOf(left), valueOf(right)) != 0;
-      case Formula.All(List<Formula> parts) -> !includes(parts, false);
-      case Formula.Any(List<Formula> parts) -> includes(parts, true);
-    };
+    if (formula instanceof Formula.Local(Steps holds)) {
+      return valueOf(holds) != 0;
+    }
+    Long known = depth < WORTH_REMEMBERING ? null : recall(formula);
+    if (known != null) {
+      return known != 0;
+    }
+    depth++;
+    boolean value = workOut(formula);
+    if (--depth >= WORTH_REMEMBERING) {
+      remembered.put(formula, value ? 1L : 0L);
+    }
+    return value;
   }
 
   public long valueOf(Term term) {
     if (term instanceof Steps steps) {
       return steps.valueAt(cut[steps.process()]);
     }
-    if (!isLarge(term)) {
-      return workOut(term);
+    boolean remember = depth >= WORTH_REMEMBERING || isLarge(term);
+    Long known = remember ? recall(term) : null;
+    if (known != null) {
+      return known;
     }
-    if (remembered == null) {
-      remembered = new IdentityHashMap<>();
-    }
-    Long value = remembered.get(term);
-    if (value == null) {
-      value = workOut(term);
+    depth++;
+    long value = workOut(term);
+    depth--;
+    if (remember) {
       remembered.put(term, value);
     }
     return value;
   }
 
-  /** Large terms may be shared by every process's part of a formula. */
+  /** Parts are shared, so large ones and those deep down could be met again and again. */
+  private Long recall(Object part) {
+    if (remembered == null) {
+      remembered = new IdentityHashMap<>();
+    }
+    return remembered.get(part);
+  }
+
   private static boolean isLarge(Term term) {
     return term instanceof Flight
         || term instanceof Term.Sum sum && sum.addends().size() > WORTH_REMEMBERING
         || term instanceof Term.Extreme extreme && extreme.options().size() > WORTH_REMEMBERING;
+  }
+
+  private boolean workOut(Formula formula) {
+    return switch (formula) {
+      case Formula.Truth(boolean value) -> value;
+      case Formula.Local _ -> isTrue(formula);
+      case Formula.Compare(Relation relation, Term left, Term right) ->
+          Operation.of(relation).applyAsLong(valueOf(left), valueOf(right)) != 0;
+      case Formula.All(List<Formula> parts) -> !includes(parts, false);
+      case Formula.Any(List<Formula> parts) -> includes(parts, true);
+    };
   }
 
   private boolean includes(List<Formula> parts, boolean wanted) {

@@ -203,16 +203,28 @@ public final class Terms {
         yield range.least() >= 0 && range.greatest() < divisor ? range : new Range(0, divisor - 1);
       }
       case Term.Choice(_, Term then, Term otherwise) -> rangeOf(then).join(rangeOf(otherwise));
-      case Term.Extreme(_, List<Option> options) -> {
-        boolean neverEmpty =
-            options.stream().anyMatch(option -> Formula.TRUE.equals(option.guard()));
-        Range range = neverEmpty ? rangeOf(options.getFirst().value()) : Range.of(0);
-        for (Option option : options) {
-          range = range.join(rangeOf(option.value()));
-        }
-        yield range;
-      }
+      case Term.Extreme extreme -> rangeOfExtreme(extreme);
     };
+  }
+
+  private Range rangeOfExtreme(Term.Extreme extreme) {
+    Range all = rangeOf(extreme.options().getFirst().value());
+    long least = Long.MIN_VALUE; // of the options that are always there, the best at their worst
+    long greatest = Long.MAX_VALUE;
+    boolean neverEmpty = false;
+    for (Option option : extreme.options()) {
+      Range range = rangeOf(option.value());
+      all = all.join(range);
+      if (option.guard() instanceof Formula.Truth) {
+        neverEmpty = true;
+        least = Math.max(least, range.least());
+        greatest = Math.min(greatest, range.greatest());
+      }
+    }
+    if (!neverEmpty) {
+      return all.join(Range.of(0));
+    }
+    return extreme.greatest() ? new Range(least, all.greatest()) : new Range(all.least(), greatest);
   }
 
   private Term kept(Term term) {

@@ -25,7 +25,7 @@ import java.util.Map;
 final class Relations implements Matcher {
   private static final long MOST_WORK = 2_000_000_000L;
   private static final int WORK_PER_TRY = 16;
-  private static final int MOST_KIND_TRIES = 200_000;
+  private static final long MOST_KIND_TRIES = 150_000_000;
   private static final int NONE = -1;
 
   private record Shape(int process, Steps guard, List<Steps> values, Steps key) {}
@@ -84,13 +84,14 @@ final class Relations implements Matcher {
 
   /** Whether there are few kinds and no two of them are related, whatever their order. */
   boolean valuesNeverMatch() {
-    int tries = 0;
+    // A sweep tries each interval against each partner at least once, so this may take as long.
+    long triesLeft = Math.clamp(kinds.size() * (long) sides.count(), 10_000, MOST_KIND_TRIES);
     for (Long2ObjectMap.Entry<List<Formula>> link : relations.long2ObjectEntrySet()) {
       int side = (int) (link.getLongKey() >>> 32);
       int other = (int) link.getLongKey();
       for (int kind = firstKinds.getInt(side); kind < firstKinds.getInt(side + 1); kind++) {
         for (int its = firstKinds.getInt(other); its < firstKinds.getInt(other + 1); its++) {
-          if (++tries > MOST_KIND_TRIES
+          if (--triesLeft < 0
               || related(link.getValue(), exampleOfKind.getInt(kind), exampleOfKind.getInt(its))) {
             return false;
           }

@@ -16,6 +16,7 @@ import java.util.Optional;
 final class Cases {
   private static final int MOST_PARTS = 4;
   private static final long MOST_PRODUCTS = 600_000;
+  private static final int WORK_PER_CASE = 200;
 
   final List<Formula> single = new ArrayList<>();
   final List<TwoSided> twoSided = new ArrayList<>();
@@ -29,13 +30,14 @@ final class Cases {
   }
 
   private void add(Formula formula) {
+    bench.formulas.allowance().work(WORK_PER_CASE);
     if (formula instanceof Formula.Any(List<Formula> parts)) {
       parts.forEach(this::add);
     } else if (Intervals.canHold(formula)) {
       single.add(formula);
     } else if (isWorthMultiplying(formula)) {
       List<Formula> parts = Formulas.conjuncts(formula);
-      split(parts, firstDisjunction(parts), bench.formulas).forEach(this::add);
+      split(parts, smallestDisjunction(parts), bench.formulas).forEach(this::add);
     } else if (!Formula.FALSE.equals(formula)) {
       Optional<TwoSided> pair = TwoSided.of(formula, bench.formulas, bench.linears);
       pair.ifPresent(twoSided::add);
@@ -54,12 +56,16 @@ final class Cases {
     return cases;
   }
 
-  static int firstDisjunction(List<Formula> parts) {
-    int place = 0;
-    while (place < parts.size() && !(parts.get(place) instanceof Formula.Any)) {
-      place++;
+  /** The place of the disjunction with the fewest parts, or -1 if there is none. */
+  static int smallestDisjunction(List<Formula> parts) {
+    int smallest = -1;
+    for (int place = 0; place < parts.size(); place++) {
+      if (parts.get(place) instanceof Formula.Any(List<Formula> choices)
+          && (smallest < 0 || choices.size() < Formulas.disjuncts(parts.get(smallest)).size())) {
+        smallest = place;
+      }
     }
-    return place;
+    return smallest;
   }
 
   /** How many conjunctions the parts give when multiplied out once. */
@@ -75,7 +81,7 @@ final class Cases {
   private boolean isWorthMultiplying(Formula formula) {
     if (!(formula instanceof Formula.All(List<Formula> parts))
         || parts.size() > MOST_PARTS
-        || firstDisjunction(parts) == parts.size()
+        || smallestDisjunction(parts) < 0
         || products(parts) > MOST_PRODUCTS
         || twoSided.size() + others.size() > 2 * MOST_PRODUCTS) {
       return false;

@@ -22,7 +22,7 @@ import java.util.Optional;
 
 /** Plans {@code possibly} for one normalised comparison that reads more than two processes. */
 final class Comparisons {
-  private static final int PASSES_PER_FLOW = 10;
+
   private static final int EVENTS_PER_RARE_INTERVAL = 64;
 
   private final Order order;
@@ -43,7 +43,10 @@ final class Comparisons {
     }
     Optional<Linear> linear = bench.linears.of(comparison);
     if (linear.isEmpty()) {
-      return nonlinear(comparison, bound);
+      return new Open(
+          order,
+          comparison,
+          "it multiplies, divides or nests values of more than two processes, or of messages");
     }
     if (linear.get().exact()) {
       return equality(comparison, bound, linear.get());
@@ -95,7 +98,7 @@ final class Comparisons {
     if (!Sums.accepts(linear)) {
       return new Open(order, comparison, "its sum changes by more than 64 bits can count");
     }
-    bench.spend(PASSES_PER_FLOW);
+    bench.spend(Workbench.PASSES_PER_FLOW);
     Optional<int[]> cut = bench.sums.cutReaching(order, linear);
     if (cut.isEmpty() && bench.proving) {
       bench.flows.add(bench.sums.flowBelow(order, linear));
@@ -122,29 +125,5 @@ final class Comparisons {
             order,
             comparison,
             "it asks for an exact sum, which one event can change by more than 1");
-  }
-
-  /** A sum that must be above its least needs some addend to be above its own. */
-  private Finding nonlinear(Formula.Compare comparison, long bound) {
-    Open open =
-        new Open(
-            order,
-            comparison,
-            "it multiplies, divides or nests values of more than two processes, or of messages");
-    int sign = comparison.relation() == Relation.AT_MOST ? -1 : 1;
-    Range range = bench.formulas.terms().rangeOf(comparison.left());
-    long offWorst = sign > 0 ? range.least() + 1 : range.greatest() - 1;
-    if (Terms.addends(comparison.left()).size() == 1 || sign * bound < sign * offWorst) {
-      return open;
-    }
-    Formula weaker = bench.normaliser.reaches(sign, comparison.left(), offWorst);
-    if (weaker instanceof Formula.Compare same && same.left() == comparison.left()) {
-      return open;
-    }
-    Finding finding = possibly.find(weaker);
-    return finding instanceof Refuted
-            || finding instanceof Witness witness && bench.isTrue(comparison, witness.cut())
-        ? finding
-        : open;
   }
 }

@@ -1,16 +1,16 @@
 package io.cutcheck.detect.plan;
 
 import io.cutcheck.detect.Decision;
+import io.cutcheck.detect.formula.Evaluation;
 import io.cutcheck.detect.formula.Flight;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.Formulas;
-import io.cutcheck.detect.formula.Linear;
 import io.cutcheck.detect.formula.Steps;
 import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.Terms;
 import io.cutcheck.detect.interval.Overlap;
 import io.cutcheck.detect.order.Order;
 import io.cutcheck.detect.search.Trials;
-import io.cutcheck.detect.sum.Crossing;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.proof.Gate;
@@ -94,21 +94,55 @@ final class Definitely {
     return through(Method.LOCAL, new Gate(List.of(messages.sendEvent(message)), before));
   }
 
+  /**
+   * A value that no event changes by more than 1 equals a bound in just those schedules in which it
+   * gets as far as the bound from the side where it starts.
+   */
   private Optional<Decision> byCrossing() {
-    int[] first = order.least();
-    int[] last = order.greatest();
+    if (!(bound instanceof Formula.Compare(Relation relation, Term left, Term right))
+        || relation != Relation.EQUAL
+        || !bench.formulas.terms().areModest(left, right)) {
+      return Optional.empty();
+    }
+    Term gap = bench.formulas.terms().minus(left, right);
+    if (!hasUnitSteps(gap)) {
+      return Optional.empty();
+    }
+    int sign = new Evaluation(bench.trace, order.least()).valueOf(gap) < 0 ? 1 : -1;
+    Formula reached =
+        bench.formulas.compare(sign > 0 ? Relation.AT_LEAST : Relation.AT_MOST, gap, 0);
+    return atEitherEnd(order, bench, reached)
+        .or(
+            () ->
+                new Definitely(order, bench, reached, bench.normaliser.normalise(reached)).decide())
+        .map(decision -> decision instanceof Decision.Held held ? metOnTheWay(held) : decision);
+  }
+
+  private Decision metOnTheWay(Decision.Held reached) {
+    int[] cut = new Trials(order, bound).witness().orElseThrow().witness();
+    return new Decision.Held(Method.CROSSING.toString(), cut, reached.proof());
+  }
+
+  private boolean hasUnitSteps(Term term) {
+    List<Term.Addend> addends = Terms.addends(term);
+    if (addends.size() == 1 && addends.getFirst().term() instanceof Term.Extreme extreme) {
+      return Math.abs(addends.getFirst().factor()) == 1
+          && extreme.options().stream()
+              .allMatch(
+                  option ->
+                      option.guard() instanceof Formula.Truth
+                          && (option.value() instanceof Term.Constant
+                              || option.value() instanceof Steps steps && steps.movesByOne()));
+    }
     return bench
         .linears
-        .of(formula)
-        .filter(Linear::exact)
-        .filter(sum -> sum.sumAt(first) < sum.bound() != sum.sumAt(last) < sum.bound())
-        .filter(Crossing::hasUnitSteps)
-        .flatMap(sum -> Crossing.between(order, sum, first, last))
-        .map(cut -> new Decision.Held(Method.SUM.toString(), cut));
+        .of(new Formula.Compare(Relation.EQUAL, term, Terms.ZERO))
+        .filter(sum -> sum.parts().stream().allMatch(Steps::movesByOne))
+        .isPresent();
   }
 
   private Optional<Decision> byPossibly() {
-    Finding finding = new Possibly(order, bench).find(formula);
+    Finding finding = new Possibly(order, bench).findFromTheTop(formula);
     if (finding instanceof Finding.Refuted refuted) {
       return Optional.of(
           new Decision.Avoidable(Method.names(refuted.methods()), this::anySchedule));

@@ -14,6 +14,8 @@ enum Method {
   CHAIN("checks that each interval ends before the next begins"),
   PAIR("compares every two intervals that can hold at once"),
   SUM("bounds the sum at all consistent cuts by a flow"),
+  BLEND("weighs several sums against each other, and bounds their blend by a flow"),
+  CROSSING("shows that a value which moves by 1 must pass the one asked for"),
   INTERVAL("looks for true intervals, one a process, that overlap in every schedule"),
   SCHEDULE("tries a few schedules");
 

@@ -22,6 +22,8 @@ import java.util.function.Function;
  * conjunction of comparisons without it. Every rewrite is an equivalence at every cut.
  */
 final class Normaliser {
+  private static final int PLAIN_DEPTH = 3;
+  private static final long WORK_PER_ADDEND = 50;
   private static final int MOST_LIFTED_ADDENDS = 4;
   private static final double MOST_LIFTED_SIZE = 1_200_000;
 
@@ -53,19 +55,23 @@ final class Normaliser {
   }
 
   /** The bodies of aggregates over pairs are many, and mostly have nothing to rewrite. */
-  private static boolean isPlain(Formula formula) {
+  static boolean isPlain(Formula formula) {
+    return isPlain(formula, PLAIN_DEPTH);
+  }
+
+  private static boolean isPlain(Formula formula, int depth) {
     return switch (formula) {
       case Formula.Truth _, Formula.Local _ -> true;
       case Formula.Compare(_, Term left, Term right) ->
           left instanceof Steps && right instanceof Steps;
-      case Formula.All(List<Formula> parts) -> arePlain(parts);
-      case Formula.Any(List<Formula> parts) -> arePlain(parts);
+      case Formula.All(List<Formula> parts) -> depth > 0 && arePlain(parts, depth - 1);
+      case Formula.Any(List<Formula> parts) -> depth > 0 && arePlain(parts, depth - 1);
     };
   }
 
-  private static boolean arePlain(List<Formula> parts) {
+  private static boolean arePlain(List<Formula> parts, int depth) {
     for (Formula part : parts) {
-      if (!isPlain(part)) {
+      if (!isPlain(part, depth)) {
         return false;
       }
     }
@@ -108,6 +114,7 @@ final class Normaliser {
 
   /** The term is at least the bound if the sign is 1, and at most the bound if it is -1. */
   Formula reaches(int sign, Term term, long bound) {
+    formulas.allowance().work(WORK_PER_ADDEND * Terms.addends(term).size());
     Formula plain = formulas.compare(sign > 0 ? Relation.AT_LEAST : Relation.AT_MOST, term, bound);
     if (!(plain instanceof Formula.Compare)) {
       return plain;

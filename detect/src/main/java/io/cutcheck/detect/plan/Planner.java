@@ -51,7 +51,7 @@ public final class Planner {
   }
 
   private Plan possibly(Query query, Formula bound, Workbench bench) {
-    return switch (new Possibly(order, bench).find(bench.normaliser.normalise(bound))) {
+    return switch (new Possibly(order, bench).findFromTheTop(bench.normaliser.normalise(bound))) {
       case Finding.Witness witness ->
           new Plan.Decided(new Decision.Held(Method.names(witness.methods()), witness.cut()));
       case Finding.Refuted refuted ->

@@ -2,6 +2,8 @@ package io.cutcheck.detect.plan;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.Formulas;
+import io.cutcheck.detect.formula.Linears;
+import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.linear.Conjunction;
 import io.cutcheck.detect.order.Order;
 import io.cutcheck.detect.pair.Intervals;
@@ -12,6 +14,7 @@ import io.cutcheck.detect.plan.Finding.Refuted;
 import io.cutcheck.detect.plan.Finding.Witness;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +40,25 @@ final class Possibly {
     this.bench = bench;
   }
 
+  /** As {@link #find}, but first tries what follows from the formula. */
+  Finding findFromTheTop(Formula formula) {
+    for (Weaker.Way way : Weaker.Way.values()) {
+      Formula weaker = new Weaker(way, bench).of(formula);
+      if (weaker != formula && settles(find(weaker), formula) instanceof Finding finding) {
+        return finding;
+      }
+    }
+    return find(formula);
+  }
+
+  /** The finding for a weaker formula if it does for this one too, or else null. */
+  private Finding settles(Finding weaker, Formula formula) {
+    return weaker instanceof Refuted
+            || weaker instanceof Witness witness && bench.isTrue(formula, witness.cut())
+        ? weaker
+        : null;
+  }
+
   Finding find(Formula formula) {
     if (formula instanceof Formula.Truth(boolean value)) {
       return value ? Finding.witness(Method.BOUNDS, order.least()) : Finding.refuted(Method.BOUNDS);
@@ -51,8 +73,18 @@ final class Possibly {
     } else {
       cases.others.addAll(0, cases.twoSidedFormulas);
     }
-    cases.others.forEach(conjunction -> attempts.add(() -> conjunction(conjunction)));
+    Set<Formula> sums = new HashSet<>(); // an aggregate may give the same sum for many members
+    for (Formula conjunction : cases.others) {
+      if (!isPlainSum(conjunction) || sums.add(conjunction)) {
+        attempts.add(() -> conjunction(conjunction));
+      }
+    }
     return anyOf(attempts, formula);
+  }
+
+  private static boolean isPlainSum(Formula formula) {
+    return formula instanceof Formula.Compare(_, Term.Sum sum, Term.Constant _)
+        && sum.addends().stream().allMatch(Linears::isLinear);
   }
 
   /** The finding for a formula that is true exactly where one of the attempted cases is. */
@@ -134,10 +166,12 @@ final class Possibly {
       Order slice = conjunction.slice(least).orElseThrow();
       return new Possibly(slice, bench).find(bench.formulas.all(parts)).onSlice();
     }
-    int place = Cases.firstDisjunction(parts);
-    if (place == parts.size() || Cases.products(parts) > MOST_SPLIT_CASES) {
-      return new Open(
-          order, formula, "it joins several conditions that are not regular with \"and\"");
+    int place = Cases.smallestDisjunction(parts);
+    if (place < 0 || Cases.products(parts) > MOST_SPLIT_CASES) {
+      return Blends.find(order, bench, parts)
+          .orElse(
+              new Open(
+                  order, formula, "it joins several conditions that are not regular with \"and\""));
     }
     List<Supplier<Finding>> attempts = new ArrayList<>();
     Cases.split(parts, place, bench.formulas).forEach(choice -> attempts.add(() -> find(choice)));
@@ -160,8 +194,7 @@ final class Possibly {
         finding = find(part);
         partsAlone.put(part, finding);
       }
-      if (finding instanceof Refuted
-          || finding instanceof Witness witness && bench.isTrue(whole, witness.cut())) {
+      if (settles(finding, whole) != null) {
         return Optional.of(finding);
       }
     }

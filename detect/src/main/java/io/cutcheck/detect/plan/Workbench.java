@@ -15,6 +15,8 @@ final class Workbench {
   /** In passes over the run: enough for a linear method or a flow for each of 512 processes. */
   private static final int MOST_PASSES = 6_000;
 
+  static final int PASSES_PER_FLOW = 10;
+
   final Trace trace;
   final Sums sums;
   final Formulas formulas = new Formulas();

@@ -1,7 +1,6 @@
 package io.cutcheck.detect.sum;
 
 import io.cutcheck.detect.formula.Linear;
-import io.cutcheck.detect.formula.Steps;
 import io.cutcheck.detect.order.Order;
 import java.util.Arrays;
 import java.util.Optional;
@@ -14,24 +13,14 @@ import java.util.Optional;
 public final class Crossing {
   private Crossing() {}
 
-  public static boolean hasUnitSteps(Linear linear) {
-    for (Steps part : linear.parts()) {
-      for (int step = 1; step < part.size(); step++) {
-        if (Math.abs(part.value(step) - part.value(step - 1)) > 1) {
-          return false;
-        }
-      }
-    }
-    return true;
-  }
-
-  /** A cut at which the sum equals its bound, on the way between two cuts through their meet. */
+  /** A cut at which the sum equals its bound, between two cuts or near the first. */
   public static Optional<int[]> between(Order order, Linear linear, int[] one, int[] other) {
     int[] meet = new int[one.length];
     Arrays.setAll(meet, process -> Math.min(one[process], other[process]));
     long[] weights = linear.weights(order.events());
     return upTo(order, linear, weights, meet, one)
-        .or(() -> upTo(order, linear, weights, meet, other));
+        .or(() -> upTo(order, linear, weights, meet, other))
+        .or(() -> new Stroll(order, weights, one).gaining(linear.bound() - linear.sumAt(one)));
   }
 
   private static Optional<int[]> upTo(

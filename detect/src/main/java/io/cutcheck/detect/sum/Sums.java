@@ -28,10 +28,11 @@ public final class Sums {
     for (Steps part : linear.parts()) {
       variation += (part.size() - 1) * ((double) part.range().greatest() - part.range().least());
     }
-    return variation < 0x1p61 || exactVariation(linear) < 0x1p61;
+    return variation < 0x1p60 || variation(linear) < 0x1p60;
   }
 
-  private static double exactVariation(Linear linear) {
+  /** All changes of the sum, up and down, added up. */
+  public static double variation(Linear linear) {
     double variation = 0;
     for (Steps part : linear.parts()) {
       for (int step = 1; step < part.size(); step++) {
@@ -43,6 +44,10 @@ public final class Sums {
 
   public Optional<int[]> cutReaching(Order within, Linear linear) {
     return closureOf(within, linear).cutWeighingAtLeast(openBound(within, linear));
+  }
+
+  public int[] heaviestCut(Order within, Linear linear) {
+    return closureOf(within, linear).heaviestCut();
   }
 
   /** The flow between processes that shows that {@link #cutReaching} is empty. */

@@ -1,0 +1,116 @@
+package io.cutcheck.detect.plan;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.Formulas;
+import io.cutcheck.detect.formula.Linears;
+import io.cutcheck.detect.formula.Range;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.Term.Addend;
+import io.cutcheck.detect.formula.Terms;
+import io.cutcheck.query.Relation;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Formulas that follow from one which counts conditions on several processes each, such as "two
+ * leaders with this term". If the weaker one is never true, nor is the original, and often its
+ * witness will do.
+ */
+final class Weaker {
+  enum Way {
+    /** Each counted condition is cut down to its local part. */
+    LOCAL_PARTS,
+    /** Where the linear addends can't reach the bound alone, one of the others must help. */
+    SOME_ADDEND
+  }
+
+  private final Way way;
+  private final Workbench bench;
+  private final Terms terms;
+  private final Map<Formula, Formula> done = new IdentityHashMap<>();
+
+  Weaker(Way way, Workbench bench) {
+    this.way = way;
+    this.bench = bench;
+    this.terms = bench.formulas.terms();
+  }
+
+  /** The very same normalised formula, if there is nothing in it to weaken. */
+  Formula of(Formula formula) {
+    if (Normaliser.isPlain(formula)) {
+      return formula;
+    }
+    Formula result = done.get(formula);
+    if (result == null) {
+      result =
+          switch (formula) {
+            case Formula.Compare comparison -> comparison(comparison);
+            case Formula.All(List<Formula> parts) -> joined(true, parts, formula);
+            case Formula.Any(List<Formula> parts) -> joined(false, parts, formula);
+            case Formula.Truth _, Formula.Local _ -> formula;
+          };
+      done.put(formula, result);
+    }
+    return result;
+  }
+
+  private Formula joined(boolean all, List<Formula> parts, Formula whole) {
+    List<Formula> weakened = new ArrayList<>(parts.size());
+    boolean changed = false;
+    for (Formula part : parts) {
+      weakened.add(of(part));
+      changed |= weakened.getLast() != part;
+    }
+    return changed ? bench.formulas.join(all, weakened) : whole;
+  }
+
+  private Formula comparison(Formula.Compare comparison) {
+    if (!(comparison.left() instanceof Term.Sum sum
+            && comparison.right() instanceof Term.Constant(long bound))
+        || sum.addends().stream().allMatch(Linears::isLinear)
+        || !terms.areModest(sum, comparison.right())) {
+      return comparison;
+    }
+    int sign = comparison.relation() == Relation.AT_MOST ? -1 : 1;
+    Formula weaker =
+        way == Way.LOCAL_PARTS ? localParts(sign, sum, bound) : someAddend(sign, sum, bound);
+    return weaker == null ? comparison : weaker;
+  }
+
+  private Formula localParts(int sign, Term.Sum sum, long bound) {
+    List<Addend> addends = new ArrayList<>();
+    for (Addend addend : sum.addends()) {
+      if (Linears.isLinear(addend)) {
+        addends.add(addend);
+      } else if (addend.term()
+              instanceof Term.Choice(Formula condition, Term.Constant then, Term.Constant otherwise)
+          && sign * addend.factor() * (then.value() - otherwise.value()) > 0
+          && Formulas.conjuncts(condition).getFirst() instanceof Formula.Local local) {
+        addends.add(new Addend(addend.factor(), terms.choice(local, then, otherwise)));
+      } else {
+        return null;
+      }
+    }
+    return bench.normaliser.reaches(sign, terms.sum(sum.constant(), addends), bound);
+  }
+
+  private Formula someAddend(int sign, Term.Sum sum, long bound) {
+    long unhelped = sign * sum.constant();
+    List<Formula> helps = new ArrayList<>();
+    for (Addend addend : sum.addends()) {
+      Range range = terms.rangeOf(addend.term()).times(sign * addend.factor());
+      unhelped += Linears.isLinear(addend) ? range.greatest() : range.least();
+    }
+    if (unhelped >= sign * bound) {
+      return null;
+    }
+    for (Addend addend : sum.addends()) {
+      if (!Linears.isLinear(addend)) {
+        helps.add(bench.normaliser.offWorst(sign, addend));
+      }
+    }
+    return bench.formulas.any(helps);
+  }
+}
