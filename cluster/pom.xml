@@ -26,7 +26,7 @@
     </dependency>
     <dependency>
       <groupId>org.apache.curator</groupId>
-      <artifactId>curator-framework</artifactId>
+      <artifactId>curator-recipes</artifactId>
       <version>5.9.0</version>
     </dependency>
     <!-- ZooKeeper's server needs these two, and leaves them to whoever embeds it. -->
@@ -50,11 +50,6 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-compress</artifactId>
-      <version>1.28.0</version>
     </dependency>
     <dependency>
       <groupId>org.eclipse.jetty</groupId>

@@ -45,6 +45,8 @@ public final class Main {
           ImportCommand.class,
 
           // The cluster
+          NodeCommand.class,
+          SubmitCommand.class,
           NightCommand.class,
           ClusterCommand.class,
 

@@ -21,6 +21,10 @@ final class ResultOptions {
       description = "Also write the verdicts as JUnit XML, for CI.")
   private Path junit;
 
+  boolean json() {
+    return json;
+  }
+
   /** Starts printing the results of so many runs. */
   Results open(PrintWriter out, PrintWriter err, int runs) throws IOException {
     List<Results.Sink> sinks = new ArrayList<>();

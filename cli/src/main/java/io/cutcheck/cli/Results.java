@@ -58,6 +58,13 @@ final class Results implements Batch.Listener {
     progress.advance();
   }
 
+  /** Prints a line for a run whose verdicts are not waited for, and so bear on no exit code. */
+  synchronized void addUnjudged(PrintWriter out, String line) {
+    progress.hide();
+    out.println(line);
+    progress.advance();
+  }
+
   synchronized void addFailure(String run, Throwable failure) throws IOException {
     progress.hide();
     exit = exit.and(Failures.describe(run, failure, err));

@@ -8,6 +8,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.catalog.Names;
+import io.cutcheck.cluster.store.Hashing;
+import io.cutcheck.query.Rejection;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -47,6 +54,22 @@ public final class ClusterClient implements AutoCloseable {
     json(servers.send("PUT", "/v1/suites/" + escape(suite), ofString(toml)));
   }
 
+  /** Stores the suite under this name or, if other content has it, with its hash added. */
+  public String putSuiteNamedAfter(String wish, String toml)
+      throws IOException, InterruptedException {
+    String name = Names.isValid(wish) && wish.length() <= 100 ? wish : "suite";
+    try {
+      putSuite(name, toml);
+    } catch (ClusterException e) {
+      if (e.status() != 409) {
+        throw e;
+      }
+      name += "-" + Hashing.of(toml.getBytes(UTF_8)).hash().substring(0, 12);
+      putSuite(name, toml);
+    }
+    return name;
+  }
+
   /** Uploads a folder or a tar. The suite and the batch may be null. */
   public Upload upload(String run, Path logs, String suite, String batch)
       throws IOException, InterruptedException {
@@ -55,8 +78,13 @@ public final class ClusterClient implements AutoCloseable {
     }
     Path tar = Files.createTempFile("cutcheck-", ".tar");
     try {
-      Tars.pack(logs, tar);
+      try (var out = new BufferedOutputStream(Files.newOutputStream(tar), 1 << 16)) {
+        Traces.writeTar(RunSource.of(logs), out);
+      }
       return uploadTar(run, tar, suite, batch);
+    } catch (RejectedRun e) {
+      byte[] report = new Rejection(run, e.problems()).toBytes();
+      return new Upload.Rejected((ObjectNode) JSON.readTree(report));
     } finally {
       Files.deleteIfExists(tar);
     }
@@ -75,7 +103,7 @@ public final class ClusterClient implements AutoCloseable {
     if (response.statusCode() == 409) {
       return new Upload.Conflict(detail(response));
     }
-    if (response.statusCode() == 422 || response.statusCode() == 413) {
+    if (response.statusCode() == 422) {
       JsonNode problems = JSON.readTree(response.body()).get("rejected");
       if (problems != null) {
         return new Upload.Rejected(
@@ -101,13 +129,17 @@ public final class ClusterClient implements AutoCloseable {
   /** Waits for the final report, however long its searches take, unless the job is set aside. */
   public ObjectNode awaitReport(String run, String suite, boolean proofs)
       throws IOException, InterruptedException {
-    while (true) {
+    // A job whose nodes were merely killed gets out of being set aside between two polls.
+    for (int setAside = 0; ; ) {
       ObjectNode report = report(run, suite, POLL_SECONDS, proofs);
       if (report.path("verdicts").valueStream().noneMatch(ClusterClient::isRunning)) {
         return report;
       }
-      if (report.has("set_aside")) {
-        throw new ClusterException(0, run + " is set aside: " + report.get("set_aside").asText());
+      var why = report.findValuesAsText("progress").stream().filter(p -> p.startsWith("set aside"));
+      String reason = why.findAny().orElse(null);
+      setAside = reason == null ? 0 : setAside + 1;
+      if (setAside == 2) {
+        throw new ClusterException(0, "the check is " + reason);
       }
     }
   }

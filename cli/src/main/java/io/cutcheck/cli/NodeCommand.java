@@ -1,0 +1,142 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.cluster.Node;
+import io.cutcheck.cluster.NodeSettings;
+import io.cutcheck.cluster.catalog.Names;
+import io.cutcheck.cluster.coordination.CoordinationFlags;
+import io.cutcheck.cluster.coordination.CoordinationOptions;
+import io.cutcheck.cluster.jobs.CrashPoint;
+import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.store.StoreSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+@Command(
+    name = "node",
+    description = "Run one node of a cluster, until it is stopped.",
+    sortOptions = false,
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  cutcheck node --data /var/lib/cutcheck --copies 1",
+      "  cutcheck node --data /var/lib/cutcheck --host a.example --credentials secrets/ \\",
+      "    --keepers a.example:7800,b.example:7800,c.example:7800"
+    })
+final class NodeCommand implements Callable<Integer> {
+  private static final String DEFAULT = " (default: ${DEFAULT-VALUE}).";
+
+  /** A call that waits for a slow disk keeps its carrier, so one core needs more than one. */
+  private static final String CARRIERS = "jdk.virtualThreadScheduler.parallelism";
+
+  @Option(names = "--data", required = true, paramLabel = "DIR", description = "The node's folder.")
+  private Path data;
+
+  @Option(names = "--port", paramLabel = "P", description = "The HTTP port" + DEFAULT)
+  private int port = 7700;
+
+  @Mixin private CoordinationFlags coordination;
+
+  @Option(names = "--cores", paramLabel = "N", description = "Runs to check at once" + DEFAULT)
+  private int cores = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--memory",
+      paramLabel = "MIB",
+      description = "Heap that checks may use between them (default: three quarters of it).")
+  private long memoryMib = (Runtime.getRuntime().maxMemory() >> 20) * 3 / 4;
+
+  @Option(
+      names = "--copies",
+      paramLabel = "N",
+      description = "Copies of each run; a majority must have it to acknowledge" + DEFAULT)
+  private int copies = 3;
+
+  @Option(
+      names = "--retention",
+      paramLabel = "TIME",
+      defaultValue = "14d",
+      converter = Time.class,
+      description = "How long runs are kept" + DEFAULT)
+  private Duration retention;
+
+  @Option(
+      names = "--repair-after",
+      paramLabel = "TIME",
+      defaultValue = "10s",
+      converter = Time.class,
+      description = "How long a node may be gone before its copies are made anew" + DEFAULT)
+  private Duration repairAfter;
+
+  @Option(
+      names = "--disk-reserve",
+      paramLabel = "MIB",
+      description = "Disk space that uploads leave free (default: a tenth, at most 1024).")
+  private long reserveMib = -1;
+
+  @Option(
+      names = "--certify",
+      description = "Have the independent checker confirm every verdict, not just witnesses.")
+  private boolean certify = CheckOptions.DEFAULT.certify();
+
+  @Mixin private LimitOptions limits;
+
+  /** Reads {@code 90s}, {@code 30m}, {@code 12h} or {@code 14d}. */
+  static final class Time implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      Matcher match = Pattern.compile("([0-9]{1,6})([smhd])").matcher(text);
+      if (!match.matches()) {
+        throw new TypeConversionException("write a time as 90s, 30m, 12h or 14d");
+      }
+      ChronoUnit unit =
+          switch (match.group(2)) {
+            case "s" -> ChronoUnit.SECONDS;
+            case "m" -> ChronoUnit.MINUTES;
+            case "h" -> ChronoUnit.HOURS;
+            default -> ChronoUnit.DAYS;
+          };
+      return Duration.of(Long.parseLong(match.group(1)), unit);
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    System.getProperties().putIfAbsent(CARRIERS, "" + Math.max(32, cores));
+    System.getProperties().putIfAbsent("http.maxConnections", "32");
+    try (var node = new Node(settings())) {
+      Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+      node.catchUp();
+      Thread.currentThread().join();
+    }
+    return ExitCode.OK.number();
+  }
+
+  private NodeSettings settings() throws IOException {
+    try {
+      Optional.ofNullable(System.getenv("CUTCHECK_CRASH_AT")).ifPresent(CrashPoint::arm);
+      CoordinationOptions place = coordination.resolve(data, port);
+      if (place.id().contains("/") || place.id().contains(",") || place.id().startsWith(".")) {
+        Names.require(place.id());
+      }
+      return new NodeSettings(
+          data,
+          place,
+          new StoreSettings(copies, retention, repairAfter, reserveMib << 20),
+          new Jobs.Settings(
+              cores, memoryMib << 20, limits.limits(), CheckOptions.DEFAULT.withCertify(certify)));
+    } catch (IllegalArgumentException e) {
+      throw new UsageError("cutcheck: " + e.getMessage());
+    }
+  }
+}

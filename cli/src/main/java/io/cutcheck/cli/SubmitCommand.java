@@ -1,0 +1,197 @@
+package io.cutcheck.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.catalog.Names;
+import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.client.ClusterException;
+import io.cutcheck.cluster.client.Upload;
+import io.cutcheck.query.Rejection;
+import io.cutcheck.query.RunResult;
+import io.cutcheck.trace.RunSource;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "submit",
+    description = "Upload runs to a cluster and have them checked there.",
+    customSynopsis = "cutcheck submit RUN... --server URL[,URL...] --suite FILE [OPTIONS]",
+    sortOptions = false,
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  cutcheck submit night/* --server http://a:7700,http://b:7700 --suite suite.toml \\",
+      "    --batch 2027-01-04 --wait",
+      "  cutcheck submit --server http://a:7700 --suite new.toml --batch 2027-01-04 --wait",
+      "",
+      "With no RUN, the suite is asked of the runs that the batch already has."
+    })
+final class SubmitCommand implements Callable<Integer> {
+  private static final int MOST_UPLOADS = 64;
+  private static final int REPORTS_AT_ONCE = 16;
+
+  /** A run on its way. Its logs are absent if it was stored before. */
+  private record Item(String name, Optional<RunSource> logs, Future<RunResult> result) {}
+
+  @Spec private CommandSpec spec;
+
+  @Parameters(paramLabel = "RUN", description = "A folder of logs, or a tar of one.")
+  private List<Path> runs = List.of();
+
+  @Mixin private ServerOptions servers;
+
+  @Option(
+      names = "--suite",
+      required = true,
+      paramLabel = "FILE",
+      description = "A TOML file of queries. It is stored under the file's name.")
+  private Path suiteFile;
+
+  @Option(names = "--batch", paramLabel = "NAME", description = "The batch that the runs join.")
+  private String batch;
+
+  @Option(names = "--wait", description = "Wait for the verdicts, and exit as check does.")
+  private boolean await;
+
+  @Mixin private ResultOptions output;
+
+  @Option(names = "--proofs", description = "Add each verdict's full evidence to the JSON.")
+  private boolean proofs;
+
+  @Option(
+      names = "--parallel",
+      paramLabel = "N",
+      description = "Uploads at once (default: twice the cluster's cores, at most 64).")
+  private int parallel;
+
+  @Option(
+      names = "--patience",
+      paramLabel = "TIME",
+      defaultValue = "60s",
+      converter = NodeCommand.Time.class,
+      description = "Give up when the cluster has served nothing for this long (default: 60s).")
+  private Duration patience;
+
+  private ClusterClient cluster;
+  private String suite;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    checkUsage();
+    PrintWriter err = spec.commandLine().getErr();
+    ExecutorService uploaders = null;
+    ExecutorService readers = pool(REPORTS_AT_ONCE);
+    try (ClusterClient client = servers.connect(servers.urls(), patience)) {
+      cluster = client;
+      String stem = suiteFile.getFileName().toString().replaceFirst("\\.toml$", "");
+      suite = cluster.putSuiteNamedAfter(stem, Files.readString(suiteFile));
+      err.println("cutcheck: the suite is stored as " + suite);
+      uploaders = pool(parallel > 0 ? parallel : usualParallel());
+      var items = new ArrayDeque<Item>();
+      for (Path path : runs) {
+        RunSource logs = Inputs.run(path);
+        Future<Upload> upload =
+            uploaders.submit(() -> cluster.upload(logs.name(), path, suite, batch));
+        items.add(item(logs.name(), Optional.of(logs), upload, readers));
+      }
+      if (runs.isEmpty()) {
+        JsonNode names = cluster.get("/v1/batches/" + batch).path("runs");
+        cluster.checkBatch(batch, suite);
+        Future<Upload> stored = CompletableFuture.completedFuture(new Upload.Stored(false));
+        names.forEach(name -> items.add(item(name.asText(), Optional.empty(), stored, readers)));
+      }
+      return print(items);
+    } catch (ClusterException e) {
+      if (e.isRefusal()) {
+        throw new UsageError("cutcheck: " + e.getMessage());
+      }
+      throw e;
+    } finally {
+      readers.shutdownNow();
+      Optional.ofNullable(uploaders).ifPresent(ExecutorService::shutdownNow);
+    }
+  }
+
+  private void checkUsage() throws IOException {
+    if (runs.isEmpty() && batch == null) {
+      throw new UsageError("cutcheck: give runs to upload, or the --batch to ask");
+    }
+    Inputs.suite(suiteFile);
+    var names = new ArrayList<>(runs.stream().map(path -> Inputs.run(path).name()).toList());
+    Optional.ofNullable(batch).ifPresent(names::add);
+    for (String name : names) {
+      if (!Names.isValid(name)) {
+        throw new UsageError(name + ": on a cluster, a name must match " + Names.RULE);
+      }
+    }
+  }
+
+  private int usualParallel() throws IOException, InterruptedException {
+    var nodes = cluster.get("/v1/cluster").path("nodes").valueStream();
+    return Math.clamp(2L * nodes.mapToInt(n -> n.path("cores").asInt()).sum(), 4, MOST_UPLOADS);
+  }
+
+  private Item item(
+      String name, Optional<RunSource> logs, Future<Upload> upload, ExecutorService readers) {
+    return new Item(name, logs, readers.submit(() -> result(name, upload.get())));
+  }
+
+  private RunResult result(String run, Upload upload) throws IOException, InterruptedException {
+    JsonNode json =
+        switch (upload) {
+          case Upload.Rejected rejected -> rejected.report();
+          case Upload.Conflict _ ->
+              throw new UsageError(run + ": the cluster has other logs under this name");
+          case Upload.Stored _ ->
+              await
+                  ? cluster.awaitReport(run, suite, proofs)
+                  : cluster.report(run, suite, 0, false);
+        };
+    return RunResult.parse(json.toString().getBytes(UTF_8));
+  }
+
+  /** In the order given, as check does. Lets go of each report, since a night has many. */
+  private int print(Queue<Item> items) throws IOException, InterruptedException {
+    PrintWriter out = spec.commandLine().getOut();
+    Results results = output.open(out, spec.commandLine().getErr(), items.size());
+    while (!items.isEmpty()) {
+      Item item = items.remove();
+      try {
+        RunResult result = item.result().get();
+        if (await || result instanceof Rejection) {
+          results.add(result, item.logs());
+        } else {
+          results.addUnjudged(
+              out, output.json() ? new String(result.toBytes(), UTF_8) : item.name() + ": stored");
+        }
+      } catch (ExecutionException e) {
+        results.addFailure(item.name(), e);
+      }
+    }
+    return results.finish();
+  }
+
+  private static ExecutorService pool(int threads) {
+    return Executors.newFixedThreadPool(threads, Thread.ofVirtual().factory());
+  }
+}

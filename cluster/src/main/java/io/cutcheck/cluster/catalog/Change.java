@@ -1,0 +1,107 @@
+package io.cutcheck.cluster.catalog;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.zookeeper.Op;
+
+/**
+ * One transaction on one run. It keeps the indexes (queues and batches) in step with the records,
+ * and commits only if the run and its fence are still as they were read.
+ */
+public final class Change {
+  private final Znodes znodes;
+  private final Batches batches;
+  private final RunEntry run;
+  private final List<Op> operations = new ArrayList<>();
+  private final Set<String> queuesUsed = new LinkedHashSet<>();
+  private final Set<String> batchesUsed = new LinkedHashSet<>();
+
+  Change(Znodes znodes, Batches batches, RunEntry run) {
+    this.znodes = znodes;
+    this.batches = batches;
+    this.run = run;
+    operations.add(znodes.expect(Layout.shardOf(run.name()), run.fence()));
+    if (run.exists()) {
+      operations.add(znodes.expect(Layout.run(run.name()), run.version()));
+    }
+  }
+
+  /** Creates the run, or replaces its record. Batches can be joined but not left. */
+  public Change put(RunRecord record) {
+    String path = Layout.run(run.name());
+    if (!run.exists()) {
+      operations.add(znodes.create(path, record));
+    } else if (!record.equals(run.record())) {
+      operations.add(znodes.set(path, record, run.version()));
+    }
+    for (String batch : record.batches()) {
+      if (!run.exists() || !run.record().batches().contains(batch)) {
+        batchesUsed.add(batch);
+        operations.add(znodes.create(Layout.member(batch, run.name()), null));
+      }
+    }
+    return this;
+  }
+
+  public Change add(CheckId id, CheckRecord record) {
+    operations.add(znodes.create(Layout.check(id), record));
+    enqueue(id, record);
+    return this;
+  }
+
+  public Change update(CheckEntry check, CheckRecord record) {
+    CheckId id = check.id();
+    CheckRecord old = check.record();
+    if (old.finished() && (id.isSuite() || id.isAdHoc())) {
+      throw new IllegalStateException("the verdicts of " + id + " are final");
+    }
+    operations.add(znodes.set(Layout.check(id), record, check.version()));
+    if (old.finished()) {
+      return this;
+    }
+    String queued = Layout.job(id, old.claim());
+    if (record.finished() || !queued.equals(Layout.job(id, record.claim()))) {
+      operations.add(znodes.delete(queued, -1));
+      enqueue(id, record);
+    }
+    return this;
+  }
+
+  private void enqueue(CheckId id, CheckRecord record) {
+    if (!record.finished()) {
+      queuesUsed.add(record.claim().owner());
+      operations.add(znodes.create(Layout.job(id, record.claim()), null));
+    }
+  }
+
+  /** False if something has changed since the run was read: read again and decide again. */
+  public boolean commit() throws Unavailable {
+    return commitTogether(List.of(this));
+  }
+
+  /** Commits the changes of several runs, all or none. */
+  public static boolean commitTogether(List<Change> changes) throws Unavailable {
+    if (changes.isEmpty()) {
+      return true;
+    }
+    Change first = changes.getFirst();
+    List<Op> all = changes.stream().flatMap(change -> change.operations.stream()).toList();
+    if (first.znodes.commit(all)) {
+      return true;
+    }
+    // Queues and batches are made on first use, and removed when they are empty.
+    boolean made = false;
+    for (String node : changes.stream().flatMap(c -> c.queuesUsed.stream()).distinct().toList()) {
+      if (first.znodes.read(Layout.queue(node)).isEmpty()) {
+        first.znodes.commit(first.znodes.create(Layout.queue(node), null));
+        made = true;
+      }
+    }
+    for (String batch : changes.stream().flatMap(c -> c.batchesUsed.stream()).distinct().toList()) {
+      made |= first.batches.createIfAbsent(batch);
+    }
+    return made && first.znodes.commit(all);
+  }
+}

@@ -1,0 +1,114 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.catalog.Znodes.Znode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.curator.utils.ZKPaths;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher;
+
+/** The checks' records, which are written through a {@link Change}, and the alarms about them. */
+public final class Checks {
+  private static final int MAX_ALARMS = 1000;
+  private static final int SAMPLE = 50;
+
+  private final Znodes znodes;
+  private final Map<Semaphore, CheckId> waiters = new ConcurrentHashMap<>();
+
+  /** One watcher for all, so that a wait that times out leaves nothing of its own behind. */
+  private final Watcher watcher = this::wake;
+
+  Checks(Znodes znodes) {
+    this.znodes = znodes;
+  }
+
+  public Optional<CheckEntry> read(CheckId id) throws Unavailable {
+    return znodes.read(Layout.check(id)).map(znode -> entry(id, znode));
+  }
+
+  /** In the order given. */
+  public List<Optional<CheckEntry>> readAll(List<CheckId> ids) throws Unavailable {
+    List<Optional<Znode>> found = znodes.readAll(ids.stream().map(Layout::check).toList());
+    var entries = new ArrayList<Optional<CheckEntry>>();
+    for (int i = 0; i < ids.size(); i++) {
+      CheckId id = ids.get(i);
+      entries.add(found.get(i).map(znode -> entry(id, znode)));
+    }
+    return entries;
+  }
+
+  /** All of a run's checks and checkpoints. */
+  public List<CheckEntry> of(String run) throws Unavailable {
+    List<CheckId> ids =
+        znodes.children(Layout.run(run)).stream().sorted().map(n -> new CheckId(run, n)).toList();
+    return readAll(ids).stream().flatMap(Optional::stream).toList();
+  }
+
+  /** The suites that an even sample of these runs was asked. */
+  public List<String> suitesOfSome(List<String> runs) throws Unavailable {
+    int step = Math.max(1, runs.size() / SAMPLE);
+    var sample = IntStream.iterate(0, i -> i < runs.size(), i -> i + step).mapToObj(runs::get);
+    List<String> names = znodes.children(sample.map(Layout::run).toList());
+    return names.stream().filter(Names::isValid).distinct().sorted().toList();
+  }
+
+  public int count(String run) throws Unavailable {
+    return znodes.countChildren(Layout.run(run));
+  }
+
+  /** The record once it differs from the one seen, or as it is when the time is up. */
+  public Optional<CheckEntry> awaitChange(CheckEntry seen, Duration limit)
+      throws Unavailable, InterruptedException {
+    var changed = new Semaphore(0);
+    waiters.put(changed, seen.id());
+    try {
+      Optional<CheckEntry> now =
+          znodes.read(Layout.check(seen.id()), watcher).map(znode -> entry(seen.id(), znode));
+      boolean same = now.equals(Optional.of(seen));
+      return same && changed.tryAcquire(limit.toNanos(), TimeUnit.NANOSECONDS)
+          ? read(seen.id())
+          : now;
+    } finally {
+      waiters.remove(changed);
+    }
+  }
+
+  private void wake(WatchedEvent event) {
+    String run =
+        event.getPath() == null
+            ? null
+            : ZKPaths.getNodeFromPath(ZKPaths.getPathAndNode(event.getPath()).getPath());
+    waiters.forEach(
+        (waiter, id) -> {
+          if (run == null || run.equals(id.run())) {
+            waiter.release();
+          }
+        });
+  }
+
+  /** Records, for an operator to see, that two results of one check differed. */
+  public void raiseAlarm(CheckId id, String message) throws Unavailable {
+    if (znodes.countChildren(Layout.ALARMS) < MAX_ALARMS) {
+      znodes.commit(znodes.create(Layout.ALARMS + "/" + id, message));
+    }
+  }
+
+  public List<String> alarms() throws Unavailable {
+    var paths = znodes.children(Layout.ALARMS).stream().sorted().map(n -> Layout.ALARMS + "/" + n);
+    return znodes.readAll(paths.toList()).stream()
+        .flatMap(Optional::stream)
+        .map(znode -> znode.as(String.class))
+        .toList();
+  }
+
+  private static CheckEntry entry(CheckId id, Znode znode) {
+    return new CheckEntry(id, znode.as(CheckRecord.class), znode.version());
+  }
+}

@@ -1,0 +1,15 @@
+package io.cutcheck.cluster.catalog;
+
+/**
+ * What the catalog said about a run's name at one moment. A {@link Change} made from it commits
+ * only if that is still so.
+ *
+ * @param record null if there is no such run
+ * @param fence the shard's version, read before the record. Whoever removes a run or a file raises
+ *     it first, so files that were confirmed after this read are still there when a change commits
+ */
+public record RunEntry(String name, RunRecord record, int version, int fence) {
+  public boolean exists() {
+    return record != null;
+  }
+}

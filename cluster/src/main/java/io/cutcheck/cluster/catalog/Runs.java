@@ -1,0 +1,110 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.catalog.Znodes.Znode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.zookeeper.Op;
+
+/** The runs' records. They are written through a {@link Change}. */
+public final class Runs {
+  private static final int DELETES_AT_ONCE = 1000;
+
+  private final Znodes znodes;
+  private final Checks checks;
+
+  Runs(Znodes znodes, Checks checks) {
+    this.znodes = znodes;
+    this.checks = checks;
+  }
+
+  public RunEntry read(String name) throws Unavailable {
+    return readAll(List.of(name)).getFirst();
+  }
+
+  /** In the order given. All fences are read before any record. */
+  public List<RunEntry> readAll(List<String> names) throws Unavailable {
+    List<String> shards = names.stream().map(Layout::shardOf).distinct().toList();
+    List<Optional<Znode>> found =
+        znodes.readAll(Stream.concat(shards.stream(), names.stream().map(Layout::run)).toList());
+    var fences = new HashMap<String, Integer>();
+    for (int i = 0; i < shards.size(); i++) {
+      Znode shard = found.get(i).orElseThrow(() -> new Unavailable("the catalog is not laid out"));
+      fences.put(shards.get(i), shard.version());
+    }
+    var entries = new ArrayList<RunEntry>();
+    for (int i = 0; i < names.size(); i++) {
+      Optional<Znode> run = found.get(shards.size() + i);
+      entries.add(
+          new RunEntry(
+              names.get(i),
+              run.map(znode -> znode.as(RunRecord.class)).orElse(null),
+              run.map(Znode::version).orElse(-1),
+              fences.get(Layout.shardOf(names.get(i)))));
+    }
+    return entries;
+  }
+
+  /** Every run's name, sorted. */
+  public List<String> names() throws Unavailable {
+    return znodes.children(Layout.runShards()).stream().sorted().toList();
+  }
+
+  public long count() throws Unavailable {
+    return znodes.readAll(Layout.runShards()).stream()
+        .flatMap(Optional::stream)
+        .mapToLong(shard -> shard.stat().getNumChildren())
+        .sum();
+  }
+
+  /** Every file that the run's records name, the trace first. */
+  public List<Blob> files(RunEntry run) throws Unavailable {
+    Stream<Blob> rest =
+        checks.of(run.name()).stream().flatMap(check -> Stream.ofNullable(check.record().file()));
+    return Stream.concat(Stream.of(run.record().trace()), rest).distinct().toList();
+  }
+
+  /**
+   * Fails every change that is under way on this run, and makes the reads that follow current. A
+   * file that no record names after this can't come to be named without being confirmed anew.
+   */
+  public void raiseFence(String run) throws Unavailable {
+    if (!znodes.commit(znodes.set(Layout.shardOf(run), null, -1))) {
+      throw new Unavailable("the catalog is not laid out");
+    }
+  }
+
+  /** Removes the run with its checks, jobs and places in batches, if it is still as it was read. */
+  public boolean delete(RunEntry run) throws Unavailable {
+    String shard = Layout.shardOf(run.name());
+    var all = new ArrayList<>(checks.of(run.name()));
+    // A transaction has a size limit. Suites sort last, so they go together with the run.
+    all.sort((a, b) -> Boolean.compare(b.id().isSuite(), a.id().isSuite()));
+    while (true) {
+      var operations = new ArrayList<Op>();
+      operations.add(znodes.expect(shard, run.fence()));
+      operations.add(znodes.expect(Layout.run(run.name()), run.version()));
+      for (int i = 0; i < DELETES_AT_ONCE && !all.isEmpty(); i++) {
+        CheckEntry check = all.removeLast();
+        operations.add(znodes.delete(Layout.check(check.id()), check.version()));
+        if (!check.record().finished()) {
+          operations.add(znodes.delete(Layout.job(check.id(), check.record().claim()), -1));
+        }
+      }
+      if (all.isEmpty()) {
+        for (String batch : run.record().batches()) {
+          operations.add(znodes.delete(Layout.member(batch, run.name()), -1));
+        }
+        operations.add(znodes.delete(Layout.run(run.name()), run.version()));
+        // Versions start again with a new run of this name, so they can't tell the two apart.
+        operations.add(znodes.set(shard, null, -1));
+        return znodes.commit(operations);
+      }
+      if (!znodes.commit(operations)) {
+        return false;
+      }
+    }
+  }
+}

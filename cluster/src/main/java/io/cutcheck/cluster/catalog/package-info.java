@@ -1,0 +1,18 @@
+/**
+ * The cluster's records in ZooKeeper. They are small, and name the files that hold the bulk.
+ *
+ * <pre>
+ * /suites/SUITE                 its text
+ * /runs/SHARD                   its version is the fence against clean-up
+ * /runs/SHARD/RUN               the trace's hash and holders
+ * /runs/SHARD/RUN/CHECK         the job while there is one, the report's hash, the statuses
+ * /jobs/NODE/LANE,RUN,CHECK     each node's queue: an index of the unfinished checks
+ * /batches/BATCH/SHARD/RUN      membership
+ * /batches/BATCH/rejected/RUN   why an upload was refused
+ * /alarms/RUN,CHECK             two results that should have been equal
+ * /clock, /barrier, /id
+ * </pre>
+ *
+ * A run costs two transactions, one to acknowledge it and one to finish its check.
+ */
+package io.cutcheck.cluster.catalog;

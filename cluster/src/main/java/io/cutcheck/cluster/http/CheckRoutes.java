@@ -1,0 +1,100 @@
+package io.cutcheck.cluster.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.jobs.Orders;
+import io.cutcheck.cluster.jobs.Reports;
+import io.cutcheck.cluster.security.Role;
+import io.cutcheck.query.Queries;
+import io.cutcheck.query.QueryError;
+import io.cutcheck.query.Report;
+import io.cutcheck.query.Suite;
+import io.cutcheck.query.SuiteError;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A run's checks against suites, and its ad-hoc queries. */
+public record CheckRoutes(Lookup lookup, Orders orders, Reports reports) {
+  private static final TomlMapper TOML = new TomlMapper();
+
+  public void addTo(Routes routes) {
+    routes.put("/v1/runs/{run}/checks/{suite}", this::check);
+    routes.get("/v1/runs/{run}/checks/{suite}", this::report);
+    // Asking changes nothing that anyone has stored, so a read-only token may.
+    routes.add("POST", "/v1/runs/{run}/queries", Role.READ, this::ask);
+    routes.get("/v1/runs/{run}/queries/{query}", this::verdict);
+  }
+
+  private void check(Call call) throws IOException {
+    String suite = call.name("suite");
+    String run = lookup.run(call).name();
+    lookup.suite(suite);
+    if (orders.check(List.of(run), suite) == 0) {
+      throw Problem.notFound("run " + run);
+    }
+    String location = "/v1/runs/" + run + "/checks/" + suite;
+    call.header("Location", location).reply(202, Map.of("run", run, "report", location));
+  }
+
+  private void report(Call call) throws IOException, InterruptedException {
+    var id = new CheckId(call.name("run"), call.name("suite"));
+    Duration wait = call.waitTime();
+    lookup.run(call);
+    call.reply(200, await(call, id, wait, "check of " + id.run() + " against " + id.name()));
+  }
+
+  private void ask(Call call) throws IOException, InterruptedException {
+    Duration wait = call.waitTime();
+    String question = question(call.json(JsonNode.class, 4 * Orders.MAX_QUESTION_BYTES));
+    String run = lookup.run(call).name();
+    CheckId id = orders.ask(run, question).orElseThrow(() -> Problem.notFound("run " + run));
+    call.header("Location", "/v1/runs/" + run + "/queries/" + id.key());
+    call.reply(200, await(call, id, wait, "run " + run).verdicts().getFirst());
+  }
+
+  private void verdict(Call call) throws IOException, InterruptedException {
+    CheckId id = CheckId.adHoc(call.name("run"), call.name("query"));
+    Duration wait = call.waitTime();
+    lookup.run(call);
+    call.reply(200, await(call, id, wait, "such query").verdicts().getFirst());
+  }
+
+  private Report await(Call call, CheckId id, Duration wait, String what)
+      throws IOException, InterruptedException {
+    return reports.await(id, wait, call.flag("proofs")).orElseThrow(() -> Problem.notFound(what));
+  }
+
+  /** The body has the keys of a suite's table, and is kept as a suite of that one table. */
+  private static String question(JsonNode body) throws IOException {
+    if (!(body instanceof ObjectNode keys) || !keys.path("query").isTextual()) {
+      throw new Problem(400, "the body must be like {\"query\": \"possibly ...\"}");
+    }
+    try {
+      Queries.parse(keys.get("query").asText());
+      var sorted = new TreeMap<String, JsonNode>();
+      keys.forEachEntry(sorted::put);
+      sorted.values().removeIf(JsonNode::isNull);
+      String suite = TOML.writeValueAsString(Map.of("query", sorted));
+      if (suite.getBytes(UTF_8).length > Orders.MAX_QUESTION_BYTES) {
+        throw new Problem(413, "an ad-hoc query may have " + Orders.MAX_QUESTION_BYTES + " bytes");
+      }
+      Suite.parse(suite);
+      return suite;
+    } catch (QueryError e) {
+      throw new Problem(422, e.getMessage())
+          .with(
+              "error",
+              Map.of(
+                  "message", e.getMessage(), "position", e.span().start(), "end", e.span().end()));
+    } catch (SuiteError e) {
+      throw new Problem(422, e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.cutcheck.cluster.http;
+
+import io.cutcheck.cluster.catalog.Blob;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.jobs.CrashPoint;
+import io.cutcheck.cluster.jobs.Handoff.Offer;
+import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.store.Copies.Hold;
+import io.cutcheck.cluster.store.Store;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The calls that nodes make to each other. They are no part of the public API. */
+public record PeerRoutes(Store store, Jobs jobs) {
+  private static final int MOST_BYTES = 2 << 20;
+  private static final int BUFFER_BYTES = 128 << 10;
+
+  public void addTo(Routes routes) {
+    routes.peer("GET", "/peer/files/{run}/{hash}", this::file);
+    routes.peer("POST", "/peer/hold", this::hold);
+    routes.peer("POST", "/peer/review/{run}", this::review);
+    routes.peer("GET", "/peer/backlog", call -> call.reply(200, jobs.intake().backlog()));
+    routes.peer("POST", "/peer/uploads", this::upload);
+    routes.peer("POST", "/peer/progress", this::progress);
+    routes.peer("POST", "/peer/knock", Call::replyEmpty);
+  }
+
+  private void file(Call call) throws IOException {
+    String run = call.name("run");
+    if (!Blob.isHash(call.name("hash"))) {
+      throw new Problem(400, "not a hash");
+    }
+    var blob = new Blob(call.name("hash"), call.number("bytes", 0));
+    Path file =
+        store
+            .disk()
+            .unchecked(run, blob)
+            .or(() -> jobs.intake().handoff().offered(run, blob))
+            .orElseThrow(() -> Problem.notFound("such file here"));
+    try (InputStream in = Files.newInputStream(file)) {
+      call.stream(
+          "application/octet-stream",
+          Files.size(file),
+          out -> {
+            var buffer = new byte[(int) Math.min(BUFFER_BYTES, blob.bytes() + 1)];
+            for (int count; (count = in.read(buffer)) > 0; ) {
+              out.write(buffer, 0, count);
+            }
+          });
+    }
+  }
+
+  private void hold(Call call) throws IOException, InterruptedException {
+    store.replicator().hold(call.json(Hold.class, MOST_BYTES));
+    CrashPoint.COPY_KEPT.reach();
+    call.replyEmpty();
+  }
+
+  private void review(Call call) throws IOException {
+    store.review(call.name("run"));
+    call.replyEmpty();
+  }
+
+  private void upload(Call call) throws IOException, InterruptedException {
+    call.reply(200, jobs.intake().accept(call.json(Offer.class, MOST_BYTES)));
+  }
+
+  private void progress(Call call) throws IOException {
+    call.reply(200, jobs.reports().progressHere(call.json(CheckId.class, MOST_BYTES)));
+  }
+}

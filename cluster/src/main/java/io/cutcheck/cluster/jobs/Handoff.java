@@ -1,0 +1,104 @@
+package io.cutcheck.cluster.jobs;
+
+import io.cutcheck.cluster.catalog.Blob;
+import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.Spool;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes an upload on, unparsed, to the least busy of a few peers picked at random (Mitzenmacher's
+ * power of choices). No node knows everyone's load, and the cost is the same at any size.
+ */
+public final class Handoff {
+  private static final Logger LOG = LoggerFactory.getLogger(Handoff.class);
+  private static final int CHOICES = 4;
+  private static final int ROUNDS = 2;
+  private static final Duration ASK_LIMIT = Duration.ofMillis(300);
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration LONGEST_UPLOAD = Duration.ofMinutes(5);
+
+  /** Asks a peer to take an upload, if its own backlog is still smaller than the sender's. */
+  public record Offer(Upload upload, String from, long backlog, long estimate) {}
+
+  private record Bid(Member peer, long backlog) {}
+
+  private final Peers peers;
+  private final Map<String, Path> offered = new ConcurrentHashMap<>();
+
+  Handoff(Peers peers) {
+    this.peers = peers;
+  }
+
+  /** The tar of an upload that is on offer. */
+  public Optional<Path> offered(String run, Blob tar) {
+    return Optional.ofNullable(offered.get(run + "/" + tar.hash()));
+  }
+
+  /** Empty if nobody took it, or if the one that did was not heard of again. */
+  Optional<Receipt> pass(Upload upload, Spool spool, long backlog, long estimate)
+      throws InterruptedException {
+    String key = upload.run() + "/" + upload.tar().hash();
+    offered.put(key, spool.file());
+    try {
+      var offer = new Offer(upload, peers.self().id(), backlog, estimate);
+      for (int round = 0; round < ROUNDS; round++) {
+        Optional<Bid> best = bids().stream().min(Comparator.comparingLong(Bid::backlog));
+        if (best.isEmpty() || !isWorthIt(backlog, best.get().backlog())) {
+          break;
+        }
+        try {
+          Member peer = best.get().peer();
+          return Optional.of(
+              peers.post(peer, "/peer/uploads", offer, Receipt.class, LONGEST_UPLOAD));
+        } catch (IOException e) {
+          LOG.debug("{} was not taken: {}", upload.run(), e.getMessage());
+        }
+      }
+      return Optional.empty();
+    } finally {
+      offered.remove(key, spool.file());
+    }
+  }
+
+  /** The extra copy is not free, so a small difference is left alone. */
+  static boolean isWorthIt(long backlog, long peersBacklog) {
+    return peersBacklog < backlog * 0.75;
+  }
+
+  private List<Bid> bids() throws InterruptedException {
+    List<Member> asked = peers.sample(CHOICES);
+    var answers = new LinkedBlockingQueue<Bid>();
+    asked.forEach(peer -> Thread.startVirtualThread(() -> answers.add(bid(peer))));
+    long deadline = System.nanoTime() + ASK_LIMIT.toNanos();
+    var bids = new ArrayList<Bid>();
+    while (bids.size() < asked.size()) {
+      Bid bid = answers.poll(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+      if (bid == null) {
+        break;
+      }
+      bids.add(bid);
+    }
+    return bids;
+  }
+
+  private Bid bid(Member peer) {
+    try {
+      return new Bid(peer, peers.get(peer, "/peer/backlog", Long.class, ASK_TIMEOUT));
+    } catch (IOException e) {
+      return new Bid(peer, Long.MAX_VALUE);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.cutcheck.cluster.jobs;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.catalog.Batches.Rejected;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.Unavailable;
+import io.cutcheck.cluster.jobs.Handoff.Offer;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.Spool;
+import io.cutcheck.cluster.store.Store;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides where an upload that has arrived is validated: here, on a less busy peer, or not now. */
+public final class Intake {
+  private static final Logger LOG = LoggerFactory.getLogger(Intake.class);
+
+  /** Backlogs are in MiB of trace for each core. A full-size run is about 200, and takes 2 s. */
+  private static final long PASS_ON_FROM = 16;
+
+  private static final long REFUSE_FROM = 2000;
+  private static final int MOST_WAITING_A_CORE = 128;
+
+  private final Catalog catalog;
+  private final Peers peers;
+  private final Store store;
+  private final Gate gate;
+  private final Validator validator;
+  private final Recorder recorder;
+  private final Handoff handoff;
+  private final MeterRegistry metrics;
+
+  /** Work that was promised to peers and has not reached the gate yet. */
+  private final AtomicLong promised = new AtomicLong();
+
+  Intake(
+      Catalog catalog,
+      Peers peers,
+      Store store,
+      Gate gate,
+      Validator validator,
+      Recorder recorder,
+      MeterRegistry metrics) {
+    this.catalog = catalog;
+    this.peers = peers;
+    this.store = store;
+    this.gate = gate;
+    this.validator = validator;
+    this.recorder = recorder;
+    this.handoff = new Handoff(peers);
+    this.metrics = metrics;
+  }
+
+  public Handoff handoff() {
+    return handoff;
+  }
+
+  /** What a new upload would wait behind here. */
+  public long backlog() {
+    return peers.isWorker() && store.scratch().freeBytes() > 0
+        ? gate.load().backlog() + promised.get() / gate.cores()
+        : Long.MAX_VALUE;
+  }
+
+  /** Takes an upload from a client. */
+  public Receipt accept(Upload upload, Spool spool) throws IOException, InterruptedException {
+    CrashPoint.UPLOAD_RECEIVED.reach();
+    Receipt receipt;
+    try {
+      receipt = route(upload, spool);
+    } catch (RejectedRun e) {
+      receipt = Receipt.rejected(upload.run(), e);
+    }
+    String outcome = receipt.kind().name().toLowerCase(Locale.ROOT);
+    metrics.counter("cutcheck.uploads", "outcome", outcome).increment();
+    LOG.info("upload of {}, {} bytes: {}", upload.run(), upload.tar().bytes(), outcome);
+    if (receipt.kind() == Receipt.Kind.REJECTED && upload.batch() != null) {
+      ObjectNode first = receipt.problems().get(0).deepCopy();
+      first.remove("cycle");
+      first.put("message", "%.300s".formatted(first.path("message").asText()));
+      var rejected = new Rejected(upload.run(), first, catalog.clock().now());
+      catalog.batches().reject(upload.batch(), rejected);
+    }
+    return receipt;
+  }
+
+  private Receipt route(Upload upload, Spool spool)
+      throws RejectedRun, IOException, InterruptedException {
+    RunEntry run = catalog.runs().read(upload.run());
+    if (run.exists()) {
+      return recorder.record(upload, spool, null);
+    }
+    long estimate = validator.estimate(RunSource.of(upload.run(), spool.file()));
+    long backlog = backlog();
+    if (backlog >= PASS_ON_FROM) {
+      Optional<Receipt> receipt = handoff.pass(upload, spool, backlog, estimate);
+      if (receipt.isPresent()) {
+        metrics.counter("cutcheck.uploads.passed.on").increment();
+        return receipt.get();
+      }
+    }
+    requireRoom();
+    return validateHere(upload, spool, estimate);
+  }
+
+  /** Takes an upload from a busier peer. It is not passed on again. */
+  public Receipt accept(Offer offer) throws IOException, InterruptedException {
+    long cost = Loader.cost(offer.estimate());
+    synchronized (this) {
+      requireRoom();
+      if (!Handoff.isWorthIt(offer.backlog(), backlog())) {
+        throw new Unavailable("this node has become as busy");
+      }
+      promised.addAndGet(cost);
+    }
+    Upload upload = offer.upload();
+    Spool spool;
+    try {
+      spool = store.copies().fetch(upload.run(), upload.tar(), List.of(offer.from()));
+    } finally {
+      promised.addAndGet(-cost);
+    }
+    try (spool) {
+      return validateHere(upload, spool, offer.estimate());
+    } catch (RejectedRun e) {
+      return Receipt.rejected(upload.run(), e);
+    }
+  }
+
+  private Receipt validateHere(Upload upload, Spool spool, long estimate)
+      throws RejectedRun, IOException, InterruptedException {
+    Validator.Valid valid = validator.read(RunSource.of(upload.run(), spool.file()), estimate);
+    CrashPoint.UPLOAD_VALIDATED.reach();
+    return recorder.record(upload, spool, valid);
+  }
+
+  private void requireRoom() throws Unavailable {
+    if (backlog() >= REFUSE_FROM || gate.load().waiting() >= MOST_WAITING_A_CORE * gate.cores()) {
+      throw new Unavailable("the cluster has more uploads than it can take now");
+    }
+  }
+}

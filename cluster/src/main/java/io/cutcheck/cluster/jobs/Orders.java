@@ -1,0 +1,105 @@
+package io.cutcheck.cluster.jobs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Change;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.Claim;
+import io.cutcheck.cluster.catalog.Lane;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.Unavailable;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.Hashing;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+
+/** Records new jobs on stored runs. Asking for one that exists changes nothing. */
+public final class Orders {
+  public static final int MAX_QUESTION_BYTES = 64 << 10;
+
+  private static final int RUNS_AT_ONCE = 200;
+  private static final int MOST_CHECKS_A_RUN = 10_000;
+  private static final int MOST_JOBS_A_NODE = 100_000;
+  private static final int MOST_AD_HOC_JOBS_A_NODE = 256;
+
+  private final Catalog catalog;
+  private final Owners owners;
+
+  Orders(Catalog catalog, Peers peers) {
+    this.catalog = catalog;
+    this.owners = new Owners(peers);
+  }
+
+  /** Has each of these runs checked against the suite. Returns how many of them exist. */
+  public int check(List<String> runs, String suite) throws Unavailable {
+    var counts = new HashMap<String, Integer>();
+    int found = 0;
+    for (List<String> some : runs.stream().gather(Gatherers.windowFixed(RUNS_AT_ONCE)).toList()) {
+      found += check(some, suite, counts);
+    }
+    return found;
+  }
+
+  private int check(List<String> names, String suite, Map<String, Integer> counts)
+      throws Unavailable {
+    List<CheckId> ids = names.stream().map(run -> new CheckId(run, suite)).toList();
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      List<RunEntry> runs = catalog.runs().readAll(names);
+      List<Optional<CheckEntry>> checks = catalog.checks().readAll(ids);
+      var changes = new ArrayList<Change>();
+      String owner = null;
+      for (int i = 0; i < names.size(); i++) {
+        if (runs.get(i).exists() && checks.get(i).isEmpty()) {
+          owner = owners.leastUsed(runs.get(i), counts);
+          var record = CheckRecord.pending(null, new Claim(owner, Lane.BACKGROUND, 0, null));
+          changes.add(catalog.change(runs.get(i)).add(ids.get(i), record));
+        }
+      }
+      if (owner != null && catalog.queues().length(owner) >= MOST_JOBS_A_NODE) {
+        throw new Unavailable("too many checks are waiting already");
+      }
+      if (Change.commitTogether(changes)) {
+        return (int) runs.stream().filter(RunEntry::exists).count();
+      }
+    }
+    throw Catalog.contended("these runs");
+  }
+
+  /**
+   * Asks one question of a run, ahead of batch work. The same question has the same id.
+   *
+   * @param question a valid suite of one query
+   * @return empty if there is no such run
+   */
+  public Optional<CheckId> ask(String name, String question) throws Unavailable {
+    CheckId id = CheckId.adHoc(name, Hashing.of(question.getBytes(UTF_8)).hash().substring(0, 32));
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      RunEntry run = catalog.runs().read(name);
+      if (!run.exists()) {
+        return Optional.empty();
+      }
+      if (catalog.checks().read(id).isPresent()) {
+        return Optional.of(id);
+      }
+      String owner = owners.usual(run);
+      if (catalog.checks().count(name) >= MOST_CHECKS_A_RUN) {
+        throw new Unavailable(name + " has been asked " + MOST_CHECKS_A_RUN + " questions");
+      }
+      if (catalog.queues().length(owner, Lane.AD_HOC) >= MOST_AD_HOC_JOBS_A_NODE) {
+        throw new Unavailable("too many ad-hoc queries are waiting already");
+      }
+      var record = CheckRecord.pending(question, new Claim(owner, Lane.AD_HOC, 0, null));
+      if (catalog.change(run).add(id, record).commit()) {
+        return Optional.of(id);
+      }
+    }
+    throw Catalog.contended(name);
+  }
+}

@@ -1,0 +1,99 @@
+package io.cutcheck.cluster.jobs;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Change;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.Lane;
+import io.cutcheck.cluster.catalog.Queues.Queued;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.Unavailable;
+import io.cutcheck.cluster.peer.Chores;
+import io.cutcheck.cluster.peer.Peers;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a dead node's jobs to other holders of their runs. The stewards do it for every queue whose
+ * owner has no session. Any node does it sooner for the urgent jobs of one whose port has closed: a
+ * claim guards nothing, so there is no need to wait until the session has timed out.
+ */
+final class Takeover {
+  private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
+  private static final int MOVES_AT_ONCE = 50;
+
+  private final Catalog catalog;
+  private final Peers peers;
+  private final Owners owners;
+  private final MeterRegistry metrics;
+  private final Set<String> closed = ConcurrentHashMap.newKeySet();
+
+  Takeover(Catalog catalog, Peers peers, MeterRegistry metrics) {
+    this.catalog = catalog;
+    this.peers = peers;
+    this.owners = new Owners(peers);
+    this.metrics = metrics;
+  }
+
+  void start(Chores chores) {
+    peers.onRefusal(closed::add);
+    chores.repeat("takeover", Duration.ofMillis(200), this::rescueFromClosed);
+    chores.repeat("takeover", Duration.ofMillis(500), this::rescueFromDeparted);
+  }
+
+  private void rescueFromClosed() throws Unavailable {
+    for (String node : closed) {
+      var urgent = catalog.queues().of(node).stream().filter(job -> job.lane() != Lane.BACKGROUND);
+      move(node, urgent.toList());
+      closed.remove(node);
+    }
+  }
+
+  private void rescueFromDeparted() throws Unavailable {
+    if (peers.isSteward()) {
+      for (String node : catalog.queues().owners()) {
+        if (peers.find(node).isEmpty()) {
+          List<Queued> jobs = catalog.queues().of(node);
+          move(node, jobs);
+          if (jobs.isEmpty()) {
+            catalog.queues().removeIfEmpty(node);
+          }
+        }
+      }
+    }
+  }
+
+  private void move(String node, List<Queued> jobs) throws Unavailable {
+    for (List<CheckId> ids :
+        jobs.stream().map(Queued::id).gather(Gatherers.windowFixed(MOVES_AT_ONCE)).toList()) {
+      List<RunEntry> runs = catalog.runs().readAll(ids.stream().map(CheckId::run).toList());
+      List<Optional<CheckEntry>> checks = catalog.checks().readAll(ids);
+      var changes = new ArrayList<Change>();
+      for (int i = 0; i < ids.size(); i++) {
+        RunEntry run = runs.get(i);
+        CheckEntry check = checks.get(i).orElse(null);
+        CheckRecord record = check == null ? null : check.record();
+        if (run.exists() && record != null && !record.finished()) {
+          owners
+              .other(run, node)
+              .filter(_ -> record.claim().owner().equals(node))
+              .map(heir -> record.with(record.claim().movedTo(heir)))
+              .ifPresent(moved -> changes.add(catalog.change(run).update(check, moved)));
+        }
+      }
+      if (!changes.isEmpty() && Change.commitTogether(changes)) {
+        LOG.info("moved {} jobs away from {}", changes.size(), node);
+        metrics.counter("cutcheck.takeovers").increment(changes.size());
+      }
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package io.cutcheck.cluster.jobs;
+
+import io.cutcheck.cluster.catalog.Blob;
+import io.cutcheck.cluster.catalog.Names;
+
+/**
+ * A client's request to store a run.
+ *
+ * @param suite null if none is to be checked
+ * @param batch null if it joins none
+ * @param nonce random, and the same on every node that this request passes through
+ */
+public record Upload(String run, String suite, String batch, Blob tar, long nonce) {
+  public Upload {
+    Names.require(run);
+  }
+}

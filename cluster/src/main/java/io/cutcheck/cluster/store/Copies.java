@@ -1,0 +1,174 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Blob;
+import io.cutcheck.cluster.catalog.Names;
+import io.cutcheck.cluster.catalog.Unavailable;
+import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
+/** Gets a sound copy of a file to this node: from its own disk, or else from a node that has it. */
+public final class Copies {
+  private static final Duration LONGEST_FETCH = Duration.ofMinutes(10);
+
+  /**
+   * Asks a node to hold files of a run.
+   *
+   * @param nodes those that have the files, or are asked to hold them too; the likeliest first
+   * @param thorough whether files that it has already must be read through and synced
+   */
+  public record Hold(String run, List<Blob> files, List<String> nodes, boolean thorough) {
+    public Hold {
+      Names.require(run);
+    }
+  }
+
+  /** Makes something of a file. */
+  public interface Reader<T> {
+    T read(Path file) throws IOException;
+  }
+
+  private interface Sink<T> {
+    /** Null if the bytes were not the ones asked for. */
+    T take(InputStream in) throws IOException;
+  }
+
+  private final Disk disk;
+  private final Scratch scratch;
+  private final Peers peers;
+  private final Map<String, CountDownLatch> fetching = new ConcurrentHashMap<>();
+
+  public Copies(Disk disk, Scratch scratch, Peers peers) {
+    this.disk = disk;
+    this.scratch = scratch;
+    this.peers = peers;
+  }
+
+  /** Returns once all the files are synced on this node's disk. */
+  void hold(Hold request) throws IOException, InterruptedException {
+    for (Blob blob : request.files()) {
+      // Both surviving holders ask for the same repair. Let it be fetched once.
+      String key = request.run() + "/" + blob.hash();
+      var mine = new CountDownLatch(1);
+      for (CountDownLatch other; (other = fetching.putIfAbsent(key, mine)) != null; ) {
+        if (!other.await(LONGEST_FETCH.toSeconds(), TimeUnit.SECONDS)) {
+          throw new Unavailable("still fetching " + key);
+        }
+      }
+      try {
+        if (!disk.confirm(request.run(), blob, request.thorough())) {
+          if (scratch.freeBytes() < blob.bytes() && disk.files(request.run()).isEmpty()) {
+            throw new Unavailable("this node's disk is full");
+          }
+          try (Spool spool = fetch(request.run(), blob, request.nodes())) {
+            disk.keep(request.run(), spool);
+          }
+        }
+      } finally {
+        fetching.remove(key);
+        mine.countDown();
+      }
+    }
+  }
+
+  /** Reads a sound copy. One that turns bad during the reading is caught by a second check. */
+  public <T> T read(String run, Blob blob, List<String> holders, Reader<T> reader)
+      throws IOException {
+    Optional<Path> local = disk.sound(run, blob);
+    if (local.isPresent()) {
+      try {
+        T result = reader.read(local.get());
+        if (disk.sound(run, blob).isPresent()) {
+          return result;
+        }
+      } catch (IOException e) {
+        if (disk.sound(run, blob).isPresent()) {
+          throw e;
+        }
+      }
+    }
+    try (Spool spool = fetch(run, blob, holders)) {
+      return reader.read(spool.file());
+    }
+  }
+
+  /** Hands over a copy that was sound a moment ago, once, to a reader that checks it again. */
+  public <T> T readOnce(String run, Blob blob, List<String> holders, Reader<T> reader)
+      throws IOException {
+    Optional<Path> local = disk.sound(run, blob);
+    if (local.isPresent()) {
+      return reader.read(local.get());
+    }
+    try (Spool spool = fetch(run, blob, holders)) {
+      return reader.read(spool.file());
+    }
+  }
+
+  /** The bytes of a small file. Needs no room on the disk. */
+  public byte[] bytes(String run, Blob blob, List<String> holders) throws IOException {
+    Sink<byte[]> sink =
+        in -> {
+          byte[] bytes = in.readNBytes(Math.toIntExact(blob.bytes()));
+          return Hashing.of(bytes).equals(blob) ? bytes : null;
+        };
+    Optional<Path> local = disk.sound(run, blob);
+    if (local.isPresent()) {
+      try (InputStream in = Files.newInputStream(local.get())) {
+        byte[] bytes = sink.take(in);
+        if (bytes != null) {
+          return bytes;
+        }
+      } catch (IOException removedMeanwhile) {
+        return fromPeers(run, blob, holders, sink);
+      }
+    }
+    return fromPeers(run, blob, holders, sink);
+  }
+
+  /** A checked scratch copy from the first of these nodes that has a sound one. */
+  public Spool fetch(String run, Blob blob, List<String> nodes) throws IOException {
+    return fromPeers(
+        run,
+        blob,
+        nodes,
+        in -> {
+          Spool spool = scratch.spool(in, blob.bytes());
+          if (spool.blob().equals(blob)) {
+            return spool;
+          }
+          spool.close();
+          return null;
+        });
+  }
+
+  private <T> T fromPeers(String run, Blob blob, List<String> nodes, Sink<T> sink)
+      throws IOException {
+    String path = "/peer/files/" + run + "/" + blob.hash() + "?bytes=" + blob.bytes();
+    var failures = new ArrayList<String>();
+    for (Member peer : peers.live(nodes)) {
+      if (!peers.isSelf(peer.id())) {
+        try {
+          T result = peers.download(peer, path, sink::take);
+          if (result != null) {
+            return result;
+          }
+          failures.add(peer.id() + " has a bad copy");
+        } catch (IOException e) {
+          failures.add(e.getMessage());
+        }
+      }
+    }
+    throw new Unavailable("no sound copy of a file of " + run + " is in reach " + failures);
+  }
+}

@@ -1,0 +1,45 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Peers;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+
+/**
+ * Chooses further holders for a run: in zones that have none yet where there are such, and
+ * otherwise in an order that depends only on the run's name, so two repairers choose alike.
+ */
+final class Placement {
+  private static final int MOST = 6;
+
+  private Placement() {}
+
+  /** The best of the ranked nodes to join those chosen, the best first. */
+  static List<Member> candidates(List<Member> chosen, List<Member> ranked) {
+    var zones = new HashSet<String>();
+    var ids = new HashSet<String>();
+    for (Member member : chosen) {
+      zones.add(member.zone());
+      ids.add(member.id());
+    }
+    var candidates = new ArrayList<Member>();
+    for (Member member : ranked) {
+      if (candidates.size() < MOST / 2 && !ids.contains(member.id()) && zones.add(member.zone())) {
+        ids.add(member.id());
+        candidates.add(member);
+      }
+    }
+    for (Member member : ranked) {
+      if (candidates.size() < MOST && ids.add(member.id())) {
+        candidates.add(member);
+      }
+    }
+    return candidates;
+  }
+
+  /** Those that have just failed a call come last. */
+  static List<Member> candidates(Peers peers, String run, List<Member> chosen) {
+    return peers.trustedFirst(candidates(chosen, Peers.rank(run, peers.workers())));
+  }
+}

@@ -1,0 +1,109 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Blob;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.Copies.Hold;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a run back to its full number of copies. Any node may do it at any time: a holder is
+ * replaced only by one that has confirmed every file, and only if the record has not changed.
+ */
+final class Repair {
+  private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
+
+  /** How a run was left. */
+  enum State {
+    WHOLE,
+    LACKING,
+    GONE
+  }
+
+  private final Catalog catalog;
+  private final Peers peers;
+  private final Replicator replicator;
+  private final Backlog backlog;
+  private final Duration grace;
+
+  Repair(Catalog catalog, Peers peers, Replicator replicator, Backlog backlog, Duration grace) {
+    this.catalog = catalog;
+    this.peers = peers;
+    this.replicator = replicator;
+    this.backlog = backlog;
+    this.grace = grace;
+  }
+
+  State mend(String name) throws IOException, InterruptedException {
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      RunEntry run = catalog.runs().read(name);
+      if (!run.exists()) {
+        return State.GONE;
+      }
+      List<String> holders = run.record().holders();
+      backlog.heldBy(name, holders);
+      var sources = Stream.concat(holders.stream(), Stream.of(peers.self().id())).distinct();
+      List<Blob> files = catalog.runs().files(run);
+      var request = new Hold(name, files, sources.toList(), false);
+      var sound = new ArrayList<Member>();
+      for (Member holder : peers.live(holders)) {
+        if (confirms(holder, request)) {
+          sound.add(holder);
+        }
+      }
+      List<String> mended = recruit(request, holders, sound);
+      if (mended.equals(holders)) {
+        return sound.size() >= replicator.wanted() ? State.WHOLE : State.LACKING;
+      }
+      if (catalog.change(run).put(run.record().withHolders(mended)).commit()) {
+        LOG.info("{} is now held by {}, and was by {}", name, mended, holders);
+      }
+      // Once more: a report may have been added meanwhile, and all must learn the new holders.
+    }
+    throw Catalog.contended(name);
+  }
+
+  /** The holders after filling the gaps, as far as there are nodes to fill them. */
+  private List<String> recruit(Hold request, List<String> holders, List<Member> sound)
+      throws InterruptedException {
+    var doubtful = new ArrayList<>(holders);
+    sound.forEach(holder -> doubtful.remove(holder.id()));
+    // A node that is merely restarting keeps its place, unless the run is in danger.
+    var excused = new ArrayList<String>();
+    if (sound.size() >= replicator.majority()) {
+      doubtful.stream().filter(node -> peers.leftWithin(node, grace)).forEach(excused::add);
+    }
+    var recruits = new ArrayList<String>();
+    for (Member candidate : Placement.candidates(peers, request.run(), sound)) {
+      boolean needed = sound.size() + excused.size() + recruits.size() < replicator.wanted();
+      if (needed && !holders.contains(candidate.id()) && confirms(candidate, request)) {
+        recruits.add(candidate.id());
+      }
+    }
+    var mended = new ArrayList<>(holders);
+    mended.addAll(recruits);
+    doubtful.removeAll(excused);
+    while (!recruits.isEmpty() && mended.size() > replicator.wanted() && !doubtful.isEmpty()) {
+      mended.remove(doubtful.removeLast());
+    }
+    return mended;
+  }
+
+  private boolean confirms(Member node, Hold request) throws InterruptedException {
+    try {
+      replicator.ask(node, request);
+      return true;
+    } catch (IOException e) {
+      LOG.info("{} can't hold {}: {}", node.id(), request.run(), e.getMessage());
+      return false;
+    }
+  }
+}

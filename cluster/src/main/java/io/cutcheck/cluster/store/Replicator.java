@@ -1,0 +1,142 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Blob;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.Unavailable;
+import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.Copies.Hold;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Gets files onto a majority of a run's holders. It returns as soon as the majority has confirmed;
+ * the last copy finishes in the background, or else is left to repair.
+ */
+public final class Replicator {
+  private static final Duration HEDGE_AFTER = Duration.ofMillis(1500);
+  private static final Duration LONGEST_COPY = Duration.ofMinutes(10);
+
+  private record Answer(Member node, Exception failure) {}
+
+  private final Peers peers;
+  private final Copies copies;
+  private final Backlog backlog;
+  private final int wanted;
+
+  Replicator(Peers peers, Copies copies, Backlog backlog, int wanted) {
+    this.peers = peers;
+    this.copies = copies;
+    this.backlog = backlog;
+    this.wanted = wanted;
+  }
+
+  int wanted() {
+    return wanted;
+  }
+
+  int majority() {
+    return wanted / 2 + 1;
+  }
+
+  /** Finds holders for a new run, whose trace this node has just kept. This node comes first. */
+  public List<String> place(String run, Blob trace) throws IOException, InterruptedException {
+    List<Member> self = List.of(peers.self());
+    var nodes = new ArrayList<>(self);
+    nodes.addAll(Placement.candidates(peers, run, self));
+    List<String> first = nodes.stream().limit(wanted).map(Member::id).toList();
+    var request = new Hold(run, List.of(trace), first, false);
+    return gather(request, nodes).stream()
+        .sorted((a, b) -> Boolean.compare(peers.isSelf(b), peers.isSelf(a)))
+        .toList();
+  }
+
+  /**
+   * Returns once a majority of the run's holders have the file synced.
+   *
+   * @param thorough to have them read through the copies that they have already
+   */
+  public void spread(RunEntry run, Blob file, boolean thorough)
+      throws IOException, InterruptedException {
+    List<String> holders = run.record().holders();
+    var nodes = Stream.concat(Stream.of(peers.self().id()), holders.stream()).distinct().toList();
+    List<Member> live = peers.live(holders);
+    if (live.size() < wanted) {
+      backlog.lacking(run.name());
+    }
+    gather(new Hold(run.name(), List.of(file), nodes, thorough), live);
+  }
+
+  /** Serves a request to hold files, from a peer or from this node. */
+  public void hold(Hold request) throws IOException, InterruptedException {
+    backlog.sharedWith(request.run(), request.nodes());
+    copies.hold(request);
+  }
+
+  void ask(Member node, Hold request) throws IOException, InterruptedException {
+    if (peers.isSelf(node.id())) {
+      hold(request);
+    } else {
+      peers.post(node, "/peer/hold", request, Void.class, LONGEST_COPY);
+    }
+  }
+
+  /**
+   * Asks the first nodes, and one more for each that fails or dawdles. Names the confirmed first.
+   */
+  private List<String> gather(Hold request, List<Member> nodes)
+      throws IOException, InterruptedException {
+    var spares = new ArrayDeque<>(nodes);
+    var answers = new LinkedBlockingQueue<Answer>();
+    var confirmed = new ArrayList<Member>();
+    var pending = new ArrayList<Member>();
+    var failures = new ArrayList<String>();
+    boolean dawdling = false;
+    while (true) {
+      while (!spares.isEmpty() && (dawdling || confirmed.size() + pending.size() < wanted)) {
+        dawdling = false;
+        Member node = spares.remove();
+        pending.add(node);
+        Thread.startVirtualThread(() -> answers.add(answer(node, request)));
+      }
+      if (confirmed.size() >= majority()) {
+        var all = Stream.concat(confirmed.stream(), pending.stream()).map(Member::id).toList();
+        backlog.sharedWith(request.run(), all);
+        if (all.size() < wanted) {
+          backlog.lacking(request.run());
+        }
+        return all.subList(0, Math.min(wanted, all.size()));
+      }
+      if (confirmed.size() + pending.size() < majority()) {
+        throw new Unavailable(
+            "fewer than " + majority() + " nodes can store " + request.run() + " now " + failures);
+      }
+      Answer answer = answers.poll(HEDGE_AFTER.toMillis(), TimeUnit.MILLISECONDS);
+      dawdling = answer == null;
+      if (answer != null) {
+        pending.remove(answer.node());
+        if (answer.failure() == null) {
+          confirmed.add(answer.node());
+        } else {
+          failures.add(answer.failure().getMessage());
+        }
+      }
+    }
+  }
+
+  private Answer answer(Member node, Hold request) {
+    try {
+      ask(node, request);
+      return new Answer(node, null);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      backlog.lacking(request.run());
+      return new Answer(node, e);
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Blob;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.Unavailable;
+import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Chores;
+import io.cutcheck.cluster.peer.Peers;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's share of the store, put together. */
+public final class Store {
+  private static final Logger LOG = LoggerFactory.getLogger(Store.class);
+  private static final Duration WAIT_FOR_SOURCES = Duration.ofSeconds(15);
+
+  private final Catalog catalog;
+  private final Peers peers;
+  private final StoreSettings settings;
+  private final Scratch scratch;
+  private final Disk disk;
+  private final Backlog backlog = new Backlog();
+  private final Copies copies;
+  private final Replicator replicator;
+  private final Repair repair;
+  private final Retention retention;
+
+  public Store(Path data, StoreSettings settings, Catalog catalog, Peers peers) throws IOException {
+    this.catalog = catalog;
+    this.peers = peers;
+    this.settings = settings;
+    scratch = new Scratch(data.resolve("tmp"), settings.reserveBytes());
+    disk = new Disk(data.resolve("store"));
+    copies = new Copies(disk, scratch, peers);
+    replicator = new Replicator(peers, copies, backlog, settings.copies());
+    repair = new Repair(catalog, peers, replicator, backlog, settings.repairAfter());
+    retention = new Retention(catalog, settings.retention());
+  }
+
+  public void start(String catalogId, Chores chores) {
+    var cleaner = new Cleaner(catalog, catalogId, disk, peers.self().id());
+    new Upkeep(catalog, peers, disk, backlog, repair, cleaner, retention, settings).start(chores);
+    chores.repeat(
+        "clock",
+        Duration.ofSeconds(1),
+        () -> {
+          if (peers.isSteward()) {
+            retention.advance();
+          }
+        });
+  }
+
+  /**
+   * Fetches the runs that this node should hold and doesn't, so that once it says it is ready the
+   * next machine may be taken down. In a large cluster reading the whole catalog would cost too
+   * much; there the nodes that share runs with this one send them when they see it join.
+   */
+  public void catchUp() throws IOException, InterruptedException {
+    catalog.catchUp();
+    if (peers.isLarge()) {
+      return;
+    }
+    var owed = new ArrayList<String>();
+    for (var some : catalog.runs().names().stream().gather(Gatherers.windowFixed(5000)).toList()) {
+      catalog.runs().readAll(some).stream().filter(this::owes).forEach(r -> owed.add(r.name()));
+    }
+    LOG.info("the disk has {} runs, and lacks {}", disk.runCount(), owed.size());
+    long progressAt = System.nanoTime();
+    while (!owed.isEmpty() && System.nanoTime() - progressAt < WAIT_FOR_SOURCES.toNanos()) {
+      for (String run : List.copyOf(owed)) {
+        repair.mend(run);
+        if (!owes(catalog.runs().read(run))) {
+          owed.remove(run);
+          progressAt = System.nanoTime();
+        }
+      }
+      Thread.sleep(owed.isEmpty() ? 0 : 500);
+    }
+    owed.forEach(backlog::lacking);
+  }
+
+  private boolean owes(RunEntry run) {
+    RunRecord record = run.record();
+    if (!run.exists() || scratch.freeBytes() < record.trace().bytes()) {
+      return false;
+    }
+    return record.holders().contains(peers.self().id())
+        ? !disk.files(run.name()).contains(record.trace())
+        : record.holders().size() < settings.copies();
+  }
+
+  /**
+   * Stores a small file on a majority of the run's holders. A record may then name it, in a change
+   * made from this same entry.
+   */
+  public Blob save(RunEntry run, byte[] bytes) throws IOException, InterruptedException {
+    try (Spool spool = scratch.spool(new ByteArrayInputStream(bytes), bytes.length)) {
+      disk.keep(run.name(), spool);
+      secure(run, spool.blob(), false);
+      return spool.blob();
+    }
+  }
+
+  /**
+   * Has a majority of the holders confirm the file. If too few are left, the next try finds more.
+   */
+  public void secure(RunEntry run, Blob file, boolean thorough)
+      throws IOException, InterruptedException {
+    try {
+      replicator.spread(run, file, thorough);
+    } catch (Unavailable e) {
+      repair.mend(run.name());
+      RunEntry now = catalog.runs().read(run.name());
+      if (now.version() == run.version()) {
+        throw e;
+      }
+      // The holders have changed, so a change from the old entry can't commit, and will be redone.
+    }
+  }
+
+  /** Deletes a run, if there is one, and tells its holders so that the space comes back soon. */
+  public void delete(String name) throws IOException {
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      catalog.catchUp();
+      RunEntry run = catalog.runs().read(name);
+      if (!run.exists()) {
+        return;
+      }
+      if (catalog.runs().delete(run)) {
+        LOG.info("{} is deleted", name);
+        tidy(run);
+        return;
+      }
+    }
+    throw Catalog.contended(name);
+  }
+
+  /** Tells the run's holders that some of its files are no longer needed. */
+  public void tidy(RunEntry run) {
+    for (Member holder : peers.live(run.record().holders())) {
+      peers.tell(holder, "/peer/review/" + run.name());
+    }
+  }
+
+  /** Compares this node's files of the run with the catalog soon. */
+  public void review(String run) {
+    backlog.schedule(run, Duration.ZERO);
+  }
+
+  /** The runs, among those that concern this node, that may have too few copies. */
+  public List<String> lackingRuns() {
+    return backlog.lackingRuns();
+  }
+
+  public StoreSettings settings() {
+    return settings;
+  }
+
+  public Scratch scratch() {
+    return scratch;
+  }
+
+  public Disk disk() {
+    return disk;
+  }
+
+  public Copies copies() {
+    return copies;
+  }
+
+  public Replicator replicator() {
+    return replicator;
+  }
+}

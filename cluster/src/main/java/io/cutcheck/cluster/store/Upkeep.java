@@ -1,0 +1,139 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Blob;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.peer.Chores;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.Repair.State;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The store's background work. Events (a node came or went, a copy failed or is bad) put runs on
+ * the backlog at once; a slow patrol and a scrubber find whatever no event has announced.
+ */
+final class Upkeep {
+  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+  private static final int REPAIRERS = 2;
+  private static final long SCRUB_BYTES_A_SECOND = 8 << 20;
+  private static final Duration SHORTEST_ROUND = Duration.ofSeconds(15);
+  private static final Duration RETRY = Duration.ofSeconds(5);
+
+  /** Spares an upload in progress from having to send its files again. Safety doesn't need it. */
+  private static final Duration QUIET = Duration.ofSeconds(10);
+
+  private final Catalog catalog;
+  private final Peers peers;
+  private final Disk disk;
+  private final Backlog backlog;
+  private final Repair repair;
+  private final Cleaner cleaner;
+  private final Retention retention;
+  private final StoreSettings settings;
+
+  Upkeep(
+      Catalog catalog,
+      Peers peers,
+      Disk disk,
+      Backlog backlog,
+      Repair repair,
+      Cleaner cleaner,
+      Retention retention,
+      StoreSettings settings) {
+    this.catalog = catalog;
+    this.peers = peers;
+    this.disk = disk;
+    this.backlog = backlog;
+    this.repair = repair;
+    this.cleaner = cleaner;
+    this.retention = retention;
+    this.settings = settings;
+  }
+
+  void start(Chores chores) {
+    disk.onDamage(run -> backlog.lacking(run, Duration.ZERO));
+    peers.onChange(backlog::joined, node -> backlog.left(node, settings.repairAfter()));
+    for (int i = 0; i < REPAIRERS; i++) {
+      chores.repeat("repair", Duration.ZERO, () -> review(backlog.take()));
+    }
+    chores.repeat("patrol", Duration.ofSeconds(1), this::patrol);
+    chores.repeat("scrub", SHORTEST_ROUND, this::scrub);
+    chores.repeat("sample", Duration.ofSeconds(5), this::sample);
+  }
+
+  private void review(String run) throws InterruptedException {
+    try {
+      State state = repair.mend(run);
+      if (state == State.LACKING) {
+        // With too few nodes, only one that joins can help, and that is an event.
+        boolean hopeless = peers.all().size() < settings.copies();
+        backlog.lacking(run, hopeless ? Duration.ofHours(1) : RETRY);
+        return;
+      }
+      backlog.whole(run);
+      if (cleaner.seesGarbage(run)) {
+        if (!disk.idleFor(run, QUIET) && state == State.GONE) {
+          backlog.schedule(run, QUIET);
+          return;
+        }
+        cleaner.clean(run, state == State.WHOLE);
+      }
+      if (disk.stamp(run) < 0) {
+        backlog.forget(run);
+      }
+    } catch (IOException e) {
+      LOG.debug("can't look after {} now", run, e);
+      backlog.schedule(run, RETRY);
+    }
+  }
+
+  /** Compares the disk with the records. The catalog's load from this is the same at any size. */
+  private void patrol() throws IOException, InterruptedException {
+    List<String> names = disk.runs();
+    long now = catalog.clock().now();
+    for (RunEntry run : catalog.runs().readAll(names)) {
+      if (!run.exists() || retention.expire(run, now)) {
+        backlog.schedule(run.name(), Duration.ZERO);
+        continue;
+      }
+      RunRecord record = run.record();
+      backlog.sharedWith(run.name(), record.holders());
+      if (!record.holders().contains(peers.self().id())) {
+        backlog.schedule(run.name(), QUIET);
+      } else if (peers.live(record.holders()).size() < settings.copies()
+          || !disk.files(run.name()).contains(record.trace())) {
+        backlog.lacking(run.name(), settings.repairAfter());
+      }
+    }
+    long millis = Math.max(1000L * peers.all().size(), 10L * names.size());
+    Thread.sleep(
+        Math.min(Math.max(millis, SHORTEST_ROUND.toMillis()), settings.retention().toMillis() / 4));
+  }
+
+  /** The patrol sees only traces. This finds a missing report, or a superseded one, in time. */
+  private void sample() {
+    List<String> names = disk.runs();
+    if (!names.isEmpty()) {
+      backlog.schedule(names.get(ThreadLocalRandom.current().nextInt(names.size())), QUIET);
+    }
+  }
+
+  private void scrub() throws InterruptedException {
+    var names = new ArrayList<>(disk.runs());
+    Collections.shuffle(names);
+    for (String run : names) {
+      for (Blob file : disk.files(run)) {
+        disk.sound(run, file);
+        Thread.sleep(1 + 1000 * file.bytes() / SCRUB_BYTES_A_SECOND);
+      }
+    }
+  }
+}
