@@ -47,7 +47,7 @@ their events are their own. Scenes that don't fit a short run are left out, and 
 
 - Brute force agrees on all 32 queries of 150 short runs, with each planted thing seen both ways, on long two-process runs
   and on every shape (`GeneratorTest`).
-- The detector, written without sight of the generator, agreed on all 247,359 verdicts of about 7,700 runs of 2 to 81
+- The detector agreed on all 247,359 verdicts of about 7,700 runs of 2 to 81
   processes and up to 20,000 events, and on all 768 of 24 full-size runs: 20 seeds and the four extreme shapes, in a 768 MiB
   heap (`bench/planted-truth`).
 
