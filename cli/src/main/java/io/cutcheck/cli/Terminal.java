@@ -1,5 +1,6 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.check.Certification;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
@@ -68,7 +69,8 @@ final class Terminal implements Results.Sink {
     String name = Text.padded(Text.printable(verdict.name()), nameWidth);
     String status = verdict.status().word();
     String expected = verdict.isUnexpected() ? ", expected " + verdict.expect().word() : "";
-    String method = verdict.outcome().method();
+    String method =
+        verdict.outcome().method() + Certification.in(verdict).map(words -> "; " + Text.printable(words)).orElse("");
     String how = method.isEmpty() ? "" : colors.faint("  (" + method + ")");
     out.println("  " + mark + "  " + name + "  " + status + expected + how);
     VerdictText.of(verdict, excerpts).forEach(line -> print(8, line));
