@@ -62,7 +62,8 @@ class ForgedProofsTest {
       Subject subject = Subject.of(RandomRuns.tiny(seed));
       Checker checker = new Checker(subject.trace());
       List<String> queries = queries(subject, seed);
-      List<Subject> neighbours = IntStream.range(0, 3).mapToObj(_ -> Subject.of(oneEventChanged(subject.run()))).toList();
+      List<Subject> neighbours =
+          IntStream.range(0, 3).mapToObj(_ -> Subject.of(oneEventChanged(subject.run()))).toList();
       for (String text : queries) {
         Verdict verdict = checker.check(Question.adHoc(text), WITH_PROOFS);
         assertThat(subject.verifier().verify(verdict, true).level())
@@ -90,7 +91,10 @@ class ForgedProofsTest {
     }
     for (String sum : SUMS) {
       int peak = -20;
-      while (new Checker(subject.trace()).check(Question.adHoc("possibly " + sum + " > " + peak), CheckOptions.DEFAULT).outcome() instanceof Outcome.Held) {
+      while (new Checker(subject.trace())
+              .check(Question.adHoc("possibly " + sum + " > " + peak), CheckOptions.DEFAULT)
+              .outcome()
+          instanceof Outcome.Held) {
         peak++;
       }
       queries.add("possibly " + sum + " > " + peak);
@@ -100,13 +104,18 @@ class ForgedProofsTest {
 
   private void move(String how, Verdict verdict, Proof proof, String text, Subject to) {
     Query query = Queries.parse(text);
-    if (!Verifier.needsProof(query, verdict.status()) || to.truth().status(query) == verdict.status()) {
+    if (!Verifier.needsProof(query, verdict.status())
+        || to.truth().status(query) == verdict.status()) {
       return;
     }
     Outcome outcome = verdict.outcome();
     if (outcome instanceof Outcome.Held) {
       // A good forger finds a new witness, so that only the proof can be at fault.
-      int[] cut = to.truth().cuts().stream().filter(it -> to.truth().isTrue(query, it)).findFirst().orElse(null);
+      int[] cut =
+          to.truth().cuts().stream()
+              .filter(it -> to.truth().isTrue(query, it))
+              .findFirst()
+              .orElse(null);
       if (cut == null) {
         return;
       }
@@ -114,7 +123,14 @@ class ForgedProofsTest {
     }
     for (int alterations = 0; alterations < 8; alterations++) {
       Verdict forged =
-          new Verdict("q", text, verdict.expect(), outcome, List.of(), Map.of(Verifier.PROOF, proof), Map.of());
+          new Verdict(
+              "q",
+              text,
+              verdict.expect(),
+              outcome,
+              List.of(),
+              Map.of(Verifier.PROOF, proof),
+              Map.of());
       assertThat(to.verifier().verify(forged, true).level())
           .as(() -> forged.toJson() + " on " + to.run())
           .isEqualTo(Finding.Level.REFUSED);
@@ -126,10 +142,14 @@ class ForgedProofsTest {
 
   private Proof altered(Proof proof, boolean definitely, int events) {
     if (definitely) {
-      Gate gate = proof.gates().isEmpty() ? new Gate(List.of(), List.of()) : proof.gates().getFirst();
+      Gate gate =
+          proof.gates().isEmpty() ? new Gate(List.of(), List.of()) : proof.gates().getFirst();
       return Proof.byGate(new Gate(altered(gate.after(), events), altered(gate.before(), events)));
     }
-    Flow flow = proof.flows().isEmpty() ? new Flow(new int[0], new int[0], new long[0]) : proof.flows().getFirst();
+    Flow flow =
+        proof.flows().isEmpty()
+            ? new Flow(new int[0], new int[0], new long[0])
+            : proof.flows().getFirst();
     int arcs = flow.arcs() + 1;
     int[] from = IntStream.concat(IntStream.of(flow.from()), random.ints(1, 0, events)).toArray();
     int[] to = IntStream.concat(IntStream.of(flow.to()), random.ints(1, 0, events)).toArray();
@@ -161,7 +181,10 @@ class ForgedProofsTest {
     List<String> moved = new ArrayList<>();
     for (MatchResult number : THRESHOLD.matcher(text).results().toList()) {
       for (int step : new int[] {-1, 1}) {
-        moved.add(text.substring(0, number.start()) + (Long.parseLong(number.group()) + step) + text.substring(number.end()));
+        moved.add(
+            text.substring(0, number.start())
+                + (Long.parseLong(number.group()) + step)
+                + text.substring(number.end()));
       }
     }
     return moved;
@@ -170,10 +193,12 @@ class ForgedProofsTest {
   /** One event loses its receives, or has other values. */
   private RandomRun oneEventChanged(RandomRun run) {
     Map<String, String> logs = new TreeMap<>(run.logs());
-    List<String> files = logs.keySet().stream().filter(file -> logs.get(file).contains("seq")).toList();
+    List<String> files =
+        logs.keySet().stream().filter(file -> logs.get(file).contains("seq")).toList();
     String file = files.get(random.nextInt(files.size()));
     List<String> lines = new ArrayList<>(logs.get(file).lines().toList());
-    int[] events = IntStream.range(0, lines.size()).filter(i -> lines.get(i).contains("seq")).toArray();
+    int[] events =
+        IntStream.range(0, lines.size()).filter(i -> lines.get(i).contains("seq")).toArray();
     int index = events[random.nextInt(events.length)];
     String line = lines.get(index);
     lines.set(

@@ -28,7 +28,8 @@ public final class PlantedBugs extends ClassLoader {
   private static final String DETECT = "io.cutcheck.detect.";
   private static final Set<Opcode> OF_TWO =
       EnumSet.of(Opcode.IF_ICMPLT, Opcode.IF_ICMPLE, Opcode.IF_ICMPGT, Opcode.IF_ICMPGE);
-  private static final Set<Opcode> OF_SIGN = EnumSet.of(Opcode.IFLT, Opcode.IFLE, Opcode.IFGT, Opcode.IFGE);
+  private static final Set<Opcode> OF_SIGN =
+      EnumSet.of(Opcode.IFLT, Opcode.IFLE, Opcode.IFGT, Opcode.IFGE);
   private static final Set<Opcode> OF_TRUTH = EnumSet.of(Opcode.IFEQ, Opcode.IFNE);
 
   /** A bug may loop for ever, or fill the heap; no right answer here takes this many branches. */
@@ -45,7 +46,9 @@ public final class PlantedBugs extends ClassLoader {
     super(PlantedBugs.class.getClassLoader());
   }
 
-  /** Starts a trial with a bug at this branch, and returns the set of branches that it will reach. */
+  /**
+   * Starts a trial with a bug at this branch, and returns the set of branches that it will reach.
+   */
   static BitSet plant(int branch) {
     planted = branch;
     branchesLeft = branch == NONE ? Integer.MAX_VALUE : MAX_BRANCHES;
@@ -72,7 +75,8 @@ public final class PlantedBugs extends ClassLoader {
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
     boolean copied =
-        name.startsWith(DETECT) || name.startsWith("io.cutcheck.check.") && !name.equals(getClass().getName());
+        name.startsWith(DETECT)
+            || name.startsWith("io.cutcheck.check.") && !name.equals(getClass().getName());
     if (!copied) {
       return super.loadClass(name, resolve);
     }
@@ -85,12 +89,15 @@ public final class PlantedBugs extends ClassLoader {
     try (InputStream in = getParent().getResourceAsStream(name.replace('.', '/') + ".class")) {
       byte[] code = in.readAllBytes();
       if (name.startsWith(DETECT)) {
-        var hierarchy = ClassHierarchyResolver.defaultResolver().orElse(ClassHierarchyResolver.ofResourceParsing(getParent()));
+        var hierarchy =
+            ClassHierarchyResolver.defaultResolver()
+                .orElse(ClassHierarchyResolver.ofResourceParsing(getParent()));
         ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
         code =
             files.transformClass(
                 files.parse(code),
-                ClassTransform.transformingMethodBodies((out, element) -> instrument(name, out, element)));
+                ClassTransform.transformingMethodBodies(
+                    (out, element) -> instrument(name, out, element)));
       }
       return defineClass(name, code, 0, code.length);
     } catch (IOException e) {

@@ -70,7 +70,8 @@ final class Terminal implements Results.Sink {
     String status = verdict.status().word();
     String expected = verdict.isUnexpected() ? ", expected " + verdict.expect().word() : "";
     String method =
-        verdict.outcome().method() + Certification.in(verdict).map(words -> "; " + Text.printable(words)).orElse("");
+        verdict.outcome().method()
+            + Certification.in(verdict).map(words -> "; " + Text.printable(words)).orElse("");
     String how = method.isEmpty() ? "" : colors.faint("  (" + method + ")");
     out.println("  " + mark + "  " + name + "  " + status + expected + how);
     VerdictText.of(verdict, excerpts).forEach(line -> print(8, line));
