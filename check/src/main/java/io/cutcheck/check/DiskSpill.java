@@ -31,6 +31,10 @@ public record DiskSpill(Path folder, long memoryBytes, long reserveBytes) implem
     return new DiskSpill(folder, 1 << 24, 1 << 28);
   }
 
+  public DiskSpill leaving(long freeBytes) {
+    return new DiskSpill(folder, memoryBytes, freeBytes);
+  }
+
   @Override
   public Shelf open() {
     return new FileShelf();
