@@ -8,6 +8,7 @@ import io.cutcheck.cluster.coordination.CoordinationFlags;
 import io.cutcheck.cluster.coordination.CoordinationOptions;
 import io.cutcheck.cluster.jobs.CrashPoint;
 import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -89,6 +90,18 @@ final class NodeCommand implements Callable<Integer> {
       description = "Have the independent checker confirm every verdict, not just witnesses.")
   private boolean certify = CheckOptions.DEFAULT.certify();
 
+  @Option(
+      names = "--checkpoint-every",
+      paramLabel = "TIME",
+      defaultValue = "5s",
+      converter = Time.class,
+      description = "How much of a long search a crash may cost" + DEFAULT)
+  private Duration checkpointEvery;
+
+  /** For fault tests. */
+  @Option(names = "--unit-traps", hidden = true)
+  private Optional<Path> traps = Optional.empty();
+
   @Mixin private LimitOptions limits;
 
   /** Reads {@code 90s}, {@code 30m}, {@code 12h} or {@code 14d}. */
@@ -134,7 +147,8 @@ final class NodeCommand implements Callable<Integer> {
           place,
           new StoreSettings(copies, retention, repairAfter, reserveMib << 20),
           new Jobs.Settings(
-              cores, memoryMib << 20, limits.limits(), CheckOptions.DEFAULT.withCertify(certify)));
+              cores, memoryMib << 20, limits.limits(), CheckOptions.DEFAULT.withCertify(certify)),
+          new SearchSettings(checkpointEvery, traps));
     } catch (IllegalArgumentException e) {
       throw new UsageError("cutcheck: " + e.getMessage());
     }

@@ -11,10 +11,12 @@ import io.cutcheck.cluster.http.NodeStatus;
 import io.cutcheck.cluster.http.PeerRoutes;
 import io.cutcheck.cluster.http.Routes;
 import io.cutcheck.cluster.http.RunRoutes;
+import io.cutcheck.cluster.http.SearchRoutes;
 import io.cutcheck.cluster.http.SuiteRoutes;
 import io.cutcheck.cluster.jobs.Jobs;
 import io.cutcheck.cluster.peer.Chores;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.search.Searches;
 import io.cutcheck.cluster.store.Store;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -74,6 +76,8 @@ public final class Node implements AutoCloseable {
     new CheckRoutes(lookup, jobs.orders(), jobs.reports()).addTo(routes);
     new BatchRoutes(lookup, jobs.orders()).addTo(routes);
     new PeerRoutes(store, jobs).addTo(routes);
+    var searches = new Searches(settings.search(), catalog, peers, store.scratch(), jobs, chores);
+    new SearchRoutes(searches).addTo(routes);
     int copies = settings.store().copies();
     new ClusterRoutes(catalog, peers, copies, this::ready, this::status, metrics).addTo(routes);
   }

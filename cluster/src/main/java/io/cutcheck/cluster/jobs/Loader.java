@@ -53,7 +53,7 @@ public final class Loader {
     return BASE_BYTES + traceBytes + CHECKING_BYTES_AN_EVENT * events;
   }
 
-  static long memoryToCheck(RunRecord run) {
+  public static long memoryToCheck(RunRecord run) {
     return memoryToCheck(run.memoryBytes(), run.events());
   }
 

@@ -131,7 +131,8 @@ final class Helpers {
     }
     try {
       byte[] unit = Parcel.wrap(taken.get().unit());
-      byte[] outcome = peers.call(peer, path, unit, SILENCE, in -> in.readNBytes(Parcel.MOST_BYTES));
+      byte[] outcome =
+          peers.call(peer, path, unit, SILENCE, in -> in.readNBytes(Parcel.MOST_BYTES));
       board.finish(taken.get(), Parcel.unwrap(outcome));
       return true;
     } catch (IOException e) {

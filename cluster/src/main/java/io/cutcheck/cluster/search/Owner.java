@@ -39,6 +39,7 @@ final class Owner implements Crew {
   private final long startedAtNanos = System.nanoTime();
   private long savedAtNanos = startedAtNanos;
   private long roundAtNanos = startedAtNanos;
+  private long shownAtNanos = startedAtNanos;
   private boolean submitted;
   private boolean spread;
 
@@ -85,13 +86,12 @@ final class Owner implements Crew {
 
   @Override
   public void passed(Supplier<Progress> progress, Supplier<Optional<Checkpoint>> checkpoint) {
-    if (Thread.interrupted()) {
-      throw cancelled();
-    }
-    if (spreadWhenDue()) {
+    spreadWhenDue();
+    long now = System.nanoTime();
+    if (now - shownAtNanos >= ROUND_NANOS) {
+      shownAtNanos = now;
       assignment.progress().accept(inWords(progress.get()));
     }
-    long now = System.nanoTime();
     if (now - savedAtNanos >= settings.checkpointEvery().toNanos() && !saving.getAndSet(true)) {
       savedAtNanos = now;
       Optional<Checkpoint> state = checkpoint.get();
@@ -128,11 +128,10 @@ final class Owner implements Crew {
     }
   }
 
-  /** Returns whether a new round has begun. */
-  private boolean spreadWhenDue() {
+  private void spreadWhenDue() {
     long now = System.nanoTime();
     if (now - roundAtNanos < ROUND_NANOS) {
-      return false;
+      return;
     }
     roundAtNanos = now;
     if (submitted && !spread) {
@@ -145,7 +144,6 @@ final class Owner implements Crew {
     if (submitted && now - startedAtNanos >= alone) {
       helpers.invite();
     }
-    return true;
   }
 
   private Void runAll() throws InterruptedException {

@@ -8,7 +8,4 @@ import java.util.Optional;
  * @param checkpointEvery how much of a search the death of its owner may cost
  * @param traps for fault tests: see {@link Traps}
  */
-public record SearchSettings(Duration checkpointEvery, Optional<Path> traps) {
-  public static final SearchSettings DEFAULT =
-      new SearchSettings(Duration.ofSeconds(5), Optional.empty());
-}
+public record SearchSettings(Duration checkpointEvery, Optional<Path> traps) {}

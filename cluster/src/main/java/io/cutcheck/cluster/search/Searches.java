@@ -20,7 +20,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This node's share of searching: it owns its jobs' searches, and helps with one other at a time. */
+/**
+ * This node's share of searching: it owns its jobs' searches, and helps with one other at a time.
+ */
 public final class Searches {
   /** The longest unit that a peer may send. */
   public static final int MOST_UNIT_BYTES = Parcel.MOST_BYTES;

@@ -23,7 +23,8 @@ import java.util.concurrent.TimeoutException;
 /**
  * This node's help with another's search. It asks the question itself, up to the point where the
  * search would hire its crew, and then runs the owner's units on threads of the lowest priority. It
- * ends when the owner falls silent, and as soon as any other work has to wait for room on this node.
+ * ends when the owner falls silent, and as soon as any other work has to wait for room on this
+ * node.
  */
 final class Shift {
   private static final int MOST_QUEUED = 128;
@@ -64,7 +65,8 @@ final class Shift {
   /** Returns when the shift is over: false if this node can't rebuild the owner's search. */
   boolean work(Trace trace) {
     try {
-      new Checker(trace).check(invitation.question(), CheckOptions.DEFAULT.withWorkers(this::serve));
+      new Checker(trace)
+          .check(invitation.question(), CheckOptions.DEFAULT.withWorkers(this::serve));
       return false;
     } catch (CancellationException served) {
       return task != null;

@@ -11,7 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets a fault test catch the node that holds a certain unit. The test puts a file, named by the
- * unit's hash, in the folder. The first node to take that unit says so, and waits before it runs it.
+ * unit's hash, in the folder. The first node to take that unit says so, and waits before it runs
+ * it.
  */
 record Traps(Optional<Path> folder) {
   private static final Duration WAIT = Duration.ofSeconds(3);

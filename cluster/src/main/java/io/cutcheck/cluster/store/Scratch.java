@@ -43,6 +43,10 @@ public final class Scratch {
     return folder;
   }
 
+  public long reserveBytes() {
+    return reserveBytes;
+  }
+
   /** Room for new runs. */
   public long freeBytes() {
     try {

@@ -7,6 +7,7 @@ import io.cutcheck.detect.search.ledger.Ledger;
 import io.cutcheck.detect.search.ledger.Outcome;
 import io.cutcheck.detect.search.ledger.Unit;
 import io.cutcheck.detect.search.space.Space;
+import io.cutcheck.detect.search.walk.Interrupts;
 import java.nio.BufferUnderflowException;
 import java.util.ArrayDeque;
 import java.util.Optional;
@@ -54,6 +55,7 @@ final class BoxSearch implements Workers.Task {
     long unsubmitted = 0;
     Optional<Ledger.Result> result = ledger.book(budget);
     while (result.isEmpty()) {
+      Interrupts.check();
       crew.passed(this::progress, this::checkpoint);
       for (Unit unit : ledger.openFrom(unsubmitted)) {
         byte[] bytes = unit.toBytes();

@@ -8,6 +8,7 @@ import io.cutcheck.detect.search.Workers;
 import io.cutcheck.detect.search.ledger.Wire;
 import io.cutcheck.detect.search.program.Leanings;
 import io.cutcheck.detect.search.program.Program;
+import io.cutcheck.detect.search.walk.Interrupts;
 import io.cutcheck.detect.search.walk.Schedules;
 import io.cutcheck.detect.search.walk.Stepper;
 import io.cutcheck.query.Schedule;
@@ -80,7 +81,6 @@ public final class Levels implements Workers.Task {
       checkpoint.ifPresentOrElse(this::resume, this::start);
       frontiers.advance();
       while (level < last && frontiers.bytes() > 0) {
-        crew.passed(this::progress, this::checkpoint);
         if (!expand(crew)) {
           crew.suspend(this::checkpoint);
           return Optional.of(new OutOfBudget(level, last, cuts));
@@ -112,6 +112,8 @@ public final class Levels implements Workers.Task {
     long spent = steps;
     long seen = cuts;
     for (int part = 0, next = 0; part < parts; part++) {
+      Interrupts.check();
+      crew.passed(this::progress, this::checkpoint);
       for (; next < Math.min(parts, part + MAX_UNITS_AT_ONCE); next++) {
         byte[] unit = Expansion.unit(next, frontiers.block(frontiers.newest(), next));
         running.add(parts == 1 ? () -> run(unit) : crew.submit(unit));

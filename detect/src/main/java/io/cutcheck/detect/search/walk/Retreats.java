@@ -57,6 +57,7 @@ public final class Retreats {
     int furthest = -1;
     int failures = 0;
     while (stepped.size() < length && steps + walker.work() < budget) {
+      Interrupts.check();
       int mark = walker.mark();
       int lane = stepped.size() <= furthest ? stepAway() : stepEarliest();
       if (lane >= 0) {
