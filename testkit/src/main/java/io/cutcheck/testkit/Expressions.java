@@ -43,7 +43,7 @@ final class Expressions {
                 () -> "(%s %s %s)".formatted(text(less), dice.of("==", "!="), text(less)),
                 () -> "(%s if %s else %s)".formatted(truth(less), truth(less), truth(0)),
                 () -> "(%s %s [%d, %d])".formatted(number(less), membership(), small(), small()),
-                () -> "(%s %s [\"idle\", \"n1\", \"pay\"])".formatted(text(less), membership()),
+                () -> among(text(less)),
                 () -> dice.of("true", "false")));
   }
 
@@ -70,6 +70,13 @@ final class Expressions {
                     "%s(%s, %s, %d)"
                         .formatted(dice.of("min", "max"), number(less), number(0), small()),
                 () -> "(%s if %s else %d)".formatted(number(less), truth(less), small())));
+  }
+
+  /** A process's name may only be compared with literals that name a process. */
+  private String among(String text) {
+    boolean name = text.contains("name(") || text.contains("src(") || text.contains("dst(");
+    String list = name ? "[\"n1\"]" : "[\"idle\", \"n1\", \"pay\"]";
+    return "(%s %s %s)".formatted(text, membership(), list);
   }
 
   private String text(int depth) {
