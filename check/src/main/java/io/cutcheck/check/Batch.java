@@ -56,6 +56,9 @@ public record Batch(Suite suite, CheckOptions options, Limits limits, int thread
         while (started.size() >= 2 * threads || bytes > heap - reserved(started)) {
           deliverFirst(started, shared, pool, listener);
         }
+        if (started.isEmpty() && Boolean.getBoolean("gc")) {
+          System.gc();
+        }
         started.add(new Job(run, bytes, pool.submit(() -> checkOne(run, listener))));
       }
       while (!started.isEmpty()) {
