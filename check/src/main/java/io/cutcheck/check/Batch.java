@@ -29,6 +29,8 @@ public record Batch(Suite suite, CheckOptions options, Limits limits, int thread
   /** Deciding takes about as much memory again as reading does; the rest is the collector's. */
   private static final int MEMORY_PER_READ = 3;
 
+  private static final long GARBAGE_WORTH_COLLECTING = 128L << 20;
+
   /** Hears of each run once, in order, on the caller's thread. */
   public interface Listener {
     /** What is being worked on. Any thread may call this. */
@@ -56,8 +58,8 @@ public record Batch(Suite suite, CheckOptions options, Limits limits, int thread
         while (started.size() >= 2 * threads || bytes > heap - reserved(started)) {
           deliverFirst(started, shared, pool, listener);
         }
-        if (started.isEmpty() && Boolean.getBoolean("gc")) {
-          System.gc();
+        if (started.isEmpty()) {
+          collectGarbage();
         }
         started.add(new Job(run, bytes, pool.submit(() -> checkOne(run, listener))));
       }
@@ -66,6 +68,17 @@ public record Batch(Suite suite, CheckOptions options, Limits limits, int thread
       }
     } finally {
       pool.shutdownNow();
+    }
+  }
+
+  /**
+   * Between runs nothing is alive, so a full collection is nearly free. Left to itself the
+   * collector would rather grow the heap, to twice what any one run needs.
+   */
+  private static void collectGarbage() {
+    Runtime runtime = Runtime.getRuntime();
+    if (runtime.totalMemory() - runtime.freeMemory() > GARBAGE_WORTH_COLLECTING) {
+      System.gc();
     }
   }
 
