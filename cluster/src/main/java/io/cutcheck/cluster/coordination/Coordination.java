@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.coordination;
 
+import io.cutcheck.cluster.keeper.Enrolment;
 import io.cutcheck.cluster.keeper.Keeper;
 import io.cutcheck.cluster.keeper.KeeperOptions;
 import java.io.IOException;
@@ -27,15 +28,13 @@ public final class Coordination implements AutoCloseable {
   private Coordination(CoordinationOptions options, Optional<Keeper> keeper) {
     this.keeper = keeper;
     curator =
-        CuratorFrameworkFactory.builder()
-            .connectString(options.ensemble())
-            .zkClientConfig(clientConfig(options))
+        client(options)
+            .zookeeperFactory(
+                (ensemble, timeout, watcher, _) ->
+                    new Session(ensemble, timeout, watcher, clientConfig(options)))
             .namespace(NAMESPACE)
             .defaultData(new byte[0])
             .dontUseContainerParents()
-            .sessionTimeoutMs((int) options.sessionTimeout().toMillis())
-            .connectionTimeoutMs((int) CONNECTION_WAIT.toMillis())
-            .retryPolicy(new ExponentialBackoffRetry(100, 2))
             .build();
     Member self = new Member(options.id(), 0, options.url(), options.zone(), keeper.isPresent());
     roll = new Roll(curator, members, self);
@@ -44,7 +43,7 @@ public final class Coordination implements AutoCloseable {
         options
             .keeper()
             .flatMap(KeeperOptions::enrolment)
-            .map(enrolment -> Thread.startVirtualThread(() -> enrolment.carryOut(curator)));
+            .map(enrolment -> Thread.startVirtualThread(() -> enrol(enrolment, options)));
   }
 
   /** Returns at once, without waiting for the other nodes. */
@@ -79,6 +78,22 @@ public final class Coordination implements AutoCloseable {
 
   public Members members() {
     return members;
+  }
+
+  /** Reconfiguring takes ZooKeeper's administrative client, which Curator makes by default. */
+  private static void enrol(Enrolment enrolment, CoordinationOptions options) {
+    try (CuratorFramework admin = client(options).zkClientConfig(clientConfig(options)).build()) {
+      admin.start();
+      enrolment.carryOut(admin);
+    }
+  }
+
+  private static CuratorFrameworkFactory.Builder client(CoordinationOptions options) {
+    return CuratorFrameworkFactory.builder()
+        .connectString(options.ensemble())
+        .sessionTimeoutMs((int) options.sessionTimeout().toMillis())
+        .connectionTimeoutMs((int) CONNECTION_WAIT.toMillis())
+        .retryPolicy(new ExponentialBackoffRetry(100, 2));
   }
 
   private static ZKClientConfig clientConfig(CoordinationOptions options) {

@@ -22,10 +22,14 @@ import org.apache.zookeeper.txn.TxnHeader;
  * before it. This also knows the last synced zxid, and reports every failure of the disk.
  */
 final class CheckedLog extends FileTxnSnapLog {
+  /** Before an election each keeper reads its newest log from the start, so logs are kept short. */
+  private static final int TRANSACTIONS_A_LOG = 5_000;
+
   private final Consumer<Exception> onFailure;
   private volatile long synced;
   private long appended;
   private boolean startsFile = true;
+  private int inFile;
   private volatile long holeBefore;
 
   CheckedLog(Path folder, Consumer<Exception> onFailure) throws IOException {
@@ -91,6 +95,7 @@ final class CheckedLog extends FileTxnSnapLog {
     boolean logged = reporting(() -> super.append(request));
     if (logged) {
       appended = request.getHdr().getZxid();
+      inFile++;
     }
     return logged;
   }
@@ -98,6 +103,7 @@ final class CheckedLog extends FileTxnSnapLog {
   @Override
   public synchronized void rollLog() throws IOException {
     startsFile = true;
+    inFile = 0;
     reporting(
         () -> {
           super.rollLog();
@@ -116,6 +122,9 @@ final class CheckedLog extends FileTxnSnapLog {
           }
           return synced = Math.max(synced, appended);
         });
+    if (inFile >= TRANSACTIONS_A_LOG) {
+      rollLog();
+    }
   }
 
   /** A snapshot is synced only when it came from the leader, and then it replaces everything. */

@@ -1,9 +1,13 @@
 package io.cutcheck.cluster.keeper;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.apache.zookeeper.server.quorum.flexible.QuorumVerifier;
@@ -85,6 +89,22 @@ final class Peer extends QuorumPeer {
       comparison = again;
     }
     return false;
+  }
+
+  /**
+   * A new leader would first write a snapshot, and with a full catalog all would wait seconds for
+   * it. Its logs hold the same, and the regular snapshots are written by another thread.
+   */
+  @Override
+  protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
+    return new Leader(
+        this,
+        new LeaderZooKeeperServer(log, this, disk.database()) {
+          @Override
+          public File takeSnapshot() throws IOException {
+            return Thread.currentThread() == Peer.this ? null : super.takeSnapshot();
+          }
+        });
   }
 
   @Override
