@@ -100,21 +100,18 @@ final class Examination {
   }
 
   private Finding unavoidable() {
-    if (!proof.gates().isEmpty()) {
-      Term term = term();
-      return proof.gates().stream()
-          .flatMap(gate -> rules.gateFault(term, gate).stream())
-          .findFirst()
-          .map(Finding::refused)
-          .orElse(Finding.inFull("every schedule passes its gate"));
+    Optional<String> fault =
+        proof.gates().stream().flatMap(gate -> rules.gateFault(gate).stream()).findFirst();
+    if (fault.isPresent()) {
+      return Finding.refused(fault.get());
     }
-    return isTrueAtAnEnd() || rules.isUnavoidable(term())
+    return isTrueAtAnEnd() || rules.isUnavoidable(term(), proof.gates())
         ? Finding.inFull("every schedule passes a true cut")
         : Finding.refused("the verdict is false: a schedule avoids the predicate");
   }
 
   private Finding avoidable() {
-    return isTrueAtAnEnd() || rules.isUnavoidable(term())
+    return isTrueAtAnEnd() || rules.isUnavoidable(term(), List.of())
         ? Finding.refused("the verdict is false: every schedule passes a true cut")
         : Finding.inFull("the checker found a schedule that avoids it");
   }

@@ -30,6 +30,17 @@ class AgainstBruteForceTest {
   private static final int RUNS = Integer.getInteger("runs", 250);
   private static final int QUERIES = 40;
 
+  /** Some move by single steps, and some jump. */
+  private static final List<String> QUANTITIES =
+      List.of(
+          "max(p.up for p in procs)",
+          "min(p.up for p in procs)",
+          "max(p.x for p in procs)",
+          "min(p.x for p in procs)",
+          "count(p.a for p in procs)",
+          "sum(p.x for p in procs)",
+          "count(true for m in inflight)");
+
   @TempDir Path scratch;
 
   private interface Check {
@@ -129,6 +140,10 @@ class AgainstBruteForceTest {
       RandomQueries queries = new RandomQueries(seed);
       Random random = new Random(seed);
       QueryClass[] classes = QueryClass.values();
+      for (String quantity : QUANTITIES) {
+        String text = "definitely " + quantity + " == " + random.nextInt(-1, 5);
+        check.on(subject, Queries.parse(text), random);
+      }
       for (int i = 0; i < QUERIES; i++) {
         check.on(
             subject,

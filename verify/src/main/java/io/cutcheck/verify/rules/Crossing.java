@@ -2,42 +2,78 @@ package io.cutcheck.verify.rules;
 
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.Effort;
+import io.cutcheck.verify.term.Logic;
 import io.cutcheck.verify.term.Term;
+import io.cutcheck.verify.term.Term.Local;
 import io.cutcheck.verify.term.Term.Threshold;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * The intermediate value rule (Mittal and Garg 2001): a sum that starts below a band and ends above
- * it enters it in every schedule, if no event raises it by more than the band is wide.
+ * The intermediate value rule (Mittal and Garg 2001). A quantity that moves in small steps can't
+ * get as far as a band without entering it, so "in the band" may be weakened to "as far as the
+ * band".
  */
 final class Crossing {
   private Crossing() {}
 
-  /** Whether the term is a band, as two opposite inequalities, that every schedule enters. */
-  static boolean isForced(Term term, Run run, Effort effort) {
-    if (term.conjuncts() instanceof List<Term> sides
-        && sides.size() == 2
-        && sides.getFirst() instanceof Threshold first
-        && sides.getLast() instanceof Threshold second
-        && Inequality.of(first).isLinear()
-        && Inequality.of(second).isLinear()) {
-      Inequality.Weights a = Inequality.of(first).weigh(run, effort);
-      Inequality.Weights b = Inequality.of(second).weigh(run, effort);
-      return crosses(a, b) || crosses(b, a);
+  /** A weaker term, such that the given one is true wherever a schedule first meets that. */
+  static Optional<Term> goal(Term term, Run run, Effort effort) {
+    List<Term> others = term.conjuncts().stream().filter(it -> !(it instanceof Local)).toList();
+    if (term.conjuncts().size() == 2 && others.size() == 2) {
+      return ofSum(others.getFirst(), others.getLast(), run, effort)
+          .or(() -> ofSum(others.getLast(), others.getFirst(), run, effort));
     }
-    return false;
+    if (others.size() == 1
+        && term.conjuncts().size() > 1
+        && others.getFirst().disjuncts().stream().allMatch(Local.class::isInstance)) {
+      return ofExtreme(locals(term.conjuncts()), others.getFirst(), effort);
+    }
+    return Optional.empty();
   }
 
-  private static boolean crosses(Inequality.Weights floor, Inequality.Weights ceiling) {
-    long width = Math.incrementExact(Math.addExact(floor.base(), ceiling.base()));
-    long total = 0;
-    for (int event = 0; event < floor.ofEvent().length; event++) {
-      long step = floor.ofEvent()[event];
-      if (step > width || step != Math.negateExact(ceiling.ofEvent()[event])) {
-        return false;
-      }
-      total = Math.addExact(total, step);
+  /** The sum starts below the floor, and no event raises it by more than the band is wide. */
+  private static Optional<Term> ofSum(Term floor, Term ceiling, Run run, Effort effort) {
+    if (!(floor instanceof Threshold a && Inequality.of(a).isLinear())
+        || !(ceiling instanceof Threshold b && Inequality.of(b).isLinear())) {
+      return Optional.empty();
     }
-    return floor.base() < 0 && Math.addExact(floor.base(), total) >= 0;
+    Inequality.Weights above = Inequality.of(a).weigh(run, effort);
+    Inequality.Weights below = Inequality.of(b).weigh(run, effort);
+    long width = Math.incrementExact(Math.addExact(above.base(), below.base()));
+    for (int event = 0; event < above.ofEvent().length; event++) {
+      long step = above.ofEvent()[event];
+      if (step > width || step != Math.negateExact(below.ofEvent()[event])) {
+        return Optional.empty();
+      }
+    }
+    return above.base() < 0 ? Optional.of(floor) : Optional.empty();
+  }
+
+  /**
+   * A minimum or maximum equals a value when all processes are on one side of it, and some process
+   * is on the other side too. In small steps, a process enters and leaves the first side at that
+   * value.
+   */
+  private static Optional<Term> ofExtreme(List<Local> all, Term some, Effort effort) {
+    boolean startsInside = all.stream().allMatch(side -> side.isTrueAt(0));
+    List<Local> otherSides = locals(some.disjuncts());
+    for (Local side : all) {
+      effort.spend(otherSides.size() + 10L * (side.last() - side.first()));
+      Optional<Local> other =
+          otherSides.stream().filter(it -> it.process() == side.process()).findAny();
+      for (int piece = side.first() + 1; piece <= side.last(); piece++) {
+        // The state just before it leaves, or just after it enters.
+        int edge = side.states()[piece] - (startsInside ? 1 : 0);
+        if (side.isTrueAt(edge) && other.filter(it -> it.isTrueAt(edge)).isEmpty()) {
+          return Optional.empty();
+        }
+      }
+    }
+    return Optional.of(startsInside ? some : new Logic(effort).extreme(false, List.copyOf(all)));
+  }
+
+  private static List<Local> locals(List<Term> terms) {
+    return terms.stream().filter(Local.class::isInstance).map(Local.class::cast).toList();
   }
 }

@@ -7,6 +7,7 @@ import io.cutcheck.verify.term.Effort;
 import io.cutcheck.verify.term.Logic;
 import io.cutcheck.verify.term.Term;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -35,38 +36,48 @@ public final class Rules {
     return new Refutation(flows, effort).counterexample(term, Box.whole(order));
   }
 
-  /** Whether every schedule passes a cut at which the term is true, found without a gate. */
-  public boolean isUnavoidable(Term term) {
-    return term.disjuncts().stream()
-            .limit(MAX_BANDS)
-            .anyMatch(it -> Crossing.isForced(it, run, effort))
+  /** Whether every schedule passes a cut at which the term is true. The gates must be faultless. */
+  public boolean isUnavoidable(Term term, List<Gate> gates) {
+    List<Term> goals = new ArrayList<>();
+    term.disjuncts().stream()
+        .limit(MAX_BANDS)
+        .forEach(it -> Crossing.goal(it, run, effort).ifPresent(goals::add));
+    goals.add(term);
+    List<Box> passed = new ArrayList<>();
+    passed.add(new Box(order, run.fullCut(), run.fullCut()));
+    gates.forEach(gate -> passed.add(inside(gate)));
+    return passed.stream()
+            .anyMatch(box -> goals.stream().anyMatch(goal -> isTrueThroughout(goal, box)))
         || !ScheduleSearch.canAvoid(term, order, effort);
   }
 
   /**
-   * Why the gate does not force the term, or nothing if it does. When each entry happens strictly
-   * before each exit, any schedule is inside the gate just after the last of the entries (Garg and
-   * Waldecker 1996).
+   * Why a schedule might miss the gate. When each entry happens strictly before each exit, any
+   * schedule is inside it just after the last of the entries (Garg and Waldecker 1996).
    */
-  public Optional<String> gateFault(Term term, Gate gate) {
+  public Optional<String> gateFault(Gate gate) {
     for (int exit : gate.before()) {
       int[] past = Box.whole(order).with(effort, exit).orElseThrow().lower();
       for (int entry : gate.after()) {
         if (entry == exit || !run.isIn(entry, past)) {
           return Optional.of(
-              "a schedule can miss the gate: %s need not come before %s"
+              "a schedule can miss the proof's gate: %s need not come before %s"
                   .formatted(run.describe(entry), run.describe(exit)));
         }
       }
     }
-    Box inside =
-        Box.whole(order)
-            .with(effort, new IntArrayList(gate.after()).toIntArray())
-            .flatMap(box -> box.without(effort, new IntArrayList(gate.before()).toIntArray()))
-            .orElseThrow();
-    Term untrue = new Logic(effort).not(inside.restrict(term, effort));
-    return new Refutation(flows, effort)
-        .counterexample(untrue, inside)
-        .map(cut -> "the predicate is false inside the gate, at " + run.describe(cut));
+    return Optional.empty();
+  }
+
+  private Box inside(Gate gate) {
+    return Box.whole(order)
+        .with(effort, new IntArrayList(gate.after()).toIntArray())
+        .flatMap(box -> box.without(effort, new IntArrayList(gate.before()).toIntArray()))
+        .orElseThrow();
+  }
+
+  private boolean isTrueThroughout(Term term, Box box) {
+    Term untrue = new Logic(effort).not(box.restrict(term, effort));
+    return new Refutation(flows, effort).counterexample(untrue, box).isEmpty();
   }
 }

@@ -78,9 +78,7 @@ final class Slice {
 
   boolean allows(int process, int state) {
     Term guard = guards.get(process);
-    return guard instanceof Local local
-        ? local.values()[local.pieceAt(state)] != 0
-        : guard == null || guard.min() != 0;
+    return guard instanceof Local local ? local.isTrueAt(state) : guard == null || guard.min() != 0;
   }
 
   Arrows arrows(boolean mirrored) {

@@ -59,7 +59,11 @@ public sealed interface Term {
           : new Local(process, states, values, first, last, min, max);
     }
 
-    public int pieceAt(int state) {
+    public boolean isTrueAt(int state) {
+      return values[pieceAt(state)] != 0;
+    }
+
+    int pieceAt(int state) {
       int found = Arrays.binarySearch(states, first + 1, last + 1, state);
       return found >= 0 ? found : -found - 2;
     }
