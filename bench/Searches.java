@@ -29,7 +29,7 @@ final class Searches {
     long budget = Long.getLong("budget", Search.DEFAULT_BUDGET);
     for (int index = 1; index < arguments.length; index++) {
       Query query = Queries.parse(arguments[index]);
-      Formula formula = Binder.bind(query.predicate(), trace, new Formulas());
+      Formula formula = new Binder(trace).bind(query.predicate(), new Formulas());
       boolean possibly = query.modality() == Modality.POSSIBLY;
       System.out.println(query.text());
       long start = System.nanoTime();

@@ -4,7 +4,7 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Something that a query can read of a message: a field, or else a part of its envelope. */
 record Attribute(String field, Expr.Envelope part) {
@@ -13,7 +13,9 @@ record Attribute(String field, Expr.Envelope part) {
     long[] values = new long[messages.length];
     Field column = field == null ? null : trace.fields().get(field);
     if (column == null || messages.length < column.size() / 32) {
-      Arrays.setAll(values, i -> valueOf(trace, messages[i]));
+      for (int i = 0; i < values.length; i++) {
+        values[i] = valueOf(trace, messages[i]);
+      }
       return values;
     }
     for (int i = 0, entry = 0; i < messages.length && entry < column.size(); ) {
@@ -24,6 +26,18 @@ record Attribute(String field, Expr.Envelope part) {
       entry += carrier <= message ? 1 : 0;
     }
     return values;
+  }
+
+  /** Those of the messages that have this value. */
+  int[] select(Trace trace, int[] messages, long value) {
+    long[] values = valuesOf(trace, messages);
+    IntArrayList selected = new IntArrayList();
+    for (int i = 0; i < messages.length; i++) {
+      if (values[i] == value) {
+        selected.add(messages[i]);
+      }
+    }
+    return selected.toIntArray();
   }
 
   long valueOf(Trace trace, int message) {

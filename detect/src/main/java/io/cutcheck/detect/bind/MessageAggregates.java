@@ -26,42 +26,41 @@ final class MessageAggregates {
 
   private record Weighed(MessageGroup group, long weight) {}
 
-  private final Binder binder;
-  private MessageGroup everything;
+  private final Translator translator;
 
-  MessageAggregates(Binder binder) {
-    this.binder = binder;
+  MessageAggregates(Translator translator) {
+    this.translator = translator;
   }
 
   Supplier<Formula> formula(Expr.Aggregate aggregate) {
     boolean all = aggregate.fold() == Expr.Fold.ALL;
     Members members = new Members(aggregate);
-    Supplier<Formula> filter = binder.filter(aggregate);
-    Supplier<Formula> body = binder.formula(aggregate.body());
-    binder.scope.leave();
+    Supplier<Formula> filter = translator.filter(aggregate);
+    Supplier<Formula> body = translator.formula(aggregate.body());
+    translator.scope.leave();
     return () -> {
       Map<Object, Alike<Formula>> byOutcome = new LinkedHashMap<>();
       members.forEach(
           group -> {
-            Formula outcome = binder.verdictOn(all, filter.get(), body);
+            Formula outcome = translator.verdictOn(all, filter.get(), body);
             if (!(outcome instanceof Formula.Truth(boolean value) && value == all)) {
               byOutcome.computeIfAbsent(keyOf(outcome), _ -> new Alike<>(outcome)).add(group);
             }
           });
       List<Formula> parts = new ArrayList<>();
       for (Alike<Formula> alike : byOutcome.values()) {
-        parts.add(binder.verdictOn(all, anyOf(alike), () -> alike.outcome));
+        parts.add(translator.verdictOn(all, anyOf(alike), () -> alike.outcome));
       }
-      return binder.formulas.join(all, parts);
+      return translator.formulas.join(all, parts);
     };
   }
 
   Supplier<Term> term(Expr.Aggregate aggregate) {
     boolean extreme = aggregate.fold() == Expr.Fold.MIN || aggregate.fold() == Expr.Fold.MAX;
     Members members = new Members(aggregate);
-    Supplier<Formula> filter = binder.filter(aggregate);
-    Supplier<Term> body = binder.term(aggregate.body());
-    binder.scope.leave();
+    Supplier<Formula> filter = translator.filter(aggregate);
+    Supplier<Term> body = translator.term(aggregate.body());
+    translator.scope.leave();
     return () -> {
       List<Weighed> fixed = new ArrayList<>();
       Map<Object, Alike<Term.Option>> byOutcome = new LinkedHashMap<>();
@@ -90,23 +89,23 @@ final class MessageAggregates {
   private Term extreme(boolean greatest, List<Alike<Term.Option>> outcomes) {
     List<Term.Option> options = new ArrayList<>();
     for (Alike<Term.Option> alike : outcomes) {
-      Formula guard = binder.formulas.and(anyOf(alike), alike.outcome.guard());
+      Formula guard = translator.formulas.and(anyOf(alike), alike.outcome.guard());
       options.add(new Term.Option(guard, alike.outcome.value()));
     }
-    return binder.terms.extreme(greatest, options);
+    return translator.terms.extreme(greatest, options);
   }
 
   private Term sum(List<Weighed> fixed, List<Alike<Term.Option>> varying) {
     List<Term.Addend> addends = new ArrayList<>(List.of(new Term.Addend(1, flight(fixed))));
     for (Alike<Term.Option> alike : varying) {
-      Term each = binder.terms.choice(alike.outcome.guard(), alike.outcome.value(), Terms.ZERO);
-      addends.add(new Term.Addend(1, binder.terms.product(flight(alike.groups), each)));
+      Term each = translator.terms.choice(alike.outcome.guard(), alike.outcome.value(), Terms.ZERO);
+      addends.add(new Term.Addend(1, translator.terms.product(flight(alike.groups), each)));
     }
-    return binder.terms.sum(0, addends);
+    return translator.terms.sum(0, addends);
   }
 
   private Formula anyOf(Alike<?> alike) {
-    return binder.formulas.compare(Relation.AT_LEAST, flight(alike.groups), 1);
+    return translator.formulas.compare(Relation.AT_LEAST, flight(alike.groups), 1);
   }
 
   private Term flight(List<Weighed> groups) {
@@ -115,7 +114,7 @@ final class MessageAggregates {
     if (size == 0) {
       return Terms.ZERO;
     }
-    binder.formulas.allowance().keep(12 + size * 3L / 2);
+    translator.formulas.allowance().keep(12 + size * 3L / 2);
     int[] messages = new int[size];
     long[] weights = new long[size];
     int at = 0;
@@ -168,7 +167,7 @@ final class MessageAggregates {
     private final List<Demand> demands = new ArrayList<>();
 
     Members(Expr.Aggregate aggregate) {
-      slot = binder.scope.enter(((Expr.Domain.InFlight) aggregate.domain()).name());
+      slot = translator.scope.enter(((Expr.Domain.InFlight) aggregate.domain()).name());
       aggregate.filter().ifPresent(this::findDemands);
       if (aggregate.fold() == Expr.Fold.ANY || aggregate.fold() == Expr.Fold.COUNT) {
         findDemands(aggregate.body());
@@ -203,20 +202,18 @@ final class MessageAggregates {
             default -> false;
           };
       if (attribute != null && plain) {
-        demands.add(new Demand(attribute, binder.term(other)));
+        demands.add(new Demand(attribute, translator.term(other)));
       }
     }
 
     /** Visits each group that the body can't tell apart, with the name standing for one of it. */
     void forEach(Consumer<MessageGroup> visitor) {
-      if (everything == null) {
-        everything = MessageGroup.allOf(binder.trace);
-      }
-      MessageGroup candidates = everything;
+      MessageGroup candidates = translator.allMessages.get();
       List<Attribute> open = new ArrayList<>(slot.attributesRead);
       for (Demand demand : demands) {
         if (demand.value.get() instanceof Term.Constant(long code)) {
-          long value = demand.attribute.namesProcess() ? binder.values.processNamed(code) : code;
+          long value =
+              demand.attribute.namesProcess() ? translator.values.processNamed(code) : code;
           candidates = candidates.where(demand.attribute, value);
           open.remove(demand.attribute);
         }
@@ -224,8 +221,8 @@ final class MessageAggregates {
       candidates.forEachPart(
           open,
           group -> {
-            binder.formulas.allowance().work(WORK_PER_GROUP);
-            slot.value = group.messages()[0];
+            translator.formulas.allowance().work(WORK_PER_GROUP);
+            slot.bind(group.messages()[0]);
             visitor.accept(group);
           });
     }

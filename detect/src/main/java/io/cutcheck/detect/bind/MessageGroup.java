@@ -6,8 +6,10 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -17,19 +19,41 @@ import java.util.function.Consumer;
 final class MessageGroup {
   private record Split(Long2IntOpenHashMap placeOfValue, List<MessageGroup> groups) {}
 
-  private final Trace trace;
+  /** What all groups of one run have in common. */
+  private static final class Family {
+    final Trace trace;
+    long intsKept;
+
+    Family(Trace trace) {
+      this.trace = trace;
+    }
+  }
+
+  private static final int INTS_PER_GROUP = 24;
+  private static final long MOST_INTS_KEPT = 8L << 20;
+
+  private final Family family;
   private final int[] messages;
   private Map<Attribute, Split> splits;
+  private Set<Attribute> scanned;
 
-  private MessageGroup(Trace trace, int[] messages) {
-    this.trace = trace;
+  private MessageGroup(Family family, int[] messages) {
+    this.family = family;
     this.messages = messages;
+    family.intsKept += INTS_PER_GROUP + messages.length;
   }
 
   static MessageGroup allOf(Trace trace) {
     int[] all = new int[trace.messages().count()];
-    Arrays.setAll(all, message -> message);
-    return new MessageGroup(trace, all);
+    for (int message = 0; message < all.length; message++) {
+      all[message] = message;
+    }
+    return new MessageGroup(new Family(trace), all);
+  }
+
+  /** Whether the groups made so far take more memory than is worth keeping between queries. */
+  boolean isOvergrown() {
+    return family.intsKept > MOST_INTS_KEPT;
   }
 
   /** In ascending order. */
@@ -37,10 +61,17 @@ final class MessageGroup {
     return messages;
   }
 
+  /** Picking out one value is quicker than sorting all, which pays only if more are asked for. */
   MessageGroup where(Attribute attribute, long value) {
+    if (scanned == null) {
+      scanned = new HashSet<>(2);
+    }
+    if (scanned.add(attribute)) {
+      return new MessageGroup(family, attribute.select(family.trace, messages, value));
+    }
     Split split = split(attribute);
     int place = split.placeOfValue.get(value);
-    return place < 0 ? new MessageGroup(trace, new int[0]) : split.groups.get(place);
+    return place < 0 ? new MessageGroup(family, new int[0]) : split.groups.get(place);
   }
 
   /** Visits the parts of this group that agree on all these attributes. None of them is empty. */
@@ -61,7 +92,7 @@ final class MessageGroup {
   }
 
   private Split divide(Attribute attribute) {
-    long[] values = attribute.valuesOf(trace, messages);
+    long[] values = attribute.valuesOf(family.trace, messages);
     Long2IntOpenHashMap placeOfValue = new Long2IntOpenHashMap(4);
     placeOfValue.defaultReturnValue(-1);
     IntArrayList sizes = new IntArrayList();
@@ -84,7 +115,7 @@ final class MessageGroup {
     }
     List<MessageGroup> groups = new ArrayList<>(parts.length);
     for (int[] part : parts) {
-      groups.add(new MessageGroup(trace, part));
+      groups.add(new MessageGroup(family, part));
     }
     return new Split(placeOfValue, groups);
   }

@@ -14,11 +14,27 @@ final class Scope {
   static final class Slot {
     final String name;
     final Set<Attribute> attributesRead = new LinkedHashSet<>();
-    int value;
+    private int value;
+    private boolean consulted;
     private int reads;
 
     private Slot(String name) {
       this.name = name;
+    }
+
+    void bind(int member) {
+      value = member;
+      consulted = false;
+    }
+
+    int value() {
+      consulted = true;
+      return value;
+    }
+
+    /** If not, all that was bound since {@link #bind} would be the same for any other member. */
+    boolean wasConsulted() {
+      return consulted;
     }
   }
 
@@ -59,7 +75,7 @@ final class Scope {
     Slot key = read.isEmpty() ? new Slot("") : read.getFirst();
     Int2ObjectMap<T> results = new Int2ObjectOpenHashMap<>();
     return () -> {
-      T result = results.get(key.value);
+      T result = results.get(key.value());
       if (result == null) {
         result = plain.get();
         results.put(key.value, result);

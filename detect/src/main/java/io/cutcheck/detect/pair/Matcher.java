@@ -9,11 +9,9 @@ interface Matcher {
 
   Sides sides();
 
-  /** Forgets all intervals. From now on only sides whose process has a column can be matches. */
-  void restart(int[] columnOfProcess);
+  /** Forgets all intervals. */
+  void restart();
 
-  /**
-   * An interval met earlier that has not ended by this clock and makes a case true with this one.
-   */
-  int meet(int interval, int[] clock);
+  /** An interval met so far that need not have ended, and that makes a case true with this one. */
+  int meet(int interval, Past past);
 }

@@ -26,18 +26,21 @@ public final class Pairs {
     NOT_KNOWN
   }
 
+  /** When to turn from walks to clocks, and how much memory those may take. */
+  record Limits(long walkSteps, long clockBytes) {}
+
   private final Order order;
   private final Formulas formulas;
-  private final long clockBytes;
+  private final Limits limits;
 
   public Pairs(Order order, Formulas formulas) {
-    this(order, formulas, CLOCK_BYTES);
+    this(order, formulas, new Limits(order.openCount(), CLOCK_BYTES));
   }
 
-  Pairs(Order order, Formulas formulas, long clockBytes) {
+  Pairs(Order order, Formulas formulas, Limits limits) {
     this.order = order;
     this.formulas = formulas;
-    this.clockBytes = clockBytes;
+    this.limits = limits;
   }
 
   public Result find(List<TwoSided> cases) {
@@ -53,10 +56,10 @@ public final class Pairs {
         case TwoSided.Related related -> add(related, thresholds, relations);
       }
     }
-    Result result = new Sweep(thresholds, clockBytes).run();
+    Result result = new Sweep(thresholds).run(limits);
     return result instanceof Found || relations.valuesNeverMatch()
         ? result
-        : new Sweep(relations, clockBytes).run();
+        : new Sweep(relations).run(limits);
   }
 
   /** If no two guards ever hold at once, it doesn't matter what else the cases ask. */

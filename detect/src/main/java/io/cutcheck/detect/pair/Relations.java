@@ -39,7 +39,7 @@ final class Relations implements Matcher {
   private final IntArrayList firstKinds = IntArrayList.of(0);
   private final int[] cut;
   private final Long2ObjectMap<IntArrayList> latestOfSides = new Long2ObjectOpenHashMap<>();
-  private int[] columnOfProcess;
+
   private int[] latestOfKind;
   private int[] earlier; // with `later`: the latest of each kind, listed by side and key
   private int[] later;
@@ -107,8 +107,7 @@ final class Relations implements Matcher {
   }
 
   @Override
-  public void restart(int[] columns) {
-    columnOfProcess = columns;
+  public void restart() {
     latestOfSides.clear();
     latestOfKind = new int[exampleOfKind.size()];
     Arrays.fill(latestOfKind, NONE);
@@ -117,7 +116,7 @@ final class Relations implements Matcher {
   }
 
   @Override
-  public int meet(int interval, int[] clock) {
+  public int meet(int interval, Past past) {
     int side = sides.sideOf(interval);
     IntArrayList latest =
         latestOfSides.computeIfAbsent(keys.getLong(interval), _ -> new IntArrayList(1));
@@ -126,13 +125,13 @@ final class Relations implements Matcher {
       if (sides.sideOf(latest.getInt(place)) == side) {
         own = place;
       } else {
-        int match = tryUnended(interval, latest.getInt(place), clock);
+        int match = tryUnended(interval, latest.getInt(place), past);
         if (match != NO_MATCH) {
           return match;
         }
       }
     }
-    if (columnOfProcess[sides.process(side)] >= 0) {
+    if (past.covers(sides.process(side))) {
       if (own == latest.size()) {
         latest.add(NONE);
       }
@@ -142,18 +141,16 @@ final class Relations implements Matcher {
     return work > MOST_WORK ? GAVE_UP : NO_MATCH;
   }
 
-  private int tryUnended(int interval, int latest, int[] clock) {
+  private int tryUnended(int interval, int latest, Past past) {
     int partner = sides.sideOf(latest);
-    int seen = clock[columnOfProcess[sides.process(partner)]];
-    for (int other = latest;
-        other != NONE && sides.endNumber(other) > seen;
-        other = earlier[other]) {
+
+    for (int other = latest; other != NONE && !past.surelyEnded(other); other = earlier[other]) {
       List<Formula> linked = relations.get(linkOf(sides.sideOf(interval), partner));
       if (linked == null) {
         break;
       }
       work += WORK_PER_TRY;
-      if (related(linked, interval, other)) {
+      if (related(linked, interval, other) && !past.hasEnded(other)) {
         return other;
       }
     }

@@ -93,10 +93,4 @@ final class Sides {
     int start = intervals.start(interval);
     return start == Intervals.NO_EVENT ? 0 : intervals.order.events().numberOf(start);
   }
-
-  /** A clock below this number, in its side's column, has not seen the interval end. */
-  int endNumber(int interval) {
-    int end = intervals.end(interval);
-    return end == Intervals.NO_EVENT ? Integer.MAX_VALUE : intervals.order.events().numberOf(end);
-  }
 }

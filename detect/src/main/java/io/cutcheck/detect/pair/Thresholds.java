@@ -43,11 +43,11 @@ final class Thresholds implements Matcher {
   private final LongArrayList scores = new LongArrayList();
   private final LongArrayList bestOfSide = new LongArrayList();
   private final LongArrayList bestOfPartners = new LongArrayList();
-  private int[] columns;
+
   private int[] bottoms;
   private int[] tops;
   private int[] stackedIntervals;
-  private int[] stackedEnds;
+
   private long[] stackedScores;
 
   Thresholds(Order order) {
@@ -113,71 +113,59 @@ final class Thresholds implements Matcher {
   }
 
   @Override
-  public void restart(int[] columnOfProcess) {
-    columns = new int[sides.count()];
+  public void restart() {
     bottoms = new int[sides.count()];
-    Arrays.setAll(columns, side -> columnOfProcess[sides.process(side)]);
     Arrays.setAll(bottoms, sides::first);
     tops = bottoms.clone();
     stackedIntervals = new int[scores.size()];
-    stackedEnds = new int[scores.size()];
     stackedScores = new long[scores.size()];
   }
 
   @Override
-  public int meet(int interval, int[] clock) {
+  public int meet(int interval, Past past) {
     int side = sides.sideOf(interval);
     long score = scores.getLong(interval);
     if (bestOfPartners.getLong(side) < ~score) {
       return NO_MATCH;
     }
-    if (columns[side] >= 0) {
+    if (past.covers(sides.process(side))) {
       push(side, interval, score); // first, as one message can be both halves of a case
     }
     int[] linked = links.get(side).elements();
     for (int i = links.get(side).size() - 1; i >= 0; i--) {
-      int partner = linked[i] >> 1;
-      int best = bestUnended(partner, ~score, clock);
-      if (best >= 0 && ((linked[i] & 1) == 0 || stackedScores[best] > ~score)) {
-        return stackedIntervals[best];
+      int latest = latestScoring(linked[i] >> 1, ~score, (linked[i] & 1) != 0);
+      if (latest != NO_MATCH && !past.hasEnded(latest)) {
+        return latest;
       }
     }
     return NO_MATCH;
   }
 
-  /**
-   * Where the side's best interval that has not ended is stacked, or -1 if it scores too little.
-   */
-  private int bestUnended(int side, long needed, int[] clock) {
-    int bottom = bottoms[side];
-    int top = tops[side];
-    if (top == bottom || stackedScores[bottom] < needed) {
-      return -1;
+  /** Of the side's intervals that score this much, or if strict more, the one that ends last. */
+  private int latestScoring(int side, long needed, boolean strict) {
+    int enough = bottoms[side] - 1;
+    int tooLittle = tops[side];
+    for (int probe = enough + 1; probe < tooLittle; probe = (enough + tooLittle + 1) >>> 1) {
+      if (strict ? stackedScores[probe] > needed : stackedScores[probe] >= needed) {
+        enough = probe;
+      } else {
+        tooLittle = probe;
+      }
     }
-    int seen = clock[columns[side]];
-    if (stackedEnds[top - 1] <= seen) {
-      return -1;
-    }
-    int reach = 2; // few have not ended, as a rule, so look near the top first
-    while (top - reach > bottom && stackedEnds[top - reach] > seen) {
-      reach *= 2;
-    }
-    int found = Arrays.binarySearch(stackedEnds, Math.max(bottom, top - reach), top, seen);
-    int best = found >= 0 ? found + 1 : -found - 1;
-    return stackedScores[best] >= needed ? best : -1;
+    return enough < bottoms[side] ? NO_MATCH : stackedIntervals[enough];
   }
 
   private void push(int side, int interval, long score) {
-    int end = sides.endNumber(interval);
+    int endRank = sides.intervals.endRank(interval);
     int top = tops[side];
-    if (top > bottoms[side] && stackedEnds[top - 1] >= end) {
+    if (top > bottoms[side] && sides.intervals.endRank(stackedIntervals[top - 1]) >= endRank) {
       return; // a message that overtakes another; they all score the same
     }
     while (top > bottoms[side] && stackedScores[top - 1] <= score) {
       top--;
     }
     stackedIntervals[top] = interval;
-    stackedEnds[top] = end;
+
     stackedScores[top] = score;
     tops[side] = top + 1;
   }

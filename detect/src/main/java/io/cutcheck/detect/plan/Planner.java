@@ -23,11 +23,13 @@ import java.util.Optional;
 public final class Planner {
   private final Trace trace;
   private final Order order;
+  private final Binder binder;
   private final Sums sums = new Sums();
 
   public Planner(Trace trace) {
     this.trace = trace;
     this.order = Order.of(trace);
+    this.binder = new Binder(trace);
   }
 
   public synchronized Plan plan(Query query) {
@@ -37,7 +39,7 @@ public final class Planner {
   private Plan plan(Query query, Workbench bench) {
     Formula bound;
     try {
-      bound = Binder.bind(query.predicate(), trace, bench.formulas);
+      bound = binder.bind(query.predicate(), bench.formulas);
     } catch (Allowance.Exceeded _) {
       return new Plan.TooLarge();
     }

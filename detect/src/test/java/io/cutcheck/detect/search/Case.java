@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 record Case(Trace trace, Query query, Formula formula) {
   static Case of(Trace trace, String text) {
     Query query = Queries.parse(text);
-    return new Case(trace, query, Binder.bind(query.predicate(), trace, new Formulas()));
+    return new Case(trace, query, new Binder(trace).bind(query.predicate(), new Formulas()));
   }
 
   /** Processes that never talk, and whose {@code x} is 3 times a random number, plus 0 or 1. */
