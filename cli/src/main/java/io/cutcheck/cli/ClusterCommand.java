@@ -32,8 +32,8 @@ import picocli.CommandLine.Spec;
     },
     footerHeading = "%nExample:%n",
     footer = {
-      "  cutcheck cluster up --nodes 3 --dir /tmp/cluster --port 7070",
-      "  cutcheck submit runs/* --server http://127.0.0.1:7070 --suite suite.toml --wait",
+      "  cutcheck cluster up --nodes 3 --dir /tmp/cluster --port 7700",
+      "  cutcheck submit runs/* --server http://127.0.0.1:7700 --suite suite.toml --wait",
       "  cutcheck cluster down --dir /tmp/cluster"
     })
 final class ClusterCommand {
@@ -63,7 +63,7 @@ final class ClusterCommand {
     @Option(
         names = "--port",
         paramLabel = "P",
-        description = "Node i serves HTTP on P+i (default: 7070, or as before).")
+        description = "Node i serves HTTP on P+i (default: 7700, or as before).")
     private Integer port;
 
     @Option(
@@ -83,7 +83,7 @@ final class ClusterCommand {
             new Plan(
                 folder,
                 nodes != null ? nodes : old.map(c -> c.nodes().size()).orElse(3),
-                port != null ? port : old.map(c -> c.urls().getFirst().getPort()).orElse(7070),
+                port != null ? port : old.map(c -> c.urls().getFirst().getPort()).orElse(7700),
                 secure || old.map(LocalCluster::credentials).isPresent(),
                 Main.class.getName(),
                 nodeArguments);

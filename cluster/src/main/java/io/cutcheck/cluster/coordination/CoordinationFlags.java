@@ -32,10 +32,16 @@ public final class CoordinationFlags {
       description = "The name by which others reach this node (default: the machine's own).")
   private String host;
 
-  @Option(names = "--id", description = "The node's lasting name (default: HOST:PORT).")
+  @Option(
+      names = "--id",
+      paramLabel = "NAME",
+      description = "The node's lasting name (default: HOST:PORT).")
   private String id;
 
-  @Option(names = "--zone", description = "Its rack or zone; copies go to different zones.")
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "Its rack or zone; copies go to different zones.")
   private String zone = "";
 
   @Option(

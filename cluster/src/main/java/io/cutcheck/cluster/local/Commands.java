@@ -61,7 +61,10 @@ record Commands(Plan plan, int keepers, int keeperPort) {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(LocalNode.marker(data.toString()));
     command.add("-XX:ActiveProcessorCount=" + cores);
-    command.add("-XX:-UsePerfData");
+    // What the launcher has tuned holds for nodes too, apart from the size of the heap.
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.matches("-XX:.*(Tier4|HugePages|PerfData|HeapFreeRatio).*"))
+        .forEach(command::add);
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow"); // Netty, under ZooKeeper's TLS.
     String theirs =

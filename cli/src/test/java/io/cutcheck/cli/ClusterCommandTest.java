@@ -1,0 +1,106 @@
+package io.cutcheck.cli;
+
+import static io.cutcheck.cli.Ran.cutcheck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.cutcheck.cluster.local.Ports;
+import io.cutcheck.testkit.Eventually;
+import io.cutcheck.testkit.Machine;
+import io.cutcheck.testkit.RandomRuns;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterCommandTest {
+  @TempDir private Path scratch;
+
+  private Path folder() {
+    return scratch.resolve("a cluster");
+  }
+
+  private Ran cluster(String verb) {
+    return cutcheck("cluster", verb, "--dir", folder());
+  }
+
+  private Ran up(int nodes, int port) {
+    return cutcheck("cluster", "up", "--dir", folder(), "--nodes", nodes, "--port", port);
+  }
+
+  @AfterEach
+  void down() {
+    cluster("down");
+  }
+
+  @Test
+  void aNodeRestartedByItsCommandIsStoppedTooAndTheClusterComesBackWithItsData() throws Exception {
+    int port = Ports.freeBlock(4);
+    Ran up = up(3, port);
+    assertThat(up.exit()).as(up.err()).isZero();
+    JsonNode node =
+        new ObjectMapper().readTree(folder().resolve("cluster.json").toFile()).at("/nodes/1");
+    assertThat(node.get("url").asText()).isEqualTo("http://127.0.0.1:" + (port + 1));
+    Path run = scratch.resolve("run");
+    RandomRuns.tiny(1).writeTo(run);
+    Path suite = Files.writeString(scratch.resolve("s.toml"), "[q]\nquery = 'definitely true'\n");
+    Ran first =
+        cutcheck(
+            "submit",
+            run,
+            "--server",
+            up.out().strip(),
+            "--suite",
+            suite,
+            "--batch",
+            "b",
+            "--wait");
+    assertThat(first.exit()).as(first.err()).isZero();
+
+    List<String> command = node.get("command").valueStream().map(JsonNode::asText).toList();
+    try (var machine =
+        new Machine(command, Path.of(node.get("data").asText()), scratch.resolve("log"))) {
+      machine.adopt(node.get("pid").asLong()).kill();
+      assertThat(cluster("status").exit()).isEqualTo(4);
+      machine.start();
+      Eventually.holds("all to be ready", () -> cluster("status").exit() == 0);
+      machine.pause();
+      assertThat(cluster("down").exit()).isZero();
+      Eventually.holds("its end", () -> !machine.isRunning());
+    }
+    assertThat(cluster("status").out().lines()).hasSize(3).allMatch(line -> line.contains("down"));
+
+    assertThat(up(2, port).exit()).isEqualTo(2);
+    Ran grown = up(4, port);
+    Ran again =
+        cutcheck(
+            "submit",
+            "--server",
+            grown.out().strip(),
+            "--suite",
+            suite,
+            "--batch",
+            "b",
+            "--wait",
+            "--json");
+    assertThat(again.out()).as(grown.err() + again.err()).contains("held");
+  }
+
+  @Test
+  void aFailedStartSaysWhyAndLeavesNothingRunning() throws Exception {
+    int port = Ports.freeBlock(3);
+    try (var _ = new ServerSocket(port + 2, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(up(3, port).err()).contains("port " + (port + 2) + " is in use");
+    }
+    Ran refused =
+        cutcheck("cluster", "up", "--dir", folder(), "--port", port, "--", "--no-such-flag");
+    assertThat(refused.exit()).isEqualTo(4);
+    assertThat(refused.err()).contains("has ended", "--no-such-flag");
+    Eventually.holds("all to end", () -> !cluster("status").out().contains("pid"));
+  }
+}
