@@ -124,7 +124,7 @@ final class Terms {
   }
 
   private String all() {
-    return (selected == 1 ? "the " : "all ") + count(selected);
+    return (selected == 1 ? "the " : selected == 2 ? "each of " : "all ") + count(selected);
   }
 
   private String count(long number) {

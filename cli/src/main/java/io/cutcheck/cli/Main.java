@@ -33,6 +33,7 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           // Checking
+          DemoCommand.class,
           CheckCommand.class,
           ExplainCommand.class,
           CutsCommand.class,

@@ -1,0 +1,130 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.cluster.local.LocalCluster;
+import io.cutcheck.cluster.local.Ports;
+import io.cutcheck.generate.Claim;
+import io.cutcheck.generate.GeneratedRun;
+import io.cutcheck.generate.Generator;
+import io.cutcheck.generate.Recipe;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The main job from start to finish, by the very commands that a user would type. */
+@Command(name = "demo", description = "Find a planted violation, on a three-node cluster.")
+final class DemoCommand implements Callable<Integer> {
+  private static final int NODES = 3;
+  private static final int PROCESSES = 16;
+  private static final int EVENTS = 10_000;
+  private static final String VIOLATED = "two_leases";
+  private static final Set<String> ASKED = Set.of(VIOLATED, "credits_over_limit", "batch_7");
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--local", description = "Check in this process, with no cluster.")
+  private boolean local;
+
+  @Override
+  public Integer call() throws IOException {
+    Path folder = Files.createTempDirectory("cutcheck-demo");
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(folder)));
+    try {
+      // The demo goes as expected when the verdicts don't.
+      return (show(folder) == ExitCode.UNEXPECTED.number() ? ExitCode.OK : ExitCode.FAILED)
+          .number();
+    } finally {
+      remove(folder);
+    }
+  }
+
+  private int show(Path folder) throws IOException {
+    PrintWriter out = spec.commandLine().getOut();
+    out.printf(
+        """
+        A simulated payment cluster of %d processes has logged %s events. Somewhere
+        in them a replica takes the lease on a timeout, without having heard that the
+        last holder let go. By the timestamps, the two never hold it at once.
+        """,
+        PROCESSES, Text.number(EVENTS));
+    Path run = plantedRun().writeTo(folder.resolve("payments"));
+    Path suite = run.resolve("suite.toml");
+    int exit = local ? type("check", run, "--suite", suite) : submit(folder, run, suite);
+    out.println("\nNext: docs/tutorial.md goes from your first log to your first witness.");
+    return exit;
+  }
+
+  private int submit(Path folder, Path run, Path suite) throws IOException {
+    Path cluster = folder.resolve("cluster");
+    int port = Ports.freeBlock(NODES);
+    if (type("cluster", "up", "--nodes", NODES, "--dir", cluster, "--port", port) != 0) {
+      return ExitCode.FAILED.number();
+    }
+    String servers =
+        LocalCluster.read(cluster).urls().stream()
+            .map(URI::toString)
+            .collect(Collectors.joining(","));
+    int exit = type("submit", run, "--server", servers, "--suite", suite, "--wait");
+    type("cluster", "down", "--dir", cluster);
+    return exit;
+  }
+
+  /** The first seed in which, of the three questions asked, only the one is violated. */
+  private static GeneratedRun plantedRun() {
+    return LongStream.iterate(1, seed -> seed + 1)
+        .mapToObj(seed -> Generator.generate(Recipe.of(seed, PROCESSES, EVENTS)))
+        .map(run -> new GeneratedRun(run.recipe(), run.logs(), asked(run), OptionalLong.empty()))
+        .filter(run -> run.claims().stream().allMatch(DemoCommand::isAsPlanned))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static List<Claim> asked(GeneratedRun run) {
+    return run.claims().stream().filter(claim -> ASKED.contains(claim.name())).toList();
+  }
+
+  private static boolean isAsPlanned(Claim claim) {
+    return (claim.held() != claim.heldWhenHealthy()) == claim.name().equals(VIOLATED);
+  }
+
+  /** Shows a command, and runs it. */
+  private int type(Object... words) {
+    String[] arguments = Stream.of(words).map(Object::toString).toArray(String[]::new);
+    PrintWriter out = spec.commandLine().getOut();
+    out.println(
+        "\n" + Colors.ofStandardOutput().strong("$ cutcheck " + String.join(" ", arguments)));
+    return Main.run(out, spec.commandLine().getErr(), arguments);
+  }
+
+  /** Leaves no node running and no file behind, even if the demo is interrupted. */
+  private synchronized void remove(Path folder) {
+    try {
+      Path cluster = folder.resolve("cluster");
+      if (LocalCluster.existsIn(cluster)) {
+        LocalCluster.read(cluster).down();
+      }
+      if (Files.exists(folder)) {
+        try (Stream<Path> files = Files.walk(folder)) {
+          for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+            Files.delete(file);
+          }
+        }
+      }
+    } catch (IOException | InterruptedException e) {
+      spec.commandLine().getErr().println("cutcheck: could not clean up " + folder + ": " + e);
+    }
+  }
+}
