@@ -1,6 +1,5 @@
 package io.cutcheck.trace;
 
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 
@@ -54,15 +53,5 @@ final class Places {
 
   long memoryBytes() {
     return 16L * events.length + 64L * files.size();
-  }
-
-  void write(ColumnWriter out) throws IOException {
-    ColumnFile.texts(out, files);
-    out.longs(events, true);
-    out.longs(lines, false);
-  }
-
-  static Places read(ColumnReader in) {
-    return new Places(ColumnFile.texts(in), in.longs(), in.longs());
   }
 }

@@ -108,8 +108,4 @@ public final class Trace {
     }
     return bytes + strings.memoryBytes() + places.memoryBytes();
   }
-
-  Places places() {
-    return places;
-  }
 }
