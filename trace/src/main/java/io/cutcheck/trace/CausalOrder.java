@@ -74,7 +74,7 @@ final class CausalOrder {
       }
       latest = Math.max(latest, clocks[process]);
     }
-    return place(Sums.running(countByTime(latest)));
+    return place(RunningTotals.of(countByTime(latest)));
   }
 
   /** Times the event and all before it. Returns -1, or else the send that closes a cycle. */

@@ -35,7 +35,7 @@ record Folder(List<Archive.Entry> entries) implements Archive {
         String path = prefix + child.getFileName();
         if (Archive.matters(path) && Files.isRegularFile(child)) {
           entries.add(new Entry(path, Files.size(child), () -> Files.newInputStream(child)));
-        } else if (Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS)) {
+        } else if (Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS) && Files.isReadable(child)) {
           list(child, path + "/", entries);
         } else if (Archive.matters(path)) {
           entries.add(new Entry(path, 0, null));

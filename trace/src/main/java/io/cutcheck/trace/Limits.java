@@ -3,7 +3,7 @@ package io.cutcheck.trace;
 /**
  * How large a run may be. One that exceeds a limit is rejected as {@code too_large}.
  *
- * @param lineBytes the longest line, without its line break
+ * @param lineBytes the longest line, without its line break; also the longest manifest
  * @param processes the most logs
  * @param events the most events, in all logs together
  * @param logBytes the most bytes after decompression, in all logs together

@@ -36,7 +36,7 @@ final class LineParser {
   }
 
   /** Reads a line that is not blank. Its first few values may be in the draft already. */
-  Kind parse(byte[] bytes, int from, int valuesDone) {
+  Kind parse(byte[] bytes, int from, int valuesDone, boolean firstLine) {
     json.start(bytes, from);
 
     valuesToPass = valuesDone;
@@ -50,6 +50,9 @@ final class LineParser {
     }
     json.endLine();
     Kind kind = isAlone(Key.INIT) ? Kind.INIT : isAlone(Key.END) ? Kind.END : Kind.EVENT;
+    if (kind == Kind.INIT && !firstLine) {
+      throw Fault.malformed("\"init\" must be the first line");
+    }
     if (deferred != null) {
       throw deferred;
     }

@@ -80,10 +80,8 @@ final class LogReader {
     } else {
       shapes.stop();
     }
-    LineParser.Kind kind = parser.parse(bytes, at, valuesDone);
-    if (kind == LineParser.Kind.INIT && (hasInit || draft.number() > 1)) {
-      throw Fault.malformed("\"init\" must be the first line");
-    }
+    LineParser.Kind kind = parser.parse(bytes, at, valuesDone, !hasInit && draft.number() == 1);
+
     hasInit |= kind == LineParser.Kind.INIT;
     endLine = kind == LineParser.Kind.END ? draft.line() : endLine;
     if (kind == LineParser.Kind.EVENT) {

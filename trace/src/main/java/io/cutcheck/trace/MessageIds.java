@@ -41,9 +41,7 @@ final class MessageIds {
     int size = 8 + length;
     memory.spend(size);
     if (used + size > page.length) {
-      page =
-          new byte
-              [size > PAGE_BYTES / 8 ? size : Math.min(PAGE_BYTES, size * 8 * (pages.size() + 1))];
+      page = new byte[Math.max(size, Math.min(PAGE_BYTES, 1024 * pages.size()))];
       pages.add(page);
       used = 0;
     }

@@ -33,7 +33,7 @@ public final class Messages {
       first[event + 1]++;
     }
     first[0] = 0; // the lost messages were counted here
-    return Sums.running(first);
+    return RunningTotals.of(first);
   }
 
   public int count() {

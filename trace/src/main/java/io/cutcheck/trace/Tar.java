@@ -4,10 +4,12 @@ import static io.cutcheck.trace.TarHeader.BLOCK;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -22,6 +24,12 @@ import java.util.StringJoiner;
 final class Tar implements Archive {
   private static final int MOST_EXTENSION_BYTES = 1 << 20;
   private static final int MOST_PATH_CHARS = 1024;
+
+  /** Hard links let a small tar name one large file many times. */
+  private static final int MOST_EXPANSION = 16;
+
+  private static final String COMPRESSED =
+      "not a tar but a compressed file: decompress it, and compress each log instead";
   private static final byte[] ZEROS = new byte[1 << 14];
 
   private final FileChannel channel;
@@ -30,12 +38,17 @@ final class Tar implements Archive {
   private final Map<String, Entry> byPath = new HashMap<>();
   private long position;
 
+  private long contentBytes;
+
   private Tar(FileChannel channel) throws IOException {
     this.channel = channel;
     this.fileSize = channel.size();
   }
 
   static Tar open(Path file) throws IOException, RejectedRun {
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new IOException(file + " is a pipe or a device; save the tar to a file first");
+    }
     FileChannel channel = FileChannel.open(file);
     try {
       var tar = new Tar(channel);
@@ -53,13 +66,22 @@ final class Tar implements Archive {
         if (entries.size() > MOST_ENTRIES) {
           throw Archive.tooManyEntries();
         }
+        if (contentBytes > MOST_EXPANSION * fileSize) {
+          String message = "the tar has too many hard links";
+          throw new RejectedRun(Problem.Code.TOO_LARGE, message, null);
+        }
       }
       readEnd();
     } catch (Fault fault) {
       String message =
           "not a tar, or a damaged one: near byte " + position + ", " + fault.getMessage();
-      throw new RejectedRun(Problem.Code.MALFORMED, message, null);
+      throw new RejectedRun(Problem.Code.MALFORMED, isCompressed() ? COMPRESSED : message, null);
     }
+  }
+
+  private boolean isCompressed() throws IOException {
+    String start = HexFormat.of().formatHex(new FileSlice(channel, 0, fileSize).readNBytes(4));
+    return start.startsWith("1f8b") || start.equals("28b52ffd");
   }
 
   /** Reads a header with the extensions before it; false at the first block of the end marker. */
@@ -102,6 +124,7 @@ final class Tar implements Archive {
         || !Archive.matters(path)) {
       return;
     }
+
     if (path.length() > MOST_PATH_CHARS) {
       throw Fault.malformed("the path " + Fault.quote(path) + " is too long");
     }
@@ -115,6 +138,7 @@ final class Tar implements Archive {
     } else if (!sparse && "07\0".indexOf(header.type()) >= 0) {
       entry = new Entry(path, size, () -> new FileSlice(channel, start, size));
     }
+    contentBytes += entry.size();
     entries.add(entry);
     byPath.put(path, entry);
   }

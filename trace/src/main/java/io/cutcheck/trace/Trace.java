@@ -58,7 +58,7 @@ public final class Trace {
     return messages;
   }
 
-  /** The event at this rank of the canonical topological order. */
+  /** The event at this rank of the canonical topological order: by Lamport time, then process. */
   public int eventAt(int rank) {
     return order[rank];
   }

@@ -1,2 +1,16 @@
-/** Turns logs into an immutable, columnar partial order, or into the reasons for rejecting them. */
+/**
+ * Turns logs into an immutable, columnar partial order, or into the reasons for rejecting them.
+ * {@link io.cutcheck.trace.Traces} is the way in, and {@link io.cutcheck.trace.Trace} the result.
+ *
+ * <p>{@code RunReader} takes a run through these stages:
+ *
+ * <ol>
+ *   <li>Files: a {@code Folder} or {@code Tar} lists them, and {@code RunFiles} picks the logs.
+ *   <li>Bytes: {@code LogInput} decompresses, and {@code LineBuffer} cuts chunks of whole lines.
+ *   <li>Lines: {@code LineParser} knows the grammar, and teaches {@code Shapes} the spellings that
+ *       it meets; {@code ShapeReader} reads those fast. Both fill the columns of a {@code Draft}.
+ *   <li>Links: {@code Linker} matches receipts with sends.
+ *   <li>Order: {@code CausalOrder} sorts the events, or finds a cycle.
+ * </ol>
+ */
 package io.cutcheck.trace;

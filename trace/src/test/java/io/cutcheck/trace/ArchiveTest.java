@@ -116,6 +116,25 @@ class ArchiveTest {
   }
 
   @Test
+  void aCompressedTarIsNamedAsSuch() throws Exception {
+    byte[] tar = tar(TarArchiveOutputStream.LONGFILE_POSIX, "a.jsonl");
+    for (byte[] compressed : List.of(Runs.gzip(tar), Zstd.compress(tar))) {
+      assertThatThrownBy(() -> Traces.read(file(compressed))).hasMessageContaining("decompress it");
+    }
+  }
+
+  @Test
+  void hardLinksAreNoBomb() throws Exception {
+    var bytes = new ByteArrayOutputStream();
+    Traces.writeTar(Runs.of("a.jsonl", " ".repeat(1 << 20)), bytes);
+    String[] links = new String[20];
+    Arrays.setAll(links, i -> i + ".jsonl => a.jsonl");
+    byte[] withoutEnd = Arrays.copyOf(bytes.toByteArray(), 512 + (1 << 20));
+    byte[] bomb = Runs.join(withoutEnd, tar(TarArchiveOutputStream.LONGFILE_GNU, links));
+    assertThat(rejection(file(bomb))).containsExactly("too_large null:0");
+  }
+
+  @Test
   void aTarCutOffAnywhereIsMalformed() throws Exception {
     byte[] whole =
         tar(TarArchiveOutputStream.LONGFILE_POSIX, "a.jsonl", "b".repeat(120) + ".jsonl");

@@ -1,11 +1,11 @@
 package io.cutcheck.trace;
 
 /** The middle step of a counting sort. */
-final class Sums {
-  private Sums() {}
+final class RunningTotals {
+  private RunningTotals() {}
 
   /** Replaces each number with the sum up to and including it. */
-  static int[] running(int[] numbers) {
+  static int[] of(int[] numbers) {
     int sum = 0;
     for (int i = 0; i < numbers.length; i++) {
       sum += numbers[i];
