@@ -3,6 +3,7 @@ package io.cutcheck.cli;
 import io.cutcheck.verify.Finding;
 import io.cutcheck.verify.Finding.Level;
 import io.cutcheck.verify.ReportVerifier;
+import io.cutcheck.verify.Verifier;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -39,6 +40,13 @@ final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--strict", description = "Exit 3 unless every verdict is confirmed in full.")
   private boolean strict;
 
+  @Option(
+      names = "--budget",
+      paramLabel = "STEPS",
+      converter = Steps.class,
+      description = "Raise the checker's limit for each verdict, to confirm a long search (default: ${DEFAULT-VALUE}).")
+  private long budget = Verifier.STEPS;
+
   @Override
   public Integer call() throws IOException {
     Inputs.run(run);
@@ -49,7 +57,7 @@ final class VerifyCommand implements Callable<Integer> {
     Map<Level, Integer> counts = new EnumMap<>(Level.class);
     ReportVerifier.verify(
         run,
-        Files.readAllBytes(report),
+        Files.readAllBytes(report), budget,
         (String name, Finding finding) -> {
           counts.merge(finding.level(), 1, Integer::sum);
           out.println(Text.printable(name + ": " + finding));

@@ -18,8 +18,12 @@ public final class ReportVerifier {
 
   private ReportVerifier() {}
 
-  /** Passes on each finding, with its verdict's name, as soon as it is made. */
-  public static void verify(Path folderOrTar, byte[] json, BiConsumer<String, Finding> findings)
+  /**
+   * Passes on each finding, with its verdict's name, as soon as it is made.
+   *
+   * @param moreSteps the work that a verdict may take, if above {@link Verifier#STEPS}; less could refuse a good proof
+   */
+  public static void verify(Path folderOrTar, byte[] json, long moreSteps, BiConsumer<String, Finding> findings)
       throws IOException {
     RunResult result;
     Run run;
@@ -54,7 +58,7 @@ public final class ReportVerifier {
               "it is about %d processes and %d events, but the logs have %d and %d"
                   .formatted(report.processes(), report.events(), run.processes(), run.events())));
     } else {
-      Verifier verifier = new Verifier(run, Verifier.STEPS);
+      Verifier verifier = new Verifier(run, Math.max(Verifier.STEPS, moreSteps));
       for (Verdict verdict : report.verdicts()) {
         findings.accept(verdict.name(), verifier.verify(verdict, report.proofs()));
       }

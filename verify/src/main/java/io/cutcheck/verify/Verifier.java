@@ -24,10 +24,13 @@ public final class Verifier {
   /** The key of a verdict's proof. */
   public static final String PROOF = "proof";
 
-  /** The work that one verdict may take before it is published: some ten seconds. */
-  static final long STEPS = 600_000_000;
+  /** The work that one verdict may take before it is published: five to ten seconds. */
+  public static final long STEPS = 600_000_000;
 
-  /** A proof that was whole when it was published gets this much more, as the readers differ. */
+  /**
+   * A proof that was whole when it was published gets this much more, as the two readers code strings differently. So does
+   * a schedule, whose replay is sure to end.
+   */
   private static final int MARGIN = 4;
 
   /** A verdict without a proof gets this much less, since more rarely helps. */
@@ -47,7 +50,7 @@ public final class Verifier {
   Verifier(Run run, long steps) {
     this.run = run;
     this.order = new Order(run);
-    this.steps = steps;
+    this.steps = Math.min(steps, Long.MAX_VALUE / MARGIN);
   }
 
   /** Whether a verdict with this status carries a proof, where proofs are asked for. */
@@ -63,7 +66,8 @@ public final class Verifier {
 
   /** Checks an outcome that is about to be published. The query must fit the run. */
   public Certificate certify(Query query, Outcome outcome, Proof proof) {
-    Finding finding = new Examination(run, order, query, proof, steps).of(outcome);
+    long allowed = outcome instanceof Outcome.Avoidable ? steps * MARGIN : steps;
+    Finding finding = new Examination(run, order, query, proof, allowed).of(outcome);
     return finding.isOpen() && needsProof(query, outcome.status())
         ? new Certificate(
             finding, proof.admitting(new Gap(Claims.digest(run, query), finding.note())))

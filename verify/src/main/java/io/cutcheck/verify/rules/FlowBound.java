@@ -49,7 +49,7 @@ final class FlowBound {
   }
 
   private boolean refutes(Inequality.Weights weights, Flow flow, long times, long over) {
-    effort.spend(run.events() + 10L * flow.arcs());
+    effort.spend(run.events() / 2 + 10L * flow.arcs());
     long[] moved = weights.ofEvent().clone();
     for (int arc = 0; arc < flow.arcs(); arc++) {
       long amount = flow.amounts()[arc] / over;

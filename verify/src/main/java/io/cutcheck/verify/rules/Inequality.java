@@ -48,7 +48,7 @@ record Inequality(long constant, List<Part> parts) {
   record Weights(long base, long[] ofEvent) {}
 
   Weights weigh(Run run, Effort effort) {
-    effort.spend(run.events());
+    effort.spend(run.events() / 4);
     long[] weights = new long[run.events()];
     long base = constant;
     for (Part part : parts) {

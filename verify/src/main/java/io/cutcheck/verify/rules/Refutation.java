@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Shows that a term is false at every cut of a box. A case is closed by its bounds, by elimination
@@ -28,7 +29,7 @@ final class Refutation {
   Refutation(List<Flow> flows, Effort effort) {
     this.flows = flows;
     this.effort = effort;
-    this.splits = new Splits(effort, !flows.isEmpty());
+    this.splits = new Splits(effort, flows.size());
   }
 
   /** A cut of the box at which the term is true, or nothing if there is none. */
@@ -81,7 +82,7 @@ final class Refutation {
    */
   private boolean fallsShort(List<Term> conjuncts, Box box, Slice slice) {
     FlowBound bound = new FlowBound(box, slice, conjuncts, effort);
-    for (Term conjunct : conjuncts) {
+    for (Term conjunct : conjuncts.stream().flatMap(Refutation::inEveryDisjunct).toList()) {
       if (conjunct instanceof Threshold threshold && Inequality.of(threshold).isWide()) {
         Inequality.Weights weights = Inequality.of(threshold).weigh(box.run(), effort);
         if (bound.refutes(weights, FlowBound.NO_FLOW)) {
@@ -95,5 +96,12 @@ final class Refutation {
       }
     }
     return false;
+  }
+
+  /** The conjuncts that all of a term's disjuncts share, which are true wherever it is. */
+  private static Stream<Term> inEveryDisjunct(Term term) {
+    return term.disjuncts().getFirst().conjuncts().stream()
+        .filter(Threshold.class::isInstance)
+        .filter(shared -> term.disjuncts().stream().allMatch(it -> it.conjuncts().stream().anyMatch(part -> part == shared)));
   }
 }

@@ -20,16 +20,19 @@ import java.util.stream.Stream;
  * only chooses, so that a chain costs a bisection and a relation between two processes a sweep.
  */
 final class Splits {
-  /** The most cases into which an "or" is split for the sake of the sums in them. */
-  private static final int MAX_SUM_CASES = 1024;
+  /** A case split off for the sake of its sum costs passes over the run, so there are few. */
+  private static final int SUM_CASES = 32;
+
+  private static final int SUM_CASES_A_FLOW = 8;
 
   private final Effort effort;
   private final boolean hasFlows;
-  private int sumCases;
+  private long sumCasesLeft;
 
-  Splits(Effort effort, boolean hasFlows) {
+  Splits(Effort effort, int flows) {
     this.effort = effort;
-    this.hasFlows = hasFlows;
+    this.hasFlows = flows > 0;
+ this.sumCasesLeft = SUM_CASES + (long) SUM_CASES_A_FLOW * flows;
   }
 
   /** The case's term is restricted to its box, and is not a constant. */
@@ -41,8 +44,8 @@ final class Splits {
             .orElse(null);
     if (disjunction != null && open.whole()) {
       List<List<Term>> groups = aroundSums(open.term(), disjunction);
-      if (groups.size() > 1 && sumCases + groups.size() <= MAX_SUM_CASES) {
-        sumCases += groups.size();
+      if (groups.size() > 1 && groups.size() <= sumCasesLeft) {
+        sumCasesLeft -= groups.size();
         return onDisjunction(open, disjunction, groups);
       }
     }

@@ -1,0 +1,126 @@
+package io.cutcheck.cli;
+
+import static io.cutcheck.cli.Ran.cutcheck;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.trace.Problem;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reports of generated runs, far too large to search, held against their raw logs. */
+class VerifyCommandTest {
+  @TempDir Path scratch;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"payments", "lopsided", "chain", "silent", "flood"})
+  void everyVerdictIsConfirmedInFull(String shape) throws IOException {
+    Path run = generate("run", "--shape=" + shape, "--zstd");
+    Ran verified = verify(run, report(run, "--proofs"), "--strict");
+    assertThat(verified.out()).endsWith("\n32 confirmed in full\n");
+    assertThat(verified.exit()).isZero();
+  }
+
+  @Test
+  void aTarIsAsGoodAsAFolder() throws IOException {
+    Path tar = generate("run.tar");
+    assertThat(verify(tar, report(generate("run"), "--proofs"), "--strict").exit()).isZero();
+  }
+
+  @Test
+  void certifiedVerdictsSaySo() {
+    Path run = generate("run");
+    assertThat(report(run, "--certify").split("\"certified\":\"confirmed in full\"")).hasSize(33);
+    assertThat(report(run)).doesNotContain("certified");
+    assertThat(cutcheck("check", run, "--query", "possibly false", "--certify").out()).contains("confirmed in full");
+  }
+
+  @Test
+  void aReportWithoutProofsIsVerifiedAsFarAsItCanBe() throws IOException {
+    Path run = generate("run");
+    Ran verified = verify(run, report(run));
+    assertThat(verified.exit()).isZero();
+    assertThat(verified.out()).contains("confirmed in full: by its witness", "not confirmed");
+  }
+
+  @Test
+  void tamperedReportsAreRefused() throws IOException {
+    Path run = generate("run");
+    String report = report(run, "--proofs");
+    List<String> tampered =
+        List.of(
+            report.replaceFirst("\"proof\":", "\"other\":"),
+            report.replaceFirst("\"schedule\":", "\"other\":"),
+            report.replaceFirst("\"witness\":", "\"other\":"),
+            report.replaceFirst("(\"schedule\":\\[\\[\"[^\"]+\",)", "$11"),
+            report.replaceFirst("\"cut\":\\{\"", "\"cut\":{\"stranger"),
+            report.replaceFirst("\"status\":\"held\"", "\"status\":\"never_held\""),
+            report.replaceFirst("\"amounts\":\\[", "\"amounts\":[-"),
+            report.replaceFirst("\"events\":", "\"events\":1"),
+            report.substring(0, report.length() / 2));
+    for (int index = 0; index < tampered.size(); index++) {
+      Ran verified = verify(run, tampered.get(index));
+      assertThat(verified.exit()).as("tampering " + index).isEqualTo(1);
+      assertThat(verified.out()).contains("REFUSED");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "TOO_LARGE", mode = EnumSource.Mode.EXCLUDE)
+  void brokenLogsConfirmARejectionAndNoVerdict(Problem.Code code) throws IOException {
+    Path broken = generate("broken", "--broken=" + code);
+    Ran rejection = verify(broken, cutcheck("check", broken, "--query", "possibly true", "--json").out());
+    assertThat(rejection.out()).contains("confirmed in part");
+    assertThat(rejection.exit()).isZero();
+    Ran verdicts = verify(broken, report(generate("run")));
+    assertThat(verdicts.out()).contains("the logs are no run");
+    assertThat(verdicts.exit()).isEqualTo(1);
+  }
+
+  @Test
+  void readsGzipInSeveralMembersAndHoldsLogsToTheManifest() throws IOException {
+    Path run = Files.createDirectory(scratch.resolve("run"));
+    try (OutputStream file = Files.newOutputStream(run.resolve("a.jsonl.gz"))) {
+      for (String line : List.of("{\"meta\":{\"k\":[1e999,null]}}\n\n", "{\"set\":{\"x\":true}}")) {
+        GZIPOutputStream member = new GZIPOutputStream(file);
+        member.write(line.getBytes(UTF_8));
+        member.finish();
+      }
+    }
+    Files.writeString(run.resolve("manifest.json"), "{\"processes\": {\"a\": 2}}");
+    String report = cutcheck("check", run, "--query", "possibly proc(\"a\").x", "--json").out();
+    assertThat(verify(run, report, "--strict").exit()).isZero();
+    Files.writeString(run.resolve("manifest.json"), "{\"processes\": {\"a\": 2, \"b\": 0}}");
+    assertThat(verify(run, report).exit()).isEqualTo(1);
+  }
+
+  private Path generate(String name, String... options) {
+    Path run = scratch.resolve(name);
+    Ran generated = run(options, "generate", "--processes=24", "--out", run, "--events=10000");
+    assertThat(generated.exit()).as(generated.err()).isZero();
+    return run;
+  }
+
+  private String report(Path run, String... options) {
+    return run(options, "check", run, "--suite", run.resolve("suite.toml"), "--json").out();
+  }
+
+  private Ran verify(Path run, String report, String... options) throws IOException {
+    return run(options, "verify", run, Files.writeString(scratch.resolve("report.json"), report));
+  }
+
+  private static Ran run(String[] options, Object... arguments) {
+    return cutcheck(Stream.concat(Arrays.stream(arguments), Arrays.stream(options)).toArray());
+  }
+}
