@@ -89,6 +89,12 @@
         <scope>import</scope>
       </dependency>
       <dependency>
+        <!-- Commons Compress needs this one to read gzip; ZooKeeper would bring an older. -->
+        <groupId>commons-io</groupId>
+        <artifactId>commons-io</artifactId>
+        <version>2.20.0</version>
+      </dependency>
+      <dependency>
         <groupId>it.unimi.dsi</groupId>
         <artifactId>fastutil-core</artifactId>
         <version>8.5.18</version>

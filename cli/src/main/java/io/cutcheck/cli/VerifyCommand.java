@@ -44,7 +44,9 @@ final class VerifyCommand implements Callable<Integer> {
       names = "--budget",
       paramLabel = "STEPS",
       converter = Steps.class,
-      description = "Raise the checker's limit for each verdict, to confirm a long search (default: ${DEFAULT-VALUE}).")
+      description =
+          "Raise the checker's limit for each verdict, to confirm a long search (default:"
+              + " ${DEFAULT-VALUE}).")
   private long budget = Verifier.STEPS;
 
   @Override
@@ -57,7 +59,8 @@ final class VerifyCommand implements Callable<Integer> {
     Map<Level, Integer> counts = new EnumMap<>(Level.class);
     ReportVerifier.verify(
         run,
-        Files.readAllBytes(report), budget,
+        Files.readAllBytes(report),
+        budget,
         (String name, Finding finding) -> {
           counts.merge(finding.level(), 1, Integer::sum);
           out.println(Text.printable(name + ": " + finding));

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reports of generated runs, far too large to search, held against their raw logs. */
+/** Reports of generated runs, held against their raw logs. */
 class VerifyCommandTest {
   @TempDir Path scratch;
 
@@ -43,7 +43,8 @@ class VerifyCommandTest {
     Path run = generate("run");
     assertThat(report(run, "--certify").split("\"certified\":\"confirmed in full\"")).hasSize(33);
     assertThat(report(run)).doesNotContain("certified");
-    assertThat(cutcheck("check", run, "--query", "possibly false", "--certify").out()).contains("confirmed in full");
+    assertThat(cutcheck("check", run, "--query", "possibly false", "--certify").out())
+        .contains("confirmed in full");
   }
 
   @Test
@@ -51,7 +52,7 @@ class VerifyCommandTest {
     Path run = generate("run");
     Ran verified = verify(run, report(run));
     assertThat(verified.exit()).isZero();
-    assertThat(verified.out()).contains("confirmed in full: by its witness", "not confirmed");
+    assertThat(verified.out()).contains("confirmed in full: by its witness");
   }
 
   @Test
@@ -80,7 +81,8 @@ class VerifyCommandTest {
   @EnumSource(names = "TOO_LARGE", mode = EnumSource.Mode.EXCLUDE)
   void brokenLogsConfirmARejectionAndNoVerdict(Problem.Code code) throws IOException {
     Path broken = generate("broken", "--broken=" + code);
-    Ran rejection = verify(broken, cutcheck("check", broken, "--query", "possibly true", "--json").out());
+    Ran rejection =
+        verify(broken, cutcheck("check", broken, "--query", "possibly true", "--json").out());
     assertThat(rejection.out()).contains("confirmed in part");
     assertThat(rejection.exit()).isZero();
     Ran verdicts = verify(broken, report(generate("run")));

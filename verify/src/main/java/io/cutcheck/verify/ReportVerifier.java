@@ -21,9 +21,11 @@ public final class ReportVerifier {
   /**
    * Passes on each finding, with its verdict's name, as soon as it is made.
    *
-   * @param moreSteps the work that a verdict may take, if above {@link Verifier#STEPS}; less could refuse a good proof
+   * @param moreSteps the work that a verdict may take, if above {@link Verifier#STEPS}; less could
+   *     refuse a good proof
    */
-  public static void verify(Path folderOrTar, byte[] json, long moreSteps, BiConsumer<String, Finding> findings)
+  public static void verify(
+      Path folderOrTar, byte[] json, long moreSteps, BiConsumer<String, Finding> findings)
       throws IOException {
     RunResult result;
     Run run;

@@ -28,8 +28,8 @@ public final class Verifier {
   public static final long STEPS = 600_000_000;
 
   /**
-   * A proof that was whole when it was published gets this much more, as the two readers code strings differently. So does
-   * a schedule, whose replay is sure to end.
+   * A proof that was whole when it was published gets this much more, as the two readers code
+   * strings differently. So does a schedule, whose replay is sure to end.
    */
   private static final int MARGIN = 4;
 

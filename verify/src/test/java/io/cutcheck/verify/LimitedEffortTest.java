@@ -45,7 +45,8 @@ class LimitedEffortTest {
     for (int pair = 10; pair < 10 + PAIRS; pair++) {
       logs.put(
           "a%d.jsonl".formatted(pair),
-          "{'init':{'x':1,'s':'a%d'}}\n{'set':{'x':0},'send':[{'id':'%<d','to':'b%<d'}]}".formatted(pair));
+          "{'init':{'x':1,'s':'a%d'}}\n{'set':{'x':0},'send':[{'id':'%<d','to':'b%<d'}]}"
+              .formatted(pair));
       logs.put(
           "b%d.jsonl".formatted(pair),
           "{'recv':['%d'],'set':{'x':%d}}".formatted(pair, pair == 9 + PAIRS ? lastTakes : 1));
@@ -113,7 +114,8 @@ class LimitedEffortTest {
     Outcome held = Verdicts.held(HANDOVERS.trace(), witness);
     Query inFlight = Queries.parse("definitely any(true for m in inflight)");
     Proof ownReceive = Proof.byGate(new Gate(List.of(0), List.of(PAIRS)));
-    assertThat(verifier.verify(Verdicts.of(inFlight, held, ownReceive), true).level()).isEqualTo(IN_FULL);
+    assertThat(verifier.verify(Verdicts.of(inFlight, held, ownReceive), true).level())
+        .isEqualTo(IN_FULL);
     for (int exit : new int[] {0, PAIRS + 1, 2 * PAIRS, -1}) {
       Proof wrong = Proof.byGate(new Gate(List.of(0), List.of(exit)));
       assertThat(verifier.verify(Verdicts.of(query, held, wrong), true).level()).isEqualTo(REFUSED);
@@ -135,26 +137,35 @@ class LimitedEffortTest {
             "{'gates':[{'after':[1.5],'before':[]}]}",
             "{'gap':{'claim':'x'}}")) {
       Verdict bad =
-          Verdicts.of(easy, Verdicts.NEVER_HELD).withDetail(Verifier.PROOF, new Json.Raw(json.replace('\'', '"')));
+          Verdicts.of(easy, Verdicts.NEVER_HELD)
+              .withDetail(Verifier.PROOF, new Json.Raw(json.replace('\'', '"')));
       assertThat(verifier.verify(bad, true).level()).as(json).isEqualTo(REFUSED);
     }
   }
 
   @Test
   void aTypoIsNeverConfirmedInFull() {
-    assertThat(neverHeld(Queries.parse("possibly any(p.y > 0 for p in procs)"), Proof.UNAIDED)).isEqualTo(IN_PART);
-    assertThat(neverHeld(Queries.parse("possibly proc(\"c\").x > 1"), Proof.UNAIDED)).isEqualTo(REFUSED);
-    assertThat(neverHeld(Queries.parse("possibly any(p.x > 1 for p in procs(\"c*\"))"), Proof.UNAIDED)).isEqualTo(REFUSED);
+    assertThat(neverHeld(Queries.parse("possibly any(p.y > 0 for p in procs)"), Proof.UNAIDED))
+        .isEqualTo(IN_PART);
+    assertThat(neverHeld(Queries.parse("possibly proc(\"c\").x > 1"), Proof.UNAIDED))
+        .isEqualTo(REFUSED);
+    assertThat(
+            neverHeld(Queries.parse("possibly any(p.x > 1 for p in procs(\"c*\"))"), Proof.UNAIDED))
+        .isEqualTo(REFUSED);
   }
 
   @Test
   void valuesAtTheEdgeOf64BitsAreComparedExactly() {
     String high = "{\"set\":{\"x\":9223372036854775807}}\n";
     String low = "{\"set\":{\"x\":-9223372036854775808}}\n";
-    Verifier edges = new Verifier(new RandomRun("edges", Map.of("a.jsonl", high + low, "b.jsonl", low + high)).trace());
+    Verifier edges =
+        new Verifier(
+            new RandomRun("edges", Map.of("a.jsonl", high + low, "b.jsonl", low + high)).trace());
     String apart = "possibly proc(\"a\").x > proc(\"b\").x";
-    assertThat(edges.verify(Verdicts.of(Queries.parse(apart), Verdicts.NEVER_HELD), false).level()).isEqualTo(REFUSED);
+    assertThat(edges.verify(Verdicts.of(Queries.parse(apart), Verdicts.NEVER_HELD), false).level())
+        .isEqualTo(REFUSED);
     Query both = Queries.parse(apart + " and max(p.x for p in procs) == min(p.x for p in procs)");
-    assertThat(edges.verify(Verdicts.of(both, Verdicts.NEVER_HELD), false).level()).isEqualTo(IN_FULL);
+    assertThat(edges.verify(Verdicts.of(both, Verdicts.NEVER_HELD), false).level())
+        .isEqualTo(IN_FULL);
   }
 }

@@ -102,6 +102,9 @@ final class Refutation {
   private static Stream<Term> inEveryDisjunct(Term term) {
     return term.disjuncts().getFirst().conjuncts().stream()
         .filter(Threshold.class::isInstance)
-        .filter(shared -> term.disjuncts().stream().allMatch(it -> it.conjuncts().stream().anyMatch(part -> part == shared)));
+        .filter(
+            shared ->
+                term.disjuncts().stream()
+                    .allMatch(it -> it.conjuncts().stream().anyMatch(part -> part == shared)));
   }
 }

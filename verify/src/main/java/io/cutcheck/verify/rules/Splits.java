@@ -32,7 +32,7 @@ final class Splits {
   Splits(Effort effort, int flows) {
     this.effort = effort;
     this.hasFlows = flows > 0;
- this.sumCasesLeft = SUM_CASES + (long) SUM_CASES_A_FLOW * flows;
+    this.sumCasesLeft = SUM_CASES + (long) SUM_CASES_A_FLOW * flows;
   }
 
   /** The case's term is restricted to its box, and is not a constant. */
