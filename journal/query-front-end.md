@@ -1,0 +1,44 @@
+# Parsing queries, and fitting them to a run
+
+## A parser by hand
+
+The design allowed ANTLR "if its errors can be made good". I did not try it. The grammar is nine levels of precedence; what
+takes the room is the errors that users will meet (`&&`, `'a'`, `True`, `a < b < c`, `m.from`, `p == q`), and those are
+hand-written either way. One thing is not context-free: in `any(x.a for x in inflight)` the body comes before the `for` that
+says what `x` is. With brackets matched beforehand, the parser jumps to the `for`, reads the domain, and comes back, so
+every name is resolved in one pass.
+
+Trees are at most 200 deep, so that every later stage may recurse. But a generated query may well add up 512 terms, which
+as written is 512 deep. `and` and `or` are flat lists, and a long sum is regrouped in halves. That is safe because the
+overflow rule bounds |a| + |b|, which no grouping changes.
+
+Jazzer ran 1.3 million inputs through the parser and the fit, and 1.8 million through suites, three minutes each, and found
+nothing. A plain test of extreme values did: Jackson 2.22's TOML reader turns the budget 9223372036854775807 into 6854775807,
+and 10^18 into 0. Version 2.23 is right, and the test stays.
+
+## Overflow
+
+The contract allows `invalid` only if this run's magnitudes could overflow a term. "Largest value times number of
+processes" is quick, but refuses `sum(p.big for p in procs)` when one process has 2^62 and the others 0. So that bound goes
+first, and only if it fails are the domains walked member by member. Ordinary queries never reach the second pass.
+
+## Warnings
+
+A false alarm is not harmless: with `--strict` it fails a healthy run, and without it people learn to ignore warnings.
+
+- **A string never equalled** is judged over the whole domain, not under the conditions around it. My first plan was to
+  narrow it by them, but then `p.holds_lease and p.role == "client"` would warn in exactly the runs where all is well.
+- **An integer never set** is the opposite: `p.role == "replica" and p.committed < 7` is how people leave clients out, so
+  the conditions must count. A `sum` is exempt, since a 0 adds nothing.
+- **A filter that never selects** is in general as hard as the query. For one process or one message it is easy, because
+  every local state, and every message in flight, occurs in some consistent cut.
+
+The last two share one small backtracking solver that prunes by ranges and ignores causality, and stops at the first
+member that passes. The yardstick's suite gets no warning.
+
+## Reasons
+
+A reason walks the predicate as the user wrote it, at the witness, with the independent checker's evaluator. Having each
+method explain itself would have given a dozen explanations, of rewritten formulas that the user never saw. It is made only
+for verdicts that held against expectation, and from the trace alone, so a passing night pays nothing and a cluster's
+report equals the local one. The text of log lines is fetched only by whoever displays it.
