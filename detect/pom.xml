@@ -24,5 +24,10 @@
       <version>9.15.6755</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-generate</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
