@@ -20,7 +20,9 @@ import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** However a question is written, a fast method finds its planted truth, with no budget to search. */
+/**
+ * However a question is written, a fast method finds its planted truth, with no budget to search.
+ */
 class SpellingsTest {
   @ParameterizedTest
   @CsvSource({"two_leases, 2", "credits_over_limit, 2", "batch_7, 2", "barrier, 1"})
@@ -28,12 +30,15 @@ class SpellingsTest {
     Set<Status> truths = EnumSet.noneOf(Status.class);
     for (long seed = 1; seed <= 8; seed++) {
       GeneratedRun run = Generator.generate(Recipe.of(seed, 24, 30_000));
-      Claim claim = run.claims().stream().filter(c -> c.name().equals(question)).findAny().orElseThrow();
+      Claim claim =
+          run.claims().stream().filter(c -> c.name().equals(question)).findAny().orElseThrow();
       truths.add(claim.truth());
       Detector detector = new Detector(Traces.read(RunSource.ofFiles("run", run.logs())));
       for (String spelling : spellingsOf(question)) {
         Decision decision = detector.decide(Queries.parse(spelling), 1, Workers.inline());
-        assertThat(decision.method()).as("seed %d: %s", seed, spelling).doesNotContain("search", "schedule");
+        assertThat(decision.method())
+            .as("seed %d: %s", seed, spelling)
+            .doesNotContain("search", "schedule");
         assertThat(decision instanceof Decision.Held)
             .as("seed %d: %s", seed, spelling)
             .isEqualTo(claim.truth() == Status.HELD);
@@ -43,7 +48,8 @@ class SpellingsTest {
   }
 
   private static List<String> spellingsOf(String question) throws IOException {
-    try (InputStream text = SpellingsTest.class.getResourceAsStream("/spellings/" + question + ".txt")) {
+    try (InputStream text =
+        SpellingsTest.class.getResourceAsStream("/spellings/" + question + ".txt")) {
       return new String(text.readAllBytes(), UTF_8).lines().toList();
     }
   }

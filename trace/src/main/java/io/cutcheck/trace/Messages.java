@@ -62,6 +62,11 @@ public final class Messages {
     return firstReceipt[event];
   }
 
+  /** {@link #firstReceipt} of every event, and of the one after the last. Shared: only read it. */
+  public int[] firstReceipts() {
+    return firstReceipt;
+  }
+
   /** The message in a receipt slot. */
   public int received(int slot) {
     return receipts[slot];

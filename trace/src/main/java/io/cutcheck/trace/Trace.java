@@ -63,6 +63,11 @@ public final class Trace {
     return order[rank];
   }
 
+  /** {@link #eventAt} every rank. Shared: only read it. */
+  public int[] order() {
+    return order;
+  }
+
   public SortedMap<String, Variable> variables() {
     return variables;
   }

@@ -8,23 +8,15 @@ import io.cutcheck.trace.Trace;
 /** Turns predicates that fit one run into formulas. They share how the messages are grouped. */
 public final class Binder {
   private final Trace trace;
-  private MessageGroup messages;
+  private final Flights flights;
 
   public Binder(Trace trace) {
     this.trace = trace;
+    this.flights = new Flights(trace);
   }
 
   public Formula bind(Expr predicate, Formulas formulas) {
-    if (messages != null && messages.isOvergrown()) {
-      messages = null;
-    }
-    return new Translator(trace, formulas, this::messages).formula(predicate).get();
-  }
-
-  private MessageGroup messages() {
-    if (messages == null) {
-      messages = MessageGroup.allOf(trace);
-    }
-    return messages;
+    flights.trim();
+    return new Translator(trace, formulas, flights).formula(predicate).get();
   }
 }

@@ -1,13 +1,12 @@
 package io.cutcheck.detect.bind;
 
-import io.cutcheck.detect.formula.Flight;
+import io.cutcheck.detect.bind.Flights.Weighed;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Terms;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Relation;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,15 +15,13 @@ import java.util.function.Supplier;
 
 /**
  * Writes out aggregates over the messages in flight. Messages for which the body comes out the same
- * share one {@link Flight}, so a body that reads only the message leaves a single weighted one.
+ * share one term, so a body that reads only the message leaves a single weighted one.
  */
 final class MessageAggregates {
   private static final int WORK_PER_GROUP = 40;
 
   /** A conjunct {@code attribute == value} that every message that matters must meet. */
   private record Demand(Attribute attribute, Supplier<Term> value) {}
-
-  private record Weighed(MessageGroup group, long weight) {}
 
   private final Translator translator;
 
@@ -109,22 +106,7 @@ final class MessageAggregates {
   }
 
   private Term flight(List<Weighed> groups) {
-    List<Weighed> weighty = groups.stream().filter(group -> group.weight != 0).toList();
-    int size = weighty.stream().mapToInt(group -> group.group.messages().length).sum();
-    if (size == 0) {
-      return Terms.ZERO;
-    }
-    translator.formulas.allowance().keep(12 + size * 3L / 2);
-    int[] messages = new int[size];
-    long[] weights = new long[size];
-    int at = 0;
-    for (Weighed group : weighty) {
-      int[] members = group.group.messages();
-      System.arraycopy(members, 0, messages, at, members.length);
-      Arrays.fill(weights, at, at + members.length, group.weight);
-      at += members.length;
-    }
-    return new Flight(messages, weights);
+    return translator.flights.of(groups, translator.formulas.allowance());
   }
 
   /** Small outcomes are the same if they are equal; comparing large ones would cost too much. */
@@ -208,7 +190,7 @@ final class MessageAggregates {
 
     /** Visits each group that the body can't tell apart, with the name standing for one of it. */
     void forEach(Consumer<MessageGroup> visitor) {
-      MessageGroup candidates = translator.allMessages.get();
+      MessageGroup candidates = translator.flights.all();
       List<Attribute> open = new ArrayList<>(slot.attributesRead);
       for (Demand demand : demands) {
         if (demand.value.get() instanceof Term.Constant(long code)) {

@@ -6,10 +6,8 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -18,6 +16,8 @@ import java.util.function.Consumer;
  */
 final class MessageGroup {
   private record Split(Long2IntOpenHashMap placeOfValue, List<MessageGroup> groups) {}
+
+  private record Pick(long value, MessageGroup group) {}
 
   /** What all groups of one run have in common. */
   private static final class Family {
@@ -35,7 +35,7 @@ final class MessageGroup {
   private final Family family;
   private final int[] messages;
   private Map<Attribute, Split> splits;
-  private Set<Attribute> scanned;
+  private Map<Attribute, Pick> picked;
 
   private MessageGroup(Family family, int[] messages) {
     this.family = family;
@@ -63,11 +63,18 @@ final class MessageGroup {
 
   /** Picking out one value is quicker than sorting all, which pays only if more are asked for. */
   MessageGroup where(Attribute attribute, long value) {
-    if (scanned == null) {
-      scanned = new HashSet<>(2);
+    if (picked == null) {
+      picked = new HashMap<>(2);
     }
-    if (scanned.add(attribute)) {
-      return new MessageGroup(family, attribute.select(family.trace, messages, value));
+    Pick first = picked.get(attribute);
+    if (first == null && (splits == null || !splits.containsKey(attribute))) {
+      first =
+          new Pick(
+              value, new MessageGroup(family, attribute.select(family.trace, messages, value)));
+      picked.put(attribute, first);
+    }
+    if (first != null && first.value == value) {
+      return first.group;
     }
     Split split = split(attribute);
     int place = split.placeOfValue.get(value);
@@ -116,6 +123,10 @@ final class MessageGroup {
     List<MessageGroup> groups = new ArrayList<>(parts.length);
     for (int[] part : parts) {
       groups.add(new MessageGroup(family, part));
+    }
+    Pick pick = picked == null ? null : picked.get(attribute);
+    if (pick != null && placeOfValue.containsKey(pick.value)) {
+      groups.set(placeOfValue.get(pick.value), pick.group); // one object, however it is reached
     }
     return new Split(placeOfValue, groups);
   }

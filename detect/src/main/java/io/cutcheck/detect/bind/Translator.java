@@ -22,13 +22,13 @@ final class Translator {
   final Formulas formulas;
   final Terms terms;
   final RunValues values;
-  final Supplier<MessageGroup> allMessages;
+  final Flights flights;
   final Scope scope = new Scope();
   private final ProcessAggregates processAggregates = new ProcessAggregates(this);
   private final MessageAggregates messageAggregates = new MessageAggregates(this);
 
-  Translator(Trace trace, Formulas formulas, Supplier<MessageGroup> allMessages) {
-    this.allMessages = allMessages;
+  Translator(Trace trace, Formulas formulas, Flights flights) {
+    this.flights = flights;
     this.trace = trace;
     this.formulas = formulas;
     this.terms = formulas.terms();

@@ -1,6 +1,8 @@
 package io.cutcheck.detect.formula;
 
 import io.cutcheck.query.Relation;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The total weight of those of some messages that are in flight. No weight is 0. */
 public final class Flight implements Term {
@@ -10,8 +12,12 @@ public final class Flight implements Term {
   private final long lightest;
   private final long heaviest;
 
+  /** Kept by {@link Linears}, for the next query that asks about these messages. */
+  final List<Steps> parts;
+
   /** Takes the arrays over. No message may occur twice. */
   public Flight(int[] messages, long[] weights) {
+    this.parts = new ArrayList<>(0);
     this.messages = messages;
     this.weights = weights;
     long least = 0;
@@ -27,6 +33,20 @@ public final class Flight implements Term {
     this.lightest = smallest;
     this.heaviest = largest;
     this.range = new Range(least, greatest);
+  }
+
+  private Flight(Flight original) {
+    this.parts = original.parts;
+    this.messages = original.messages;
+    this.weights = original.weights;
+    this.range = original.range;
+    this.lightest = original.lightest;
+    this.heaviest = original.heaviest;
+  }
+
+  /** A new term with the same insides. Plans go by identity, and must not show what was kept. */
+  public Flight alias() {
+    return new Flight(this);
   }
 
   public int size() {

@@ -76,8 +76,11 @@ public final class Linears {
       size += addend.term() instanceof Steps steps ? steps.size() : ((Flight) addend.term()).size();
     }
     formulas.allowance().work(size);
-    List<Steps> parts = size > trace.events().count() / 64 ? dense(sum) : sparse(sum);
-    parts.removeIf(part -> part.size() == 1);
+    List<Steps> parts = sum instanceof Flight flight ? flight.parts : new ArrayList<>();
+    if (parts.isEmpty()) {
+      List<Steps> all = size > trace.events().count() / 64 ? dense(sum) : sparse(sum);
+      parts.addAll(all.stream().filter(part -> part.size() > 1).toList());
+    }
     parts.forEach(part -> formulas.allowance().keep(12 + part.size()));
     return new Collected(parts, constant);
   }

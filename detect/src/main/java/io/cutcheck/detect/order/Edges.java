@@ -1,5 +1,8 @@
 package io.cutcheck.detect.order;
 
+import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.Trace;
+
 /**
  * Edges between events in flat arrays: those that leave event {@code e} are {@code first(e)} up to
  * {@code first(e + 1)}.
@@ -12,6 +15,34 @@ public final class Edges {
   public Edges(int[] first, int[] targets) {
     this.first = first;
     this.targets = targets;
+  }
+
+  /** From each receive to its send. */
+  static Edges toSends(Messages messages) {
+    int[] first = messages.firstReceipts();
+    int[] sends = new int[first[first.length - 1]];
+    for (int slot = 0; slot < sends.length; slot++) {
+      sends[slot] = messages.sendEvent(messages.received(slot));
+    }
+    return new Edges(first, sends);
+  }
+
+  /** From each send to its receive. Messages are numbered by send, so nothing need be sorted. */
+  static Edges toReceives(Trace trace) {
+    Messages messages = trace.messages();
+    int[] first = new int[trace.events().count() + 1];
+    int[] receives = new int[messages.firstReceipt(trace.events().count())];
+    int found = 0;
+    for (int message = 0; message < messages.count(); message++) {
+      if (messages.receiveEvent(message) != Messages.LOST) {
+        receives[found++] = messages.receiveEvent(message);
+        first[messages.sendEvent(message) + 1]++;
+      }
+    }
+    for (int event = 1; event < first.length; event++) {
+      first[event] += first[event - 1];
+    }
+    return new Edges(first, receives);
   }
 
   public int count() {

@@ -1,7 +1,6 @@
 package io.cutcheck.detect.order;
 
 import io.cutcheck.trace.Events;
-import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -52,15 +51,7 @@ public final class Order {
 
   /** All consistent cuts of the run. */
   public static Order of(Trace trace) {
-    Events events = trace.events();
-    Messages messages = trace.messages();
-    int[] first = new int[events.count() + 1];
-    Arrays.setAll(first, messages::firstReceipt);
-    int[] senders = new int[first[events.count()]];
-    Arrays.setAll(senders, slot -> messages.sendEvent(messages.received(slot)));
-    int[] sweep = new int[events.count()];
-    Arrays.setAll(sweep, trace::eventAt);
-    return new Order(trace, new Edges(first, senders), sweep);
+    return new Order(trace, Edges.toSends(trace.messages()), trace.order());
   }
 
   /** The slice: those of these cuts that also obey the implications, if there is one. */
@@ -133,7 +124,7 @@ public final class Order {
   /** {@link #needs}, turned round. */
   public synchronized Edges neededBy() {
     if (neededBy == null) {
-      neededBy = needs.reversed();
+      neededBy = sweep == trace.order() ? Edges.toReceives(trace) : needs.reversed();
     }
     return neededBy;
   }
