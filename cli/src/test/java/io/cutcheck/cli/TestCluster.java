@@ -53,6 +53,20 @@ final class TestCluster implements AutoCloseable {
     return urls().get(index);
   }
 
+  Api api(int index) {
+    return new Api(url(index));
+  }
+
+  /** How many runs lack a copy, as this node reports it. */
+  int underReplicated(int index) throws Exception {
+    return api(index).get("/v1/cluster").json().at("/replicas/under_replicated").asInt(-1);
+  }
+
+  /** The name of the run's trace in a data folder. */
+  String hashOf(String run) {
+    return api(0).persist("/v1/runs/" + run).is(200).json().get("sha256").asText();
+  }
+
   List<URI> urls() {
     return cluster.urls();
   }

@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** A real process with a data folder, and the things that can befall them. */
@@ -29,6 +30,11 @@ public final class Machine implements AutoCloseable {
     return this;
   }
 
+  /** The same machine, not running, with more on its command line. */
+  public Machine withFlags(String... flags) {
+    return new Machine(Stream.concat(command.stream(), Stream.of(flags)).toList(), data, log);
+  }
+
   public Path data() {
     return data;
   }
@@ -42,11 +48,18 @@ public final class Machine implements AutoCloseable {
   }
 
   public void start() throws IOException {
+    start(Map.of());
+  }
+
+  /** Starts it with these further variables in its environment. */
+  public void start(Map<String, String> environment) throws IOException {
     if (isRunning()) {
       throw new IllegalStateException(data + " is in use by " + process);
     }
+    var builder = new ProcessBuilder(command);
+    builder.environment().putAll(environment);
     process =
-        new ProcessBuilder(command)
+        builder
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log.toFile()))
             .start()

@@ -1,0 +1,171 @@
+package io.cutcheck.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.generate.Recipe;
+import io.cutcheck.testkit.Eventually;
+import io.cutcheck.testkit.Machine;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A crash may delay a job, but never loses it or changes its answer. */
+@Execution(ExecutionMode.CONCURRENT)
+class JobFaultsTest {
+  private static final String CRASH_AT = "CUTCHECK_CRASH_AT";
+
+  /** Its second query is a search that outlasts any test. */
+  private static final String ENDLESS =
+      """
+      [quick]
+      query = 'possibly sum(p.x for p in procs) >= 0'
+      [endless]
+      query = 'possibly sum(p.x for p in procs) % 101 == 16'
+      budget = 1_000_000_000_000_000
+      """;
+
+  @TempDir private Path folder;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "upload_received upload_validated upload_kept",
+        "upload_replicated upload_recorded job_started",
+        "verdict_decided verdict_replicated verdict_recorded"
+      })
+  void aNodeMayDieAtAnyStep(String points) throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 3)) {
+      Machine victim = cluster.node(0);
+      victim.kill();
+      for (String point : points.split(" ")) {
+        victim.start(Map.of(CRASH_AT, point));
+        cluster.awaitReady(0);
+        Sample run = Sample.of(folder, point, 1);
+        run.putSuite(cluster.api(1));
+        boolean acknowledged = acknowledges(cluster.api(0), run);
+        Eventually.holds("the crash at " + point, () -> !victim.isRunning());
+        assertThat(victim.log()).contains("crash point " + point);
+
+        boolean recorded = cluster.api(1).persist("/v1/runs/" + point).status() == 200;
+        assertThat(recorded || !acknowledged).isTrue();
+        if (!recorded) {
+          run.upload(cluster.api(2));
+        }
+        run.assertIntact(cluster.api(1));
+      }
+      assertThat(cluster.api(1).persist("/v1/cluster").json().get("alarms")).isEmpty();
+    }
+  }
+
+  @Test
+  void anAbandonedUploadIsCleanedUp() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 3)) {
+      cluster.node(0).kill();
+      cluster.node(0).start(Map.of(CRASH_AT, "upload_replicated"));
+      cluster.awaitReady(0);
+      Sample run = Sample.of(folder, "abandoned", 1);
+      run.putSuite(cluster.api(0));
+      assertThat(acknowledges(cluster.api(0), run)).isFalse();
+      assertThat(run.hasSoundCopyIn(cluster.node(0).data())).isTrue();
+      Eventually.holds("the crash", () -> !cluster.node(0).isRunning());
+      cluster.node(0).start();
+      for (int node = 0; node < 3; node++) {
+        Path data = cluster.node(node).data();
+        Eventually.holds("its files to go", () -> run.filesIn(data).isEmpty());
+      }
+    }
+  }
+
+  @Test
+  void aTakeoverInMidCheckKeepsTheFinishedVerdicts() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 3, "--cores", "1")) {
+      Sample run = endless("hard").upload(cluster.api(0));
+      Api reader = cluster.api(1);
+      Eventually.holds("the quick verdict", () -> !isRunning(verdict(reader, run, 0)));
+      JsonNode quick = verdict(reader, run, 0);
+
+      cluster.node(0).kill();
+      Eventually.holds(
+          "another node to search",
+          () -> reader.get("/v1/cluster").json().findValues("searches").toString().contains("hard"));
+      assertThat(verdict(reader, run, 0)).isEqualTo(quick);
+      assertThat(isRunning(verdict(reader, run, 1))).isTrue();
+    }
+  }
+
+  @Test
+  void longSearchesStarveNeitherChecksNorQueriesAndEndWithTheirRuns() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1, "--cores", "1")) {
+      Api api = cluster.api(0);
+      for (int i = 0; i < 4; i++) {
+        endless("hard-" + i).upload(api);
+      }
+      Sample.of(folder, "ordinary", 1).upload(api).assertIntact(api);
+      String query = "{\"query\": \"possibly true\"}";
+      assertThat(isRunning(api.post("/v1/runs/hard-0/queries?wait=100", query).json())).isFalse();
+
+      for (int i = 0; i < 4; i++) {
+        api.send("DELETE", "/v1/runs/hard-" + i, BodyPublishers.noBody()).is(204);
+      }
+      Eventually.holds("no jobs", () -> api.get("/v1/cluster").json().get("jobs").asInt() == 0);
+    }
+  }
+
+  @Test
+  void aJobThatKeepsKillingItsNodeIsSetAsideButNotForGood() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Api api = cluster.api(0);
+      Machine node = cluster.node(0);
+      Sample run = Sample.of(folder, "poison", 1);
+      run.putSuite(api);
+      node.kill();
+      for (int crash = 0; crash < 5; crash++) {
+        node.start(Map.of(CRASH_AT, "job_started"));
+        if (crash == 0) {
+          cluster.awaitReady(0);
+          acknowledges(api, run);
+        }
+        Eventually.holds("the crash", () -> !node.isRunning());
+      }
+
+      node.start();
+      cluster.awaitReady(0);
+      JsonNode verdict = verdict(api, run, 0);
+      assertThat(isRunning(verdict)).isTrue();
+      assertThat(verdict.get("progress").asText()).startsWith("set aside after 5 failed attempts");
+      run.assertIntact(api);
+    }
+  }
+
+  private Sample endless(String name) throws IOException {
+    Sample run = Sample.of(folder, name, Recipe.of(1, 8, 4000).hot(100_000_000_000_000L, false));
+    Files.writeString(run.suite(), ENDLESS);
+    return run;
+  }
+
+  private static boolean acknowledges(Api api, Sample run) throws Exception {
+    try {
+      api.put(run.uploadPath(), run.bytes()).is(201);
+      return true;
+    } catch (IOException died) {
+      return false;
+    }
+  }
+
+  private static JsonNode verdict(Api api, Sample run, int index) {
+    return api.persist(run.reportPath()).is(200).json().get("verdicts").get(index);
+  }
+
+  private static boolean isRunning(JsonNode verdict) {
+    return verdict.get("status").asText().equals("running");
+  }
+}
