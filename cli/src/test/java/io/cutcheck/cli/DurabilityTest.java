@@ -114,14 +114,16 @@ class DurabilityTest {
         for (int node = 0; node < 3; node++) {
           Path data = cluster.node(node).data();
           Eventually.holds(
-              "the trace and the report", () -> run.hasSoundCopyIn(data) && run.filesIn(data).size() == 2);
+              "the trace and the report",
+              () -> run.hasSoundCopyIn(data) && run.filesIn(data).size() == 2);
         }
       }
       Eventually.holds("good health", () -> cluster.underReplicated(0) == 0);
 
       cluster.node(3).start();
       for (Sample run : runs) {
-        Eventually.holds("a fourth copy to go", () -> run.filesIn(cluster.node(3).data()).isEmpty());
+        Eventually.holds(
+            "a fourth copy to go", () -> run.filesIn(cluster.node(3).data()).isEmpty());
         run.assertIntact(cluster.api(3));
       }
     }
@@ -153,6 +155,22 @@ class DurabilityTest {
       Path trace = nodes.get(2).data().resolve("store/runs/run").resolve(cluster.hashOf("run"));
       flipABit(trace);
       Eventually.holds("the scrubber", () -> run.hasSoundCopyIn(nodes.get(2).data()));
+    }
+  }
+
+  @Test
+  void aReportOfWhichNoCopyIsLeftIsComputedAgain() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Sample run = Sample.of(folder, "run", 1).upload(cluster.api(0));
+      run.assertIntact(cluster.api(0));
+      for (Path file : run.filesIn(cluster.node(0).data())) {
+        if (!file.endsWith(cluster.hashOf("run"))) {
+          flipABit(file);
+        }
+      }
+      assertThat(Sample.withoutStats(cluster.api(0).persist(run.reportPath()).is(200).json()))
+          .isEqualTo(run.localReport());
+      assertThat(cluster.node(0).log()).contains("computed again");
     }
   }
 

@@ -100,7 +100,8 @@ class HttpApiTest {
     }
     List<Integer> statuses;
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      statuses = threads.invokeAll(puts).stream().map(Future::resultNow).map(Answer::status).toList();
+      statuses =
+          threads.invokeAll(puts).stream().map(Future::resultNow).map(Answer::status).toList();
     }
     int winner = statuses.indexOf(201);
     for (int i = 0; i < 9; i++) {
@@ -111,7 +112,8 @@ class HttpApiTest {
       Path data = cluster.node(node).data();
       Sample race = new Sample("race", samples.get(winner).tar(), null);
       Eventually.holds(
-          "the losers' files to go", () -> race.filesIn(data).size() == 1 && race.hasSoundCopyIn(data));
+          "the losers' files to go",
+          () -> race.filesIn(data).size() == 1 && race.hasSoundCopyIn(data));
     }
   }
 
@@ -119,7 +121,8 @@ class HttpApiTest {
   void brokenLogsGetTheLocalReasonsAndShowInTheirBatch() throws Exception {
     for (Damage damage : Damage.values()) {
       Sample run = Sample.of(folder, damage.code(), Recipe.of(4, 8, 3000).broken(damage));
-      JsonNode answer = a.put("/v1/runs/" + run.name() + "?batch=broken", run.bytes()).is(422).json();
+      JsonNode answer =
+          a.put("/v1/runs/" + run.name() + "?batch=broken", run.bytes()).is(422).json();
       assertThat(answer.get("rejected")).isEqualTo(run.localReport().get("rejected"));
       b.get("/v1/runs/" + run.name() + "/logs").is(404);
     }
@@ -132,7 +135,10 @@ class HttpApiTest {
   @Test
   void takesChunkedUploadsAndThoseThatAskFirst() throws Exception {
     byte[] tar = Sample.of(folder, "chunked", 5).bytes();
-    a.send("PUT", "/v1/runs/chunked", BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(tar)))
+    a.send(
+            "PUT",
+            "/v1/runs/chunked",
+            BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(tar)))
         .is(201);
     var asking = b.request("/v1/runs/asking").expectContinue(true);
     b.send(asking.PUT(BodyPublishers.ofByteArray(tar))).is(201);
@@ -141,10 +147,12 @@ class HttpApiTest {
   @Test
   void anAdHocVerdictIsFinalAndCanBeAskedAgain() throws Exception {
     Sample run = Sample.of(folder, "asked", 6).upload(a);
-    String query = "possibly any(name(p) == \"n1\" for p in procs)\n and count(true for m in inflight) > 1";
+    String query =
+        "possibly any(name(p) == \"n1\" for p in procs)\n and count(true for m in inflight) > 1";
     String body = Api.JSON.createObjectNode().put("query", query).toString();
     Answer first = b.post("/v1/runs/asked/queries?wait=100", body).is(200);
-    JsonNode local = Api.JSON.readTree(Ran.cutcheck("check", run.tar(), "--query", query, "--json").out());
+    JsonNode local =
+        Api.JSON.readTree(Ran.cutcheck("check", run.tar(), "--query", query, "--json").out());
     assertThat(Sample.withoutStats(first.json()))
         .isEqualTo(Sample.withoutStats(local).get("verdicts").get(0));
     assertThat(c.get(first.header("Location")).is(200).json()).isEqualTo(first.json());
@@ -152,11 +160,19 @@ class HttpApiTest {
 
     String typo = "{\"query\": \"possibly any(p.nope for p in procs)\", \"budget\": 5000000000";
     assertThat(status(a.post("/v1/runs/asked/queries?wait=100", typo + "}"))).isEqualTo("invalid");
-    assertThat(status(a.post("/v1/runs/asked/queries?wait=100", typo + ", \"unset\": {\"nope\": false}}")))
+    assertThat(
+            status(
+                a.post(
+                    "/v1/runs/asked/queries?wait=100", typo + ", \"unset\": {\"nope\": false}}")))
         .isEqualTo("never_held");
-    assertThat(a.post("/v1/runs/asked/queries", "{\"query\": \"possibly (\"}").is(422).json().has("error"))
+    assertThat(
+            a.post("/v1/runs/asked/queries", "{\"query\": \"possibly (\"}")
+                .is(422)
+                .json()
+                .has("error"))
         .isTrue();
-    a.post("/v1/runs/asked/queries", "{\"query\": \"possibly " + "(".repeat(50_000) + "\"}").is(422);
+    a.post("/v1/runs/asked/queries", "{\"query\": \"possibly " + "(".repeat(50_000) + "\"}")
+        .is(422);
     a.post("/v1/runs/asked/queries", "[".repeat(100_000)).is(400);
     a.post("/v1/runs/asked/queries", "{\"query\": 7}").is(400);
     a.post("/v1/runs/unknown/queries", body).is(404);
@@ -165,7 +181,8 @@ class HttpApiTest {
   @Test
   void aBatchIsAskedANewSuite() throws Exception {
     for (int i = 0; i < 4; i++) {
-      a.put("/v1/runs/member-" + i + "?batch=night", Sample.of(folder, "member-" + i, i).bytes()).is(201);
+      a.put("/v1/runs/member-" + i + "?batch=night", Sample.of(folder, "member-" + i, i).bytes())
+          .is(201);
     }
     b.put("/v1/suites/later", "[yes]\nquery='possibly true'\n[no]\nquery='possibly false'").is(201);
     c.put("/v1/batches/night/checks/later", "").is(202);
@@ -205,7 +222,9 @@ class HttpApiTest {
     for (int i = 0; i < 300; i++) {
       var socket = new Socket(c.node().getHost(), c.node().getPort());
       String start = "PUT /v1/runs/crawl HTTP/1.1\r\nHost: x\r\nContent-Length: 99999\r\n\r\nabc";
-      socket.getOutputStream().write(start.substring(0, i % 2 == 0 ? 30 : start.length()).getBytes(UTF_8));
+      socket
+          .getOutputStream()
+          .write(start.substring(0, i % 2 == 0 ? 30 : start.length()).getBytes(UTF_8));
       sockets.add(socket);
     }
     Sample.of(folder, "brisk", 10).upload(c).assertIntact(c);
@@ -240,9 +259,11 @@ class HttpApiTest {
     a.get("/healthz").is(200);
     assertThat(b.get("/metrics").is(200).text()).contains("cutcheck_members 3");
     JsonNode nodes = c.get("/v1/cluster").is(200).json().get("nodes");
-    assertThat(nodes.findValuesAsText("leader")).containsExactlyInAnyOrder("true", "false", "false");
+    assertThat(nodes.findValuesAsText("leader"))
+        .containsExactlyInAnyOrder("true", "false", "false");
     for (var path : a.get("/openapi.json").is(200).json().get("paths").properties()) {
-      Answer refusal = a.send("PATCH", path.getKey().replaceAll("[{}]", ""), BodyPublishers.noBody());
+      Answer refusal =
+          a.send("PATCH", path.getKey().replaceAll("[{}]", ""), BodyPublishers.noBody());
       assertThat(refusal.is(405).header("Allow").toLowerCase().split(", "))
           .containsExactlyInAnyOrderElementsOf(path.getValue()::fieldNames);
     }
@@ -251,22 +272,43 @@ class HttpApiTest {
   @Test
   void submitPrintsAndExitsAsCheckDoes() throws Exception {
     Sample good = Sample.of(folder, "submitted", 11);
-    Sample broken = Sample.of(folder, "refused", Recipe.of(11, 8, 3000).broken(Damage.CAUSAL_CYCLE));
+    Sample broken =
+        Sample.of(folder, "refused", Recipe.of(11, 8, 3000).broken(Damage.CAUSAL_CYCLE));
     Ran local = Ran.cutcheck("check", good.tar(), broken.tar(), "--suite", good.suite(), "--json");
     String servers = "http://127.0.0.1:1," + cluster.servers();
     Ran remote =
         Ran.cutcheck(
-            "submit", good.tar(), broken.tar(), "--suite", good.suite(), "--json", "--wait", "--server", servers, "--batch", "sent");
+            "submit",
+            good.tar(),
+            broken.tar(),
+            "--suite",
+            good.suite(),
+            "--json",
+            "--wait",
+            "--server",
+            servers,
+            "--batch",
+            "sent");
     assertThat(reports(remote)).hasSize(2).isEqualTo(reports(local));
     assertThat(remote.exit()).isEqualTo(local.exit());
 
     Path other = Files.writeString(folder.resolve("other.toml"), "[q]\nquery = 'possibly true'");
-    Ran again = Ran.cutcheck("submit", "--suite", other, "--batch", "sent", "--wait", "--server", servers);
+    Ran again =
+        Ran.cutcheck("submit", "--suite", other, "--batch", "sent", "--wait", "--server", servers);
     assertThat(again.out()).contains("submitted");
     assertThat(again.exit()).isEqualTo(1);
-    assertThat(Ran.cutcheck("submit", good.tar(), "--suite", other, "--server", servers).exit()).isZero();
+    assertThat(Ran.cutcheck("submit", good.tar(), "--suite", other, "--server", servers).exit())
+        .isZero();
     assertThat(
-            Ran.cutcheck("submit", good.tar(), "--suite", other, "--server", "http://127.0.0.1:1", "--patience", "1s")
+            Ran.cutcheck(
+                    "submit",
+                    good.tar(),
+                    "--suite",
+                    other,
+                    "--server",
+                    "http://127.0.0.1:1",
+                    "--patience",
+                    "1s")
                 .exit())
         .isEqualTo(4);
   }

@@ -96,7 +96,8 @@ class JobFaultsTest {
       cluster.node(0).kill();
       Eventually.holds(
           "another node to search",
-          () -> reader.get("/v1/cluster").json().findValues("searches").toString().contains("hard"));
+          () ->
+              reader.get("/v1/cluster").json().findValues("searches").toString().contains("hard"));
       assertThat(verdict(reader, run, 0)).isEqualTo(quick);
       assertThat(isRunning(verdict(reader, run, 1))).isTrue();
     }

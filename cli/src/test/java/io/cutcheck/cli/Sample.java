@@ -51,7 +51,8 @@ record Sample(String name, Path tar, Path suite) {
   }
 
   JsonNode localReport(Object... flags) throws IOException {
-    var words = Stream.concat(Stream.of("check", tar, "--suite", suite, "--json"), Stream.of(flags));
+    var words =
+        Stream.concat(Stream.of("check", tar, "--suite", suite, "--json"), Stream.of(flags));
     return withoutStats(Api.JSON.readTree(Ran.cutcheck(words.toArray()).out()));
   }
 

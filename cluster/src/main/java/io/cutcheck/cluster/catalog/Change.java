@@ -69,6 +69,25 @@ public final class Change {
     return this;
   }
 
+  /**
+   * Gives up a file of which no copy is left. A checkpoint is dropped; a report is computed again,
+   * and its statuses stay, so that the new one can be held against them.
+   */
+  public Change forgetFile(CheckEntry check, String owner) {
+    CheckRecord old = check.record();
+    if (!check.id().isSuite() && !check.id().isAdHoc()) {
+      operations.add(znodes.delete(Layout.check(check.id()), check.version()));
+      return this;
+    }
+    Claim claim = old.finished() ? new Claim(owner, Lane.UPLOAD, 0, null) : old.claim();
+    var record = new CheckRecord(old.question(), claim, null, old.statuses(), old.warned());
+    operations.add(znodes.set(Layout.check(check.id()), record, check.version()));
+    if (old.finished()) {
+      enqueue(check.id(), record);
+    }
+    return this;
+  }
+
   private void enqueue(CheckId id, CheckRecord record) {
     if (!record.finished()) {
       queuesUsed.add(record.claim().owner());

@@ -6,7 +6,8 @@ package io.cutcheck.cluster.catalog;
  *
  * @param question for an ad-hoc query, a suite of that one query; otherwise null
  * @param claim null once every verdict is final
- * @param file the report with the verdicts that are final so far, or null if there are none
+ * @param file the report with the verdicts that are final so far, or null if there are none, or if
+ *     every copy was lost and it is being computed again
  * @param statuses a letter for each verdict in that file, so that summaries need not open it
  * @param warned whether the run itself has warnings
  */

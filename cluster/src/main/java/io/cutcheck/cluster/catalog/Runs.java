@@ -42,7 +42,8 @@ public final class Runs {
               names.get(i),
               run.map(znode -> znode.as(RunRecord.class)).orElse(null),
               run.map(Znode::version).orElse(-1),
-              fences.get(Layout.shardOf(names.get(i)))));
+              fences.get(Layout.shardOf(names.get(i))),
+              run.map(znode -> znode.stat().getNumChildren()).orElse(0)));
     }
     return entries;
   }

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.cutcheck.cluster.catalog.Names;
 import io.cutcheck.cluster.peer.Wire;
 import io.cutcheck.query.Json;
@@ -152,6 +153,18 @@ public final class Call {
     Content.Sink.write(response, true, ByteBuffer.wrap(bytes));
   }
 
+  /** For what may be too large to hold as text, such as proofs. */
+  public void stream(Json value) throws IOException {
+    stream(
+        JSON,
+        -1,
+        out -> {
+          JsonGenerator json = Wire.JSON.createGenerator(out);
+          value.write(json);
+          json.flush();
+        });
+  }
+
   public void replyEmpty() throws IOException {
     finishReading();
     response.setStatus(204);
@@ -188,7 +201,9 @@ public final class Call {
     finishReading();
     response.setStatus(status);
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, mediaType);
-    response.getHeaders().put(HttpHeader.CONTENT_LENGTH, length);
+    if (length >= 0) {
+      response.getHeaders().put(HttpHeader.CONTENT_LENGTH, length);
+    }
     response.getHeaders().put("X-Content-Type-Options", "nosniff");
   }
 

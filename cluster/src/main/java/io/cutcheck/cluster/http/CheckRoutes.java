@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.jobs.Orders;
 import io.cutcheck.cluster.jobs.Reports;
 import io.cutcheck.cluster.security.Role;
+import io.cutcheck.query.Json;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Report;
@@ -47,7 +48,7 @@ public record CheckRoutes(Lookup lookup, Orders orders, Reports reports) {
     var id = new CheckId(call.name("run"), call.name("suite"));
     Duration wait = call.waitTime();
     lookup.run(call);
-    call.reply(200, await(call, id, wait, "check of " + id.run() + " against " + id.name()));
+    send(call, await(call, id, wait, "check of " + id.run() + " against " + id.name()));
   }
 
   private void ask(Call call) throws IOException, InterruptedException {
@@ -56,19 +57,27 @@ public record CheckRoutes(Lookup lookup, Orders orders, Reports reports) {
     String run = lookup.run(call).name();
     CheckId id = orders.ask(run, question).orElseThrow(() -> Problem.notFound("run " + run));
     call.header("Location", "/v1/runs/" + run + "/queries/" + id.key());
-    call.reply(200, await(call, id, wait, "run " + run).verdicts().getFirst());
+    send(call, await(call, id, wait, "run " + run).verdicts().getFirst());
   }
 
   private void verdict(Call call) throws IOException, InterruptedException {
     CheckId id = CheckId.adHoc(call.name("run"), call.name("query"));
     Duration wait = call.waitTime();
     lookup.run(call);
-    call.reply(200, await(call, id, wait, "such query").verdicts().getFirst());
+    send(call, await(call, id, wait, "such query").verdicts().getFirst());
   }
 
   private Report await(Call call, CheckId id, Duration wait, String what)
       throws IOException, InterruptedException {
     return reports.await(id, wait, call.flag("proofs")).orElseThrow(() -> Problem.notFound(what));
+  }
+
+  private static void send(Call call, Json answer) throws IOException {
+    if (call.flag("proofs")) {
+      call.stream(answer);
+    } else {
+      call.reply(200, answer);
+    }
   }
 
   /** The body has the keys of a suite's table, and is kept as a suite of that one table. */

@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.jobs.CrashPoint;
 import io.cutcheck.cluster.jobs.Handoff.Offer;
 import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.store.Copies.Held;
 import io.cutcheck.cluster.store.Copies.Hold;
 import io.cutcheck.cluster.store.Store;
 import java.io.IOException;
@@ -21,6 +22,7 @@ public record PeerRoutes(Store store, Jobs jobs) {
     routes.peer("GET", "/peer/files/{run}/{hash}", this::file);
     routes.peer("POST", "/peer/hold", this::hold);
     routes.peer("POST", "/peer/review/{run}", this::review);
+    routes.peer("POST", "/peer/scrub/{run}", this::scrub);
     routes.peer("GET", "/peer/backlog", call -> call.reply(200, jobs.intake().backlog()));
     routes.peer("POST", "/peer/uploads", this::upload);
     routes.peer("POST", "/peer/progress", this::progress);
@@ -53,13 +55,18 @@ public record PeerRoutes(Store store, Jobs jobs) {
   }
 
   private void hold(Call call) throws IOException, InterruptedException {
-    store.replicator().hold(call.json(Hold.class, MOST_BYTES));
+    Held held = store.replicator().hold(call.json(Hold.class, MOST_BYTES));
     CrashPoint.COPY_KEPT.reach();
-    call.replyEmpty();
+    call.reply(200, held);
   }
 
   private void review(Call call) throws IOException {
     store.review(call.name("run"));
+    call.replyEmpty();
+  }
+
+  private void scrub(Call call) throws IOException {
+    store.disk().scrub(call.name("run"));
     call.replyEmpty();
   }
 

@@ -56,7 +56,8 @@ final class Publisher {
       Report report = stored.isEmpty() ? result : merge(id, stored.get(), result);
       String statuses = Statuses.of(report);
       String before = check.record().statuses();
-      if (check.record().finished() || statuses.equals(before) || statuses.matches("r*")) {
+      boolean nothingNew = stored.isPresent() ? statuses.equals(before) : statuses.matches("r*");
+      if (nothingNew || !upholds(id, before, report)) {
         return;
       }
       Blob file = store.save(run, report.toBytes());
@@ -73,6 +74,21 @@ final class Publisher {
     throw Catalog.contended(id);
   }
 
+  /** A report that was lost is replaced only by one that has all its statuses. */
+  private boolean upholds(CheckId id, String before, Report report) throws IOException {
+    for (int i = 0; i < report.verdicts().size(); i++) {
+      Status first = Statuses.status(before, i);
+      Verdict second = report.verdicts().get(i);
+      if (first != Status.RUNNING && first != second.status()) {
+        if (second.status() != Status.RUNNING) {
+          alarm(id, first, second);
+        }
+        return false;
+      }
+    }
+    return true;
+  }
+
   private Report merge(CheckId id, Report stored, Report result) throws IOException {
     var verdicts = new ArrayList<Verdict>();
     for (int i = 0; i < stored.verdicts().size(); i++) {
@@ -83,17 +99,17 @@ final class Publisher {
           && second.status() != Status.RUNNING
           && stored.engine().equals(result.engine())
           && !first.outcome().equals(second.outcome())) {
-        alarm(id, first, second);
+        alarm(id, first.status(), second);
       }
     }
     return stored.withVerdicts(verdicts).withStats(result.stats());
   }
 
-  void alarm(CheckId id, Verdict first, Verdict second) throws IOException {
+  void alarm(CheckId id, Status first, Verdict second) throws IOException {
     String message =
         "%s: a second result (%s) differs from the verdict of \"%.80s\" (%s), which stands"
-            .formatted(id, second.status().word(), first.name(), first.status().word());
-    LOG.error("ALARM {}: {} against {}", message, second, first);
+            .formatted(id, second.status().word(), second.name(), first.word());
+    LOG.error("ALARM {}; the second is {}", message, second);
     metrics.counter("cutcheck.alarms").increment();
     catalog.checks().raiseAlarm(id, message);
   }

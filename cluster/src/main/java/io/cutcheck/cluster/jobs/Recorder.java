@@ -125,7 +125,9 @@ final class Recorder {
     if (check != null) {
       change.add(check, CheckRecord.pending(null, new Claim(self(), Lane.UPLOAD, 1, null)));
     }
-    return change.commit() ? new RunEntry(run.name(), record, 0, run.fence()) : null;
+    return change.commit()
+        ? new RunEntry(run.name(), record, 0, run.fence(), check == null ? 0 : 1)
+        : null;
   }
 
   private Receipt repeat(Upload upload, Spool spool, boolean kept)

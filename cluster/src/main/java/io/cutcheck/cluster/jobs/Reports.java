@@ -108,6 +108,9 @@ public final class Reports {
     if (check.record().finished()) {
       return stored.orElseThrow();
     }
+    if (stored.isEmpty() && !check.record().statuses().isEmpty()) {
+      throw new Unavailable("every copy of the report was lost; it is being computed again");
+    }
     Progress progress = progress(check.id(), check.record().claim());
     List<Question> asked = questions.of(check).questions();
     var verdicts = new ArrayList<Verdict>();
@@ -176,7 +179,7 @@ public final class Reports {
                       || proved.outcome().equals(stored.outcome()))) {
                 verdicts.set(i, proved.withStats(stored.stats()));
               } else {
-                publisher.alarm(check.id(), stored, proved);
+                publisher.alarm(check.id(), stored.status(), proved);
               }
             }
           }

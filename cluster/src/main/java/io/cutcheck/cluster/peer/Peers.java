@@ -159,12 +159,11 @@ public final class Peers {
     return call(peer, path, null, timeout, in -> Wire.JSON.readValue(in, type));
   }
 
-  /** Sends the body as JSON. The type {@code Void} expects nothing back. */
+  /** JSON both ways. */
   public <T> T post(Member peer, String path, Object body, Class<T> type, Duration timeout)
       throws IOException {
     byte[] json = Wire.JSON.writeValueAsBytes(body);
-    return call(
-        peer, path, json, timeout, in -> type == Void.class ? null : Wire.JSON.readValue(in, type));
+    return call(peer, path, json, timeout, in -> Wire.JSON.readValue(in, type));
   }
 
   /** A hint that may be lost. Returns at once. */

@@ -34,6 +34,9 @@ public final class Copies {
     }
   }
 
+  /** The answer to a {@link Hold}: the files that the node neither has nor could fetch. */
+  public record Held(List<Blob> missing) {}
+
   /** Makes something of a file. */
   public interface Reader<T> {
     T read(Path file) throws IOException;
@@ -55,30 +58,44 @@ public final class Copies {
     this.peers = peers;
   }
 
-  /** Returns once all the files are synced on this node's disk. */
-  void hold(Hold request) throws IOException, InterruptedException {
-    for (Blob blob : request.files()) {
-      // Both surviving holders ask for the same repair. Let it be fetched once.
-      String key = request.run() + "/" + blob.hash();
-      var mine = new CountDownLatch(1);
-      for (CountDownLatch other; (other = fetching.putIfAbsent(key, mine)) != null; ) {
-        if (!other.await(LONGEST_FETCH.toSeconds(), TimeUnit.SECONDS)) {
-          throw new Unavailable("still fetching " + key);
-        }
-      }
+  /**
+   * Returns once the files are synced on this node's disk. It fails without the first. The others
+   * can be computed again, so one that can't be had must not keep a trace from being repaired.
+   */
+  Held hold(Hold request) throws IOException, InterruptedException {
+    hold(request, request.files().getFirst());
+    var missing = new ArrayList<Blob>();
+    for (Blob blob : request.files().subList(1, request.files().size())) {
       try {
-        if (!disk.confirm(request.run(), blob, request.thorough())) {
-          if (scratch.freeBytes() < blob.bytes() && disk.files(request.run()).isEmpty()) {
-            throw new Unavailable("this node's disk is full");
-          }
-          try (Spool spool = fetch(request.run(), blob, request.nodes())) {
-            disk.keep(request.run(), spool);
-          }
-        }
-      } finally {
-        fetching.remove(key);
-        mine.countDown();
+        hold(request, blob);
+      } catch (Unavailable e) {
+        missing.add(blob);
       }
+    }
+    return new Held(missing);
+  }
+
+  private void hold(Hold request, Blob blob) throws IOException, InterruptedException {
+    // Both surviving holders ask for the same repair. Let it be fetched once.
+    String key = request.run() + "/" + blob.hash();
+    var mine = new CountDownLatch(1);
+    for (CountDownLatch other; (other = fetching.putIfAbsent(key, mine)) != null; ) {
+      if (!other.await(LONGEST_FETCH.toSeconds(), TimeUnit.SECONDS)) {
+        throw new IOException("still fetching " + key);
+      }
+    }
+    try {
+      if (!disk.confirm(request.run(), blob, request.thorough())) {
+        if (scratch.freeBytes() < blob.bytes() && disk.files(request.run()).isEmpty()) {
+          throw new Unavailable("this node's disk is full");
+        }
+        try (Spool spool = fetch(request.run(), blob, request.nodes())) {
+          disk.keep(request.run(), spool);
+        }
+      }
+    } finally {
+      fetching.remove(key);
+      mine.countDown();
     }
   }
 
@@ -164,6 +181,7 @@ public final class Copies {
             return result;
           }
           failures.add(peer.id() + " has a bad copy");
+          peers.tell(peer, "/peer/scrub/" + run);
         } catch (IOException e) {
           failures.add(e.getMessage());
         }

@@ -141,6 +141,13 @@ public final class Disk {
     return Optional.empty();
   }
 
+  /** Reads all the run's files through, and returns how many bytes that was. */
+  public long scrub(String run) {
+    Set<Blob> files = files(run);
+    files.forEach(blob -> sound(run, blob));
+    return files.stream().mapToLong(Blob::bytes).sum();
+  }
+
   /** The file without a check, for a peer that will check it itself. */
   public Optional<Path> unchecked(String run, Blob blob) {
     return files(run).contains(blob) ? Optional.of(path(run, blob)) : Optional.empty();

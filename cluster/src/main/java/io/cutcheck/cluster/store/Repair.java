@@ -2,21 +2,26 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Blob;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.coordination.Member;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.Copies.Held;
 import io.cutcheck.cluster.store.Copies.Hold;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Brings a run back to its full number of copies. Any node may do it at any time: a holder is
- * replaced only by one that has confirmed every file, and only if the record has not changed.
+ * replaced only by one that has confirmed the trace, and only if the record has not changed.
  */
 final class Repair {
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
@@ -54,14 +59,22 @@ final class Repair {
       List<Blob> files = catalog.runs().files(run);
       var request = new Hold(name, files, sources.toList(), false);
       var sound = new ArrayList<Member>();
+      var lost = new HashSet<>(files);
+      boolean complete = true;
       for (Member holder : peers.live(holders)) {
-        if (confirms(holder, request)) {
+        Optional<Held> held = ask(holder, request);
+        if (held.isPresent()) {
           sound.add(holder);
+          lost.retainAll(held.get().missing());
+          complete &= held.get().missing().isEmpty();
         }
+      }
+      if (sound.size() >= replicator.majority() && !lost.isEmpty()) {
+        recompute(run, lost, sound.getFirst());
       }
       List<String> mended = recruit(request, holders, sound);
       if (mended.equals(holders)) {
-        return sound.size() >= replicator.wanted() ? State.WHOLE : State.LACKING;
+        return complete && sound.size() >= replicator.wanted() ? State.WHOLE : State.LACKING;
       }
       if (catalog.change(run).put(run.record().withHolders(mended)).commit()) {
         LOG.info("{} is now held by {}, and was by {}", name, mended, holders);
@@ -84,7 +97,7 @@ final class Repair {
     var recruits = new ArrayList<String>();
     for (Member candidate : Placement.candidates(peers, request.run(), sound)) {
       boolean needed = sound.size() + excused.size() + recruits.size() < replicator.wanted();
-      if (needed && !holders.contains(candidate.id()) && confirms(candidate, request)) {
+      if (needed && !holders.contains(candidate.id()) && ask(candidate, request).isPresent()) {
         recruits.add(candidate.id());
       }
     }
@@ -97,13 +110,23 @@ final class Repair {
     return mended;
   }
 
-  private boolean confirms(Member node, Hold request) throws InterruptedException {
+  /** Any two majorities of the holders overlap, so a file that a majority lacks has been lost. */
+  private void recompute(RunEntry run, Set<Blob> lost, Member owner) throws IOException {
+    for (CheckEntry check : catalog.checks().of(run.name())) {
+      if (lost.contains(check.record().file())
+          && catalog.change(run).forgetFile(check, owner.id()).commit()) {
+        LOG.warn("no copy is left of the file of {}; it is computed again", check.id());
+      }
+    }
+  }
+
+  /** Empty if the node does not even have the trace afterwards. */
+  private Optional<Held> ask(Member node, Hold request) throws InterruptedException {
     try {
-      replicator.ask(node, request);
-      return true;
+      return Optional.of(replicator.ask(node, request));
     } catch (IOException e) {
       LOG.info("{} can't hold {}: {}", node.id(), request.run(), e.getMessage());
-      return false;
+      return Optional.empty();
     }
   }
 }

@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.Unavailable;
 import io.cutcheck.cluster.coordination.Member;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.Copies.Held;
 import io.cutcheck.cluster.store.Copies.Hold;
 import java.io.IOException;
 import java.time.Duration;
@@ -74,17 +75,15 @@ public final class Replicator {
   }
 
   /** Serves a request to hold files, from a peer or from this node. */
-  public void hold(Hold request) throws IOException, InterruptedException {
+  public Held hold(Hold request) throws IOException, InterruptedException {
     backlog.sharedWith(request.run(), request.nodes());
-    copies.hold(request);
+    return copies.hold(request);
   }
 
-  void ask(Member node, Hold request) throws IOException, InterruptedException {
-    if (peers.isSelf(node.id())) {
-      hold(request);
-    } else {
-      peers.post(node, "/peer/hold", request, Void.class, LONGEST_COPY);
-    }
+  Held ask(Member node, Hold request) throws IOException, InterruptedException {
+    return peers.isSelf(node.id())
+        ? hold(request)
+        : peers.post(node, "/peer/hold", request, Held.class, LONGEST_COPY);
   }
 
   /**

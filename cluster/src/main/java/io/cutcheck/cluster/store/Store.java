@@ -71,9 +71,14 @@ public final class Store {
     }
     var owed = new ArrayList<String>();
     for (var some : catalog.runs().names().stream().gather(Gatherers.windowFixed(5000)).toList()) {
-      catalog.runs().readAll(some).stream().filter(this::owes).forEach(r -> owed.add(r.name()));
+      for (RunEntry run : catalog.runs().readAll(some)) {
+        int files = disk.files(run.name()).size();
+        if (owes(run) || files > 0 && files <= run.checks()) {
+          owed.add(run.name());
+        }
+      }
     }
-    LOG.info("the disk has {} runs, and lacks {}", disk.runCount(), owed.size());
+    LOG.info("the disk has {} runs, and may lack files of {}", disk.runCount(), owed.size());
     long progressAt = System.nanoTime();
     while (!owed.isEmpty() && System.nanoTime() - progressAt < WAIT_FOR_SOURCES.toNanos()) {
       for (String run : List.copyOf(owed)) {

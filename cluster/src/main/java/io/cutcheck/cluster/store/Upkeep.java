@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.store;
 
-import io.cutcheck.cluster.catalog.Blob;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
@@ -106,7 +105,8 @@ final class Upkeep {
       }
       RunRecord record = run.record();
       backlog.sharedWith(run.name(), record.holders());
-      if (!record.holders().contains(peers.self().id())) {
+      if (!record.holders().contains(peers.self().id())
+          || disk.files(run.name()).size() > 1 + run.checks()) {
         backlog.schedule(run.name(), QUIET);
       } else if (peers.live(record.holders()).size() < settings.copies()
           || !disk.files(run.name()).contains(record.trace())) {
@@ -118,7 +118,7 @@ final class Upkeep {
         Math.min(Math.max(millis, SHORTEST_ROUND.toMillis()), settings.retention().toMillis() / 4));
   }
 
-  /** The patrol sees only traces. This finds a missing report, or a superseded one, in time. */
+  /** The patrol only counts reports. This finds one that is missing, or left over, in time. */
   private void sample() {
     List<String> names = disk.runs();
     if (!names.isEmpty()) {
@@ -130,10 +130,7 @@ final class Upkeep {
     var names = new ArrayList<>(disk.runs());
     Collections.shuffle(names);
     for (String run : names) {
-      for (Blob file : disk.files(run)) {
-        disk.sound(run, file);
-        Thread.sleep(1 + 1000 * file.bytes() / SCRUB_BYTES_A_SECOND);
-      }
+      Thread.sleep(1 + 1000 * disk.scrub(run) / SCRUB_BYTES_A_SECOND);
     }
   }
 }
