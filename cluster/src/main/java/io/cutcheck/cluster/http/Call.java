@@ -3,7 +3,6 @@ package io.cutcheck.cluster.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.cutcheck.cluster.catalog.Names;
 import io.cutcheck.cluster.peer.Wire;
 import io.cutcheck.query.Json;
@@ -155,14 +154,7 @@ public final class Call {
 
   /** For what may be too large to hold as text, such as proofs. */
   public void stream(Json value) throws IOException {
-    stream(
-        JSON,
-        -1,
-        out -> {
-          JsonGenerator json = Wire.JSON.createGenerator(out);
-          value.write(json);
-          json.flush();
-        });
+    stream(JSON, -1, value::writeTo);
   }
 
   public void replyEmpty() throws IOException {
