@@ -1,0 +1,75 @@
+package io.cutcheck.detect.bind;
+
+import io.cutcheck.detect.formula.Allowance;
+import io.cutcheck.detect.formula.Flight;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.Terms;
+import io.cutcheck.trace.Trace;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Weighted groups of one run's messages as terms. The groups, and the last large term, are kept
+ * from one query to the next: a suite asks several things of the same sum.
+ */
+final class Flights {
+  record Weighed(MessageGroup group, long weight) {}
+
+  private static final int LARGE = 1 << 16;
+
+  private final Trace trace;
+  private MessageGroup all;
+  private List<Weighed> lastGroups = List.of();
+  private Flight last;
+
+  Flights(Trace trace) {
+    this.trace = trace;
+  }
+
+  MessageGroup all() {
+    if (all == null) {
+      all = MessageGroup.allOf(trace);
+    }
+    return all;
+  }
+
+  /** Call this between queries. */
+  void trim() {
+    if (all != null && all.isOvergrown()) {
+      all = null;
+      lastGroups = List.of();
+      last = null;
+    }
+  }
+
+  /** The allowance is charged the same whether or not the term was kept. */
+  Term of(List<Weighed> groups, Allowance allowance) {
+    List<Weighed> weighty = groups.stream().filter(group -> group.weight != 0).toList();
+    int size = weighty.stream().mapToInt(group -> group.group.messages().length).sum();
+    if (size == 0) {
+      return Terms.ZERO;
+    }
+    allowance.keep(12 + size * 3L / 2);
+    if (size < LARGE) {
+      return build(weighty, size);
+    }
+    if (!weighty.equals(lastGroups)) {
+      last = build(weighty, size);
+      lastGroups = weighty;
+    }
+    return last.alias();
+  }
+
+  private static Flight build(List<Weighed> groups, int size) {
+    int[] messages = new int[size];
+    long[] weights = new long[size];
+    int at = 0;
+    for (Weighed group : groups) {
+      int[] members = group.group.messages();
+      System.arraycopy(members, 0, messages, at, members.length);
+      Arrays.fill(weights, at, at + members.length, group.weight);
+      at += members.length;
+    }
+    return new Flight(messages, weights);
+  }
+}
