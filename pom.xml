@@ -146,6 +146,38 @@
     </pluginManagement>
     <plugins>
       <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.5.1</version>
+        <executions>
+          <execution>
+            <!-- Says what to install where the next plugin would fail without saying. -->
+            <id>find-jdk</id>
+            <inherited>false</inherited>
+            <phase>validate</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>bash</executable>
+              <commandlineArgs>-c "[ ! -f cutcheck ] || CUTCHECK_PRINT=jdk bash cutcheck >/dev/null || true"</commandlineArgs>
+            </configuration>
+          </execution>
+          <execution>
+            <id>format</id>
+            <inherited>false</inherited>
+            <phase>verify</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>java</executable>
+              <commandlineArgs>scripts/Format.java target/dependency/formatter.jar ${format.flags}</commandlineArgs>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-toolchains-plugin</artifactId>
         <version>3.3.0</version>
         <executions>
@@ -211,21 +243,21 @@
         </executions>
       </plugin>
       <plugin>
-        <groupId>org.codehaus.mojo</groupId>
-        <artifactId>exec-maven-plugin</artifactId>
-        <version>3.5.1</version>
+        <artifactId>maven-pmd-plugin</artifactId>
+        <version>3.28.0</version>
+        <configuration>
+          <rulesets>
+            <ruleset>${maven.multiModuleProjectDirectory}/scripts/pmd.xml</ruleset>
+          </rulesets>
+          <targetJdk>25</targetJdk>
+          <printFailingErrors>true</printFailingErrors>
+          <linkXRef>false</linkXRef>
+        </configuration>
         <executions>
           <execution>
-            <id>format</id>
-            <inherited>false</inherited>
-            <phase>verify</phase>
             <goals>
-              <goal>exec</goal>
+              <goal>check</goal>
             </goals>
-            <configuration>
-              <executable>java</executable>
-              <commandlineArgs>scripts/Format.java target/dependency/formatter.jar ${format.flags}</commandlineArgs>
-            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -2,10 +2,13 @@ package io.cutcheck.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 /** The house rules: data moves one way, and each module knows only what its job needs. */
@@ -80,5 +83,17 @@ class ArchitectureTest {
         .orShould()
         .callMethod(System.class, "exit", int.class)
         .check(PRODUCT);
+  }
+
+  @Test
+  void everyPackageSaysWhatItIsFor() {
+    assertThat(PRODUCT.stream().map(JavaClass::getPackageName).distinct())
+        .allSatisfy(
+            name -> {
+              String module = name.split("\\.")[2];
+              Path sources = Ran.REPOSITORY.resolve(module).resolve("src/main/java");
+              assertThat(sources.resolve(name.replace('.', '/')).resolve("package-info.java"))
+                  .exists();
+            });
   }
 }

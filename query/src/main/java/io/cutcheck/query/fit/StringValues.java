@@ -11,7 +11,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** The strings that a variable, a field or a process's name ever has, in one query's scopes. */
 final class StringValues {
@@ -20,6 +19,9 @@ final class StringValues {
 
   /** A query may compare one column with many literals; it is scanned once. */
   private final Map<List<Object>, BitSet> scanned = new HashMap<>();
+
+  private final BitSet destinations = new BitSet();
+  private int messagesSeen;
 
   StringValues(Names names) {
     this.names = names;
@@ -58,7 +60,10 @@ final class StringValues {
       return messages.firstSent(trace.events().first(process))
           < messages.firstSent(trace.events().first(process + 1));
     }
-    return IntStream.range(0, messages.count()).anyMatch(m -> messages.destination(m) == process);
+    while (!destinations.get(process) && messagesSeen < messages.count()) {
+      destinations.set(messages.destination(messagesSeen++));
+    }
+    return destinations.get(process);
   }
 
   private BitSet codes(Expr expr, Binding scope) {
