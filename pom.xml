@@ -22,6 +22,7 @@
     <module>verify</module>
     <module>generate</module>
     <module>check</module>
+    <module>view</module>
     <module>cluster</module>
     <module>cli</module>
   </modules>
@@ -67,6 +68,11 @@
       <dependency>
         <groupId>io.cutcheck</groupId>
         <artifactId>cutcheck-check</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-view</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,11 +1,9 @@
 package io.cutcheck.check;
 
 import io.cutcheck.check.Reason.Place;
-import io.cutcheck.query.Json;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,7 +19,6 @@ final class Findings {
   private static final int MOST_VALUES = 16;
   private static final int MOST_MESSAGES = 8;
   private static final int MOST_IN_KEY = 4;
-  private static final int LONGEST_STRING = 80;
 
   private final Trace trace;
   private final int[] cut;
@@ -103,7 +100,8 @@ final class Findings {
       since = variable.value(at) == previous ? since : variable.state(at);
       previous = variable.value(at);
     }
-    return new Reason.Value(place(process, since), name, spell(value, variable.type()));
+    return new Reason.Value(
+        place(process, since), name, Reason.spell(trace, value, variable.type()));
   }
 
   List<Reason.Message> messages() {
@@ -117,7 +115,11 @@ final class Findings {
     for (String name : fields.get(message)) {
       Field field = trace.fields().get(name);
       read.add(
-          name + " = " + (field == null ? "unset" : spell(field.valueOf(message), field.type())));
+          name
+              + " = "
+              + (field == null
+                  ? "unset"
+                  : Reason.spell(trace, field.valueOf(message), field.type())));
     }
     return new Reason.Message(
         place(trace.events().processOf(send), trace.events().numberOf(send)),
@@ -129,17 +131,5 @@ final class Findings {
   private Place place(int process, int number) {
     long line = number == 0 ? 0 : trace.lineOf(trace.events().event(process, number));
     return new Place(trace.processNames().get(process), number, trace.fileOf(process), line);
-  }
-
-  private String spell(long value, ValueType type) {
-    return switch (type) {
-      case INTEGER -> Long.toString(value);
-      case BOOLEAN -> Boolean.toString(value != 0);
-      case STRING -> {
-        String text = trace.strings().get(value);
-        yield Json.quote(
-            text.length() > LONGEST_STRING ? text.substring(0, LONGEST_STRING) + "..." : text);
-      }
-    };
   }
 }

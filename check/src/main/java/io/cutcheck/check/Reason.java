@@ -6,6 +6,7 @@ import io.cutcheck.query.JsonReader;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.ValueType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -27,6 +28,8 @@ public record Reason(String key, List<String> sentences, List<Value> values, Lis
     implements Json {
   /** The key of a verdict's details under which its reason lies. */
   public static final String DETAIL = "reason";
+
+  private static final int LONGEST_STRING = 80;
 
   /**
    * An event, by its number in its process's log. The number 0, with line 0, is the state before
@@ -62,6 +65,19 @@ public record Reason(String key, List<String> sentences, List<Value> values, Lis
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A stored value as a query would spell it, with a long string cut short. */
+  public static String spell(Trace trace, long value, ValueType type) {
+    return switch (type) {
+      case INTEGER -> Long.toString(value);
+      case BOOLEAN -> Boolean.toString(value != 0);
+      case STRING -> {
+        String text = trace.strings().get(value);
+        yield Json.quote(
+            text.length() > LONGEST_STRING ? text.substring(0, LONGEST_STRING) + "..." : text);
+      }
+    };
   }
 
   @Override

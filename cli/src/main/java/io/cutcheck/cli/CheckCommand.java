@@ -80,7 +80,8 @@ final class CheckCommand implements Callable<Integer> {
             .withWorkers(Workers.threads(threads));
     Batch batch = new Batch(suite, options, limits.limits(), threads);
     CommandLine line = spec.commandLine();
-    Results results = output.open(line.getOut(), line.getErr(), sources.size());
+    Results results =
+        output.open(line.getOut(), line.getErr(), sources.size(), suite, limits.limits());
     batch.check(sources, results);
     return results.finish();
   }

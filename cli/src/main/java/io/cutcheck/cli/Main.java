@@ -35,6 +35,7 @@ public final class Main {
           // Checking
           DemoCommand.class,
           CheckCommand.class,
+          ViewCommand.class,
           ExplainCommand.class,
           CutsCommand.class,
 
@@ -48,6 +49,7 @@ public final class Main {
           // The cluster
           NodeCommand.class,
           SubmitCommand.class,
+          DigestCommand.class,
           NightCommand.class,
           ClusterCommand.class,
 

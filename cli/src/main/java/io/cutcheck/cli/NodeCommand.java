@@ -8,6 +8,7 @@ import io.cutcheck.cluster.coordination.CoordinationFlags;
 import io.cutcheck.cluster.coordination.CoordinationOptions;
 import io.cutcheck.cluster.jobs.CrashPoint;
 import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.local.Ports;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.StoreSettings;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -36,6 +38,8 @@ import picocli.CommandLine.TypeConversionException;
     })
 final class NodeCommand implements Callable<Integer> {
   private static final String DEFAULT = " (default: ${DEFAULT-VALUE}).";
+
+  private static final int KEEPER_PORTS = 4;
 
   /** A call that waits for a slow disk keeps its carrier, so one core needs more than one. */
   private static final String CARRIERS = "jdk.virtualThreadScheduler.parallelism";
@@ -125,8 +129,6 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    System.getProperties().putIfAbsent(CARRIERS, "" + Math.max(32, cores));
-    System.getProperties().putIfAbsent("http.maxConnections", "32");
     try (var node = new Node(settings())) {
       Runtime.getRuntime().addShutdownHook(new Thread(node::close));
       node.catchUp();
@@ -135,7 +137,20 @@ final class NodeCommand implements Callable<Integer> {
     return ExitCode.OK.number();
   }
 
+  /** The settings of a node that is a whole cluster, on loopback. */
+  static NodeSettings alone(Path data, int port, LimitOptions limits) throws IOException {
+    NodeCommand command = new NodeCommand();
+    command.port = port;
+    command.copies = 1;
+    String keeperPort = "" + Ports.freeBlock(KEEPER_PORTS);
+    CommandLine.populateCommand(command, "--data=" + data, "--keeper-port", keeperPort);
+    command.limits = limits;
+    return command.settings();
+  }
+
   private NodeSettings settings() throws IOException {
+    System.getProperties().putIfAbsent(CARRIERS, "" + Math.max(32, cores));
+    System.getProperties().putIfAbsent("http.maxConnections", "32");
     try {
       Optional.ofNullable(System.getenv("CUTCHECK_CRASH_AT")).ifPresent(CrashPoint::arm);
       CoordinationOptions place = coordination.resolve(data, port);

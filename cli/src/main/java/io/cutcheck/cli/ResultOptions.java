@@ -1,5 +1,8 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.query.Suite;
+import io.cutcheck.trace.Limits;
+import io.cutcheck.view.Attachment;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -21,16 +24,26 @@ final class ResultOptions {
       description = "Also write the verdicts as JUnit XML, for CI.")
   private Path junit;
 
+  @Option(
+      names = "--html",
+      paramLabel = "FILE",
+      description = "Also write one self-contained page, with diagrams, to attach to a ticket.")
+  private Path html;
+
   boolean json() {
     return json;
   }
 
   /** Starts printing the results of so many runs. */
-  Results open(PrintWriter out, PrintWriter err, int runs) throws IOException {
+  Results open(PrintWriter out, PrintWriter err, int runs, Suite suite, Limits limits)
+      throws IOException {
     List<Results.Sink> sinks = new ArrayList<>();
     sinks.add(json ? new JsonLines(out) : new Terminal(out, Colors.ofStandardOutput()));
     if (junit != null) {
       sinks.add(new JUnitXml(junit, strict));
+    }
+    if (html != null) {
+      sinks.add(HtmlFile.create(html, new Attachment(suite, limits)));
     }
     return new Results(sinks, strict, err, new Progress(err, runs, "run"));
   }

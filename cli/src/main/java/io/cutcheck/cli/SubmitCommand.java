@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.Names;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.ClusterException;
 import io.cutcheck.cluster.client.Upload;
+import io.cutcheck.cluster.jobs.Loader;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.RunResult;
 import io.cutcheck.trace.RunSource;
@@ -173,7 +174,13 @@ final class SubmitCommand implements Callable<Integer> {
   /** In the order given, as check does. Lets go of each report, since a night has many. */
   private int print(Queue<Item> items) throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
-    Results results = output.open(out, spec.commandLine().getErr(), items.size());
+    Results results =
+        output.open(
+            out,
+            spec.commandLine().getErr(),
+            items.size(),
+            Inputs.suite(suiteFile),
+            Loader.ADMITTED);
     while (!items.isEmpty()) {
       Item item = items.remove();
       try {

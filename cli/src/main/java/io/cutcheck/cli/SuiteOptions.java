@@ -1,8 +1,11 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.query.Json;
 import io.cutcheck.query.Suite;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** What to ask: a suite, or one query. */
@@ -12,6 +15,16 @@ final class SuiteOptions {
 
   @Option(names = "--query", paramLabel = "TEXT", description = "One query, instead of a suite.")
   private String query;
+
+  /** The same as TOML, for a node to store. Empty if neither option is given. */
+  Optional<String> toml() throws IOException {
+    if (file == null && query == null) {
+      return Optional.empty();
+    }
+    suite();
+    return Optional.of(
+        file == null ? "[query]\nquery = " + Json.quote(query) : Files.readString(file));
+  }
 
   Suite suite() throws IOException {
     if ((file == null) == (query == null)) {

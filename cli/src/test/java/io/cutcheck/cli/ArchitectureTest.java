@@ -22,7 +22,7 @@ class ArchitectureTest {
   void modulesKnowOnlyThoseBeforeThem() {
     var modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String module :
-        "trace query detect verify generate testkit check cluster cli".split(" ")) {
+        "trace query detect verify generate testkit check view cluster cli".split(" ")) {
       modules = modules.layer(module).definedBy("io.cutcheck." + module + "..");
     }
     modules
@@ -42,6 +42,8 @@ class ArchitectureTest {
         .mayNotBeAccessedByAnyLayer()
         .whereLayer("check")
         .mayOnlyAccessLayers("trace", "query", "detect", "verify")
+        .whereLayer("view")
+        .mayOnlyAccessLayers("trace", "query", "check")
         .whereLayer("cli")
         .mayNotBeAccessedByAnyLayer()
         .check(PRODUCT);

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.http.ClusterRoutes;
 import io.cutcheck.cluster.http.HttpServer;
 import io.cutcheck.cluster.http.Lookup;
 import io.cutcheck.cluster.http.NodeStatus;
+import io.cutcheck.cluster.http.PageRoutes;
 import io.cutcheck.cluster.http.PeerRoutes;
 import io.cutcheck.cluster.http.Routes;
 import io.cutcheck.cluster.http.RunRoutes;
@@ -75,6 +76,7 @@ public final class Node implements AutoCloseable {
     new RunRoutes(lookup, store, jobs.intake(), settings.jobs().limits().logBytes()).addTo(routes);
     new CheckRoutes(lookup, jobs.orders(), jobs.reports()).addTo(routes);
     new BatchRoutes(lookup, jobs.orders()).addTo(routes);
+    new PageRoutes(lookup, jobs, settings.place().url()).addTo(routes);
     new PeerRoutes(store, jobs).addTo(routes);
     var searches = new Searches(settings.search(), catalog, peers, store.scratch(), jobs, chores);
     new SearchRoutes(searches).addTo(routes);

@@ -168,6 +168,18 @@ public final class ClusterClient implements AutoCloseable {
     return get(batchPath(batch, suite));
   }
 
+  /** The suites that the batch's runs were checked against. */
+  public List<String> suitesOf(String batch) throws IOException, InterruptedException {
+    JsonNode suites = get("/v1/batches/" + escape(batch)).path("suites");
+    return suites.valueStream().map(JsonNode::asText).toList();
+  }
+
+  /** What failed in the batch, as Markdown. */
+  public String digest(String batch, String suite) throws IOException, InterruptedException {
+    var response = servers.send("GET", batchPath(batch, suite) + "/digest.md", noBody());
+    return new String(body(response), UTF_8);
+  }
+
   public void delete(String run) throws IOException, InterruptedException {
     json(servers.send("DELETE", runPath(run), noBody()));
   }
@@ -198,11 +210,15 @@ public final class ClusterClient implements AutoCloseable {
     return URLEncoder.encode(name, UTF_8).replace("+", "%20");
   }
 
-  private static ObjectNode json(HttpResponse<byte[]> response) throws IOException {
+  private static byte[] body(HttpResponse<byte[]> response) throws IOException {
     if (response.statusCode() >= 300) {
       throw new ClusterException(response.statusCode(), detail(response));
     }
-    return JSON.readTree(response.body()) instanceof ObjectNode object
+    return response.body();
+  }
+
+  private static ObjectNode json(HttpResponse<byte[]> response) throws IOException {
+    return JSON.readTree(body(response)) instanceof ObjectNode object
         ? object
         : JSON.createObjectNode();
   }

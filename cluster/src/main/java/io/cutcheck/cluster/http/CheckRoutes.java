@@ -81,7 +81,7 @@ public record CheckRoutes(Lookup lookup, Orders orders, Reports reports) {
   }
 
   /** The body has the keys of a suite's table, and is kept as a suite of that one table. */
-  private static String question(JsonNode body) throws IOException {
+  static String question(JsonNode body) throws IOException {
     if (!(body instanceof ObjectNode keys) || !keys.path("query").isTextual()) {
       throw new Problem(400, "the body must be like {\"query\": \"possibly ...\"}");
     }
@@ -97,13 +97,16 @@ public record CheckRoutes(Lookup lookup, Orders orders, Reports reports) {
       Suite.parse(suite);
       return suite;
     } catch (QueryError e) {
-      throw new Problem(422, e.getMessage())
-          .with(
-              "error",
-              Map.of(
-                  "message", e.getMessage(), "position", e.span().start(), "end", e.span().end()));
+      throw pointingAt(e);
     } catch (SuiteError e) {
       throw new Problem(422, e.getMessage());
     }
+  }
+
+  static Problem pointingAt(QueryError e) {
+    return new Problem(422, e.getMessage())
+        .with(
+            "error",
+            Map.of("message", e.getMessage(), "position", e.span().start(), "end", e.span().end()));
   }
 }

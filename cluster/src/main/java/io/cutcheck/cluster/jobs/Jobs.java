@@ -35,6 +35,8 @@ public final class Jobs {
   private final Intake intake;
   private final Orders orders;
   private final Reports reports;
+  private final Views views;
+  private final Digests digests;
   private final Checkpoints checkpoints;
 
   public Jobs(
@@ -59,6 +61,8 @@ public final class Jobs {
     intake = new Intake(catalog, peers, store, gate, validator, recorder, metrics);
     orders = new Orders(catalog, peers);
     reports = new Reports(catalog, peers, publisher, questions, attempts, loader, engine);
+    views = new Views(loader, engine);
+    digests = new Digests(catalog, publisher);
     checkpoints = new Checkpoints(catalog, store);
   }
 
@@ -104,6 +108,14 @@ public final class Jobs {
 
   public Reports reports() {
     return reports;
+  }
+
+  public Views views() {
+    return views;
+  }
+
+  public Digests digests() {
+    return digests;
   }
 
   public Checkpoints checkpoints() {

@@ -1,0 +1,127 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.cluster.Node;
+import io.cutcheck.cluster.NodeSettings;
+import io.cutcheck.cluster.catalog.Names;
+import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.client.Upload;
+import io.cutcheck.cluster.local.Ports;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** A cluster of one node, in this process and a temporary folder, so that there is one page. */
+@Command(
+    name = "view",
+    description = "Look at runs in a browser: verdicts, diagrams and a query box.",
+    customSynopsis = "cutcheck view RUN... [--suite FILE | --query TEXT] [OPTIONS]",
+    sortOptions = false,
+    footerHeading = "%nExample:%n",
+    footer = "  cutcheck view examples/leases --suite examples/leases/suite.toml")
+final class ViewCommand implements Callable<Integer> {
+  private static final String BATCH = "local";
+  private static final String SUITE = "suite";
+  private static final int LONGEST_NAME = 100;
+
+  @Spec private CommandSpec spec;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "RUN",
+      description = "A folder of logs, or a tar of one.")
+  private List<Path> runs;
+
+  @Mixin private SuiteOptions questions;
+
+  @Option(names = "--port", paramLabel = "P", description = "On loopback (default: a free one).")
+  private int port;
+
+  @Mixin private LimitOptions limits;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Optional<String> suite = questions.toml();
+    Map<String, Path> named = named();
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "error");
+    Path data = Files.createTempDirectory("cutcheck-view");
+    try {
+      NodeSettings settings =
+          NodeCommand.alone(data, port == 0 ? Ports.freeBlock(1) : port, limits);
+      try (Node node = new Node(settings)) {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, data)));
+        node.catchUp();
+        if (upload(settings.place().url(), named, suite) == 0) {
+          return ExitCode.INVALID.number();
+        }
+        Thread.currentThread().join();
+      }
+    } finally {
+      delete(data);
+    }
+    return ExitCode.OK.number();
+  }
+
+  /** A folder may be called anything, and two may be called the same; a stored run may not. */
+  private Map<String, Path> named() {
+    Map<String, Path> named = new LinkedHashMap<>();
+    for (Path run : runs) {
+      String own = Inputs.run(run).name();
+      String stem = own.substring(0, Math.min(own.length(), LONGEST_NAME));
+      stem = Names.isValid(stem) ? stem : "run-" + stem.replaceAll("[^A-Za-z0-9_.-]", "_");
+      named.put(named.containsKey(stem) ? stem + "@" + (named.size() + 1) : stem, run);
+    }
+    return named;
+  }
+
+  /** Prints the address as soon as it has something to show. Returns how many runs are stored. */
+  private int upload(URI url, Map<String, Path> named, Optional<String> toml)
+      throws IOException, InterruptedException {
+    PrintWriter err = spec.commandLine().getErr();
+    int stored = 0;
+    try (ClusterClient client = new ClusterClient(List.of(url))) {
+      if (toml.isPresent()) {
+        client.putSuite(SUITE, toml.get());
+      }
+      String suite = toml.isPresent() ? SUITE : null;
+      for (Map.Entry<String, Path> run : named.entrySet()) {
+        Upload upload = client.upload(run.getKey(), run.getValue(), suite, BATCH);
+        if (upload instanceof Upload.Rejected) {
+          err.println(run.getKey() + ": the logs are rejected; \"cutcheck check\" says why");
+        } else if (stored++ == 0) {
+          String place = named.size() == 1 ? "runs/" + run.getKey() : "batches/" + BATCH;
+          spec.commandLine().getOut().println(url.resolve("/#/" + place));
+          err.println("Open that in a browser. Ctrl-C stops it.");
+        }
+      }
+    }
+    return stored;
+  }
+
+  private static void stop(Node node, Path data) {
+    node.close();
+    delete(data);
+  }
+
+  private static synchronized void delete(Path folder) {
+    try (Stream<Path> paths = Files.walk(folder)) {
+      paths.sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
+    } catch (IOException _) {
+      // It is gone already, or is left to whatever cleans the temporary folder.
+    }
+  }
+}

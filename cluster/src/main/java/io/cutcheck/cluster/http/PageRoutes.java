@@ -1,0 +1,116 @@
+package io.cutcheck.cluster.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.jobs.Orders;
+import io.cutcheck.cluster.security.Role;
+import io.cutcheck.query.QueryError;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Suite;
+import io.cutcheck.query.SuiteError;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.view.Digest;
+import io.cutcheck.view.Page;
+import io.cutcheck.view.Window;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+
+/** The web page, and the calls that exist for people rather than for tools. */
+public record PageRoutes(Lookup lookup, Jobs jobs, URI self) {
+  private static final int USUAL_NAMES = 10;
+  private static final int MOST_NAMES = 500;
+  private static final Duration LONGEST_GROUPING = Duration.ofSeconds(15);
+
+  public void addTo(Routes routes) {
+    // The files are the same for everybody. All that they show is fetched with a token.
+    routes.open("/", call -> file(call, "index.html"));
+    routes.open("/page/{file}", call -> file(call, call.name("file")));
+    routes.get(
+        "/v1/runs/{run}/checks/{suite}/diagram",
+        call -> diagram(call, new CheckId(call.name("run"), call.name("suite"))));
+    routes.get(
+        "/v1/runs/{run}/queries/{query}/diagram",
+        call -> diagram(call, CheckId.adHoc(call.name("run"), call.name("query"))));
+    routes.add("POST", "/v1/runs/{run}/plans", Role.READ, this::plan);
+    routes.get("/v1/batches/{batch}/checks/{suite}/digest", call -> call.reply(200, digest(call)));
+    routes.get("/v1/batches/{batch}/checks/{suite}/digest.md", this::markdown);
+  }
+
+  private static void file(Call call, String name) throws IOException {
+    Page.File file = Page.file(name).orElseThrow(() -> Problem.notFound("such file"));
+    call.header("Content-Security-Policy", Page.POLICY)
+        .header("Referrer-Policy", "no-referrer")
+        .header("Cache-Control", "no-cache")
+        .reply(200, file.mediaType(), file.bytes());
+  }
+
+  private void diagram(Call call, CheckId id) throws IOException, InterruptedException {
+    Window.Request request = request(call);
+    RunEntry run = lookup.run(call);
+    Problem missing = Problem.notFound("such check of " + id.run());
+    CheckEntry check = lookup.catalog().checks().read(id).orElseThrow(() -> missing);
+    List<Question> questions = lookup.questions().of(check).questions();
+    List<String> names = questions.stream().map(Question::name).toList();
+    int index = names.indexOf(call.parameter("name").orElse(names.getFirst()));
+    if (index < 0) {
+      throw Problem.notFound("query of that name in " + id.name());
+    }
+    Verdict verdict =
+        jobs.reports()
+            .await(id, Duration.ZERO, false)
+            .orElseThrow(() -> missing)
+            .verdicts()
+            .get(index);
+    try {
+      call.reply(200, jobs.views().window(run, questions.get(index), verdict, request));
+    } catch (IllegalArgumentException lanes) {
+      throw new Problem(400, lanes.getMessage());
+    }
+  }
+
+  private static Window.Request request(Call call) {
+    String at = call.parameter("at").orElse(null);
+    if (at != null && !at.matches("-?[0-9]{1,9}")) {
+      throw new Problem(400, "at must be a column's number");
+    }
+    long columns = call.number("columns", Window.Request.OPENING.columns());
+    return new Window.Request(
+        call.parameter("lanes").map(names -> List.of(names.split(","))).orElse(List.of()),
+        at == null ? null : Integer.valueOf(at),
+        (int) Math.min(columns, Window.MOST_COLUMNS));
+  }
+
+  private void plan(Call call) throws IOException, InterruptedException {
+    String suite = CheckRoutes.question(call.json(JsonNode.class, 4 * Orders.MAX_QUESTION_BYTES));
+    try {
+      Question question = Suite.parse(suite).questions().getFirst();
+      call.reply(200, jobs.views().plan(lookup.run(call), question));
+    } catch (SuiteError e) {
+      throw new Problem(422, e.getMessage());
+    } catch (QueryError e) {
+      throw CheckRoutes.pointingAt(e);
+    }
+  }
+
+  private void markdown(Call call) throws IOException, InterruptedException {
+    String text = digest(call).markdown(self.toString().replaceFirst("/$", ""));
+    call.reply(200, "text/markdown; charset=utf-8", text.getBytes(UTF_8));
+  }
+
+  private Digest digest(Call call) throws IOException, InterruptedException {
+    String suite = call.name("suite");
+    int names = Math.min(MOST_NAMES, call.limit(USUAL_NAMES));
+    boolean hurried =
+        call.parameter("wait").isPresent() && call.waitTime().compareTo(LONGEST_GROUPING) < 0;
+    Duration patience = hurried ? call.waitTime() : LONGEST_GROUPING;
+    String batch = lookup.batch(call).name();
+    return jobs.digests().of(batch, suite, lookup.suite(suite), names, patience);
+  }
+}

@@ -1,0 +1,120 @@
+package io.cutcheck.view;
+
+import io.cutcheck.check.Reason;
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Field;
+import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.Trace;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
+/** Chooses a window's messages. Where there are too many, the most telling come first. */
+final class Arrows {
+  private static final int MOST = 1500;
+  private static final int MOST_IN_FLIGHT = 40;
+  private static final int MOST_FOLDED_AN_EVENT = 2;
+  private static final int MOST_FIELDS = 6;
+  private static final int LONGEST_FIELDS = 120;
+
+  private final Trace trace;
+  private final Events events;
+  private final Messages messages;
+  private final int[] cut;
+  private final Focus focus;
+  private final Columns columns;
+  private final BitSet open = new BitSet();
+
+  Arrows(Trace trace, int[] cut, Focus focus, Columns columns, List<Integer> lanes) {
+    this.trace = trace;
+    this.events = trace.events();
+    this.messages = trace.messages();
+    this.cut = cut;
+    this.focus = focus;
+    this.columns = columns;
+    lanes.forEach(open::set);
+  }
+
+  int inFlight() {
+    return (int) flying().count();
+  }
+
+  List<Window.Arrow> between(int from, int to) {
+    Set<Integer> chosen = new LinkedHashSet<>();
+    focus.messages().stream().filter(this::isInFlight).limit(MOST_IN_FLIGHT).forEach(chosen::add);
+    IntPredicate joinsLanes = message -> openEnds(message) == 2;
+    flying().filter(joinsLanes).limit(MOST_IN_FLIGHT).forEach(chosen::add);
+    int[] shown = open.stream().flatMap(process -> eventsOf(process, from, to)).toArray();
+    for (int event : shown) {
+      messagesOf(event).filter(joinsLanes).limit(room(chosen)).forEach(chosen::add);
+    }
+    for (int event : shown) {
+      long most = Math.min(MOST_FOLDED_AN_EVENT, room(chosen));
+      messagesOf(event).filter(joinsLanes.negate()).limit(most).forEach(chosen::add);
+    }
+    return chosen.stream().map(this::arrow).toList();
+  }
+
+  private static long room(Set<Integer> chosen) {
+    return Math.max(0, MOST - chosen.size());
+  }
+
+  private IntStream eventsOf(int process, int from, int to) {
+    IntUnaryOperator first = column -> events.first(process) + columns.stateBefore(process, column);
+    return IntStream.range(first.applyAsInt(from), first.applyAsInt(to));
+  }
+
+  private IntStream messagesOf(int event) {
+    return IntStream.concat(
+        IntStream.range(messages.firstReceipt(event), messages.firstReceipt(event + 1))
+            .map(messages::received),
+        IntStream.range(messages.firstSent(event), messages.firstSent(event + 1)));
+  }
+
+  private IntStream flying() {
+    return IntStream.range(0, messages.count()).filter(this::isInFlight);
+  }
+
+  private boolean isInFlight(int message) {
+    int receive = messages.receiveEvent(message);
+    return events.isIn(messages.sendEvent(message), cut)
+        && (receive == Messages.LOST || !events.isIn(receive, cut));
+  }
+
+  private int openEnds(int message) {
+    return (open.get(events.processOf(messages.sendEvent(message))) ? 1 : 0)
+        + (open.get(messages.destination(message)) ? 1 : 0);
+  }
+
+  private Window.Arrow arrow(int message) {
+    int send = messages.sendEvent(message);
+    int receive = messages.receiveEvent(message);
+    return new Window.Arrow(
+        trace.processNames().get(events.processOf(send)),
+        trace.processNames().get(messages.destination(message)),
+        columns.of(send),
+        receive == Messages.LOST ? null : columns.of(receive),
+        isInFlight(message),
+        isInFlight(message) && focus.messages().contains(message),
+        fields(message));
+  }
+
+  private String fields(int message) {
+    List<String> spelled = new ArrayList<>();
+    for (Field field : trace.fields().values()) {
+      long value = field.valueOf(message);
+      if (value != 0) {
+        spelled.add(field.name() + " = " + Reason.spell(trace, value, field.type()));
+      }
+      if (spelled.size() == MOST_FIELDS) {
+        break;
+      }
+    }
+    return Words.shortened(String.join(", ", spelled), LONGEST_FIELDS);
+  }
+}

@@ -1,0 +1,164 @@
+package io.cutcheck.view;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.check.Checker;
+import io.cutcheck.query.Outcome;
+import io.cutcheck.query.Rejection;
+import io.cutcheck.query.Report;
+import io.cutcheck.query.RunResult;
+import io.cutcheck.query.Status;
+import io.cutcheck.query.Suite;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.trace.Limits;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Traces;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The page with its answers in one file, to attach to a ticket. It counts every run, and has the
+ * reports and diagrams of as many as fit: first those that fail in a way that none before did.
+ */
+public final class Attachment {
+  /** What reports and diagrams may take between them. */
+  public static final int MOST_BYTES = 4 << 20;
+
+  private static final int MOST_RUNS = 20;
+  private static final int MOST_NAMES = 20;
+  private static final String NAME = "results";
+  private static final ObjectMapper JSON =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  private record Kept(Report report, Optional<RunSource> logs) {}
+
+  private final Suite suite;
+  private final Limits limits;
+  private final Tally tally;
+  private final List<Kept> novel = new ArrayList<>();
+  private final List<Kept> others = new ArrayList<>();
+  private final Set<String> troubles = new HashSet<>();
+  private final ObjectNode answers = JSON.createObjectNode();
+  private long room = MOST_BYTES;
+
+  public Attachment(Suite suite, Limits limits) {
+    this.suite = suite;
+    this.limits = limits;
+    this.tally = new Tally(suite, MOST_NAMES);
+  }
+
+  /** Without its logs a run gets no diagrams. */
+  public void add(RunResult result, Optional<RunSource> logs) {
+    switch (result) {
+      case Rejection rejection ->
+          tally.addWithout(
+              Digest.Kind.REJECTED, rejection.problems().getFirst().toString(), result.run());
+      case Report report -> {
+        tally.add(report);
+        List<Kept> kept = novel.size() < MOST_RUNS && isNovel(report) ? novel : others;
+        if (kept.size() < MOST_RUNS) {
+          List<Verdict> bare = report.verdicts().stream().map(Attachment::withoutProof).toList();
+          kept.add(new Kept(report.withVerdicts(bare), logs));
+        }
+      }
+    }
+  }
+
+  /** The tool failed on this run. */
+  public void addFailure(String run) {
+    tally.addWithout(Digest.Kind.UNCHECKED, "cutcheck failed on it", run);
+  }
+
+  private boolean isNovel(Report report) {
+    boolean found = false;
+    for (Verdict verdict : report.verdicts()) {
+      Tally.Note note = Tally.Note.of(verdict);
+      found |= verdict.isUnexpected() && troubles.add(verdict.name() + "\n" + note.key());
+    }
+    return found;
+  }
+
+  private static Verdict withoutProof(Verdict verdict) {
+    Outcome outcome =
+        verdict.outcome() instanceof Outcome.Avoidable avoidable
+            ? new Outcome.Avoidable(avoidable.method(), Optional.empty())
+            : verdict.outcome();
+    var details = new LinkedHashMap<>(verdict.details());
+    details.remove("proof");
+    return new Verdict(
+        verdict.name(),
+        verdict.query(),
+        verdict.expect(),
+        outcome,
+        verdict.warnings(),
+        details,
+        Map.of());
+  }
+
+  /** Reads again, one at a time, the runs that get diagrams. */
+  public String html() throws IOException {
+    answers.putPOJO("digest", tally.digest(NAME, NAME));
+    for (Kept kept : Stream.concat(novel.stream(), others.stream()).toList()) {
+      if (save("report/" + kept.report().run(), kept.report().toJson())) {
+        draw(kept);
+      }
+    }
+    return Page.standingAlone(JSON.writeValueAsString(answers));
+  }
+
+  private void draw(Kept kept) throws IOException {
+    List<Verdict> verdicts = kept.report().verdicts();
+    if (kept.logs().isEmpty() || verdicts.stream().noneMatch(Verdict::isUnexpected)) {
+      return;
+    }
+    try {
+      Trace trace = Traces.read(kept.logs().get(), limits);
+      Checker checker = new Checker(trace);
+      // Witnesses first, since they say the most.
+      for (Status status : List.of(Status.HELD, Status.AVOIDABLE)) {
+        for (int index = 0; index < verdicts.size() && room > 0; index++) {
+          Verdict verdict = verdicts.get(index);
+          if (verdict.isUnexpected() && verdict.status() == status) {
+            Verdict drawn =
+                status == Status.HELD
+                    ? verdict
+                    : checker.check(
+                        suite.questions().get(index), CheckOptions.DEFAULT.withProofs(true));
+            Window window =
+                new Diagram(trace, drawn).window(Window.Request.OPENING, kept.logs().get(), limits);
+            String key = "diagram/" + kept.report().run() + "/" + verdict.name();
+            save(key, JSON.writeValueAsString(window));
+          }
+        }
+      }
+    } catch (RejectedRun e) {
+      throw new IOException("the logs of " + kept.report().run() + " can't be read again", e);
+    }
+  }
+
+  /** The first answer that does not fit is the last one tried. */
+  private boolean save(String key, String json) {
+    if (room <= 0 || answers.has(key)) {
+      return false;
+    }
+    room -= Page.embedded(json).getBytes(UTF_8).length;
+    if (room >= 0) {
+      answers.putRawValue(key, new RawValue(json));
+    }
+    return room >= 0;
+  }
+}

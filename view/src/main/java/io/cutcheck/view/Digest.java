@@ -1,0 +1,54 @@
+package io.cutcheck.view;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A batch against a suite, with what needs attention first. Counts are always whole; only the lists
+ * of names are cut short. A {@link Tally} makes one.
+ *
+ * @param runs how many the batch has, the rejected ones included
+ * @param running how many of them have verdicts still to come
+ * @param failed how many have a verdict that differs from its expect
+ * @param doubtful how many others are rejected or unchecked, or have a warning or an invalid or
+ *     incomplete verdict
+ * @param passed how many have only verdicts as expected, and no warning
+ * @param ungrouped how many verdicts are in groups without a key because it is not yet read
+ * @param notices what is wrong with whole runs
+ * @param some the first of the runs, whatever their verdicts
+ */
+public record Digest(
+    String batch,
+    String suite,
+    int runs,
+    int running,
+    int failed,
+    int doubtful,
+    int passed,
+    int ungrouped,
+    List<Group> notices,
+    List<Row> queries,
+    List<String> some) {
+
+  /** What is the matter, the gravest first. */
+  public enum Kind {
+    FAILED,
+    REJECTED,
+    INVALID,
+    INCOMPLETE,
+    UNCHECKED,
+    WARNED
+  }
+
+  /** One query: how many runs have each status, and those that need attention. */
+  public record Row(
+      String name, String query, String expect, Map<String, Integer> counts, List<Group> groups) {}
+
+  /** Runs with the same trouble. {@code kind} is a {@link Kind}, in lower case. */
+  public record Group(String kind, String key, int count, List<String> runs) {}
+
+  /** For a chat or a ticket. Runs link to the page at {@code site}, unless that is empty. */
+  public String markdown(String site) {
+    return new Markdown(this, site).text();
+  }
+}

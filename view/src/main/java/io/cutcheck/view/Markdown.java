@@ -1,0 +1,78 @@
+package io.cutcheck.view;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.net.URLEncoder;
+import java.util.List;
+import java.util.Locale;
+
+/** A digest as Markdown. What came from logs or suites is only ever written in code spans. */
+record Markdown(Digest digest, String site) {
+  String text() {
+    StringBuilder text = new StringBuilder();
+    text.append("# Batch %s against %s\n\n".formatted(code(digest.batch()), code(digest.suite())));
+    text.append(
+        String.format(
+            Locale.ROOT,
+            "%s: **%,d failed**, %,d rejected, undecided or warned, %,d passed, %,d still"
+                + " running.\n",
+            runs(digest.runs()),
+            digest.failed(),
+            digest.doubtful(),
+            digest.passed(),
+            digest.running()));
+    if (!digest.notices().isEmpty()) {
+      text.append("\n## Whole runs\n\n");
+      digest.notices().forEach(group -> text.append(item(group, "")));
+    }
+    for (Digest.Row row : digest.queries()) {
+      if (!row.groups().isEmpty()) {
+        text.append("\n## %s\n\n%s\n\n".formatted(code(row.name()), code(row.query())));
+        text.append("Expected %s: %s.\n\n".formatted(row.expect(), counts(row)));
+        row.groups().forEach(group -> text.append(item(group, "/" + encoded(row.name()))));
+      }
+    }
+    List<Digest.Row> quiet = digest.queries().stream().filter(r -> r.groups().isEmpty()).toList();
+    if (!quiet.isEmpty()) {
+      text.append(digest.running() > 0 ? "\n## No trouble so far\n\n" : "\n## No trouble\n\n");
+      quiet.forEach(row -> text.append("- %s: %s\n".formatted(code(row.name()), counts(row))));
+    }
+    return text.toString();
+  }
+
+  private static String counts(Digest.Row row) {
+    return row.counts().isEmpty()
+        ? "no verdicts"
+        : row.counts().entrySet().stream()
+            .map(count -> String.format(Locale.ROOT, "%,d %s", count.getValue(), count.getKey()))
+            .collect(joining(", "));
+  }
+
+  private String item(Digest.Group group, String query) {
+    boolean linked = !site.isEmpty() && !List.of("rejected", "unchecked").contains(group.kind());
+    String names =
+        group.runs().stream()
+            .map(run -> linked ? link(run, query) : code(run))
+            .collect(joining(", ", "", group.count() > group.runs().size() ? ", ..." : ""));
+    String key = group.key().isEmpty() ? "" : ", " + code(group.key());
+    return "- **%s** in %s%s: %s\n".formatted(group.kind(), runs(group.count()), key, names);
+  }
+
+  private String link(String run, String query) {
+    return "[%s](%s/#/runs/%s/checks/%s%s)"
+        .formatted(code(run), site, encoded(run), encoded(digest.suite()), query);
+  }
+
+  private static String runs(int count) {
+    return String.format(Locale.ROOT, count == 1 ? "%,d run" : "%,d runs", count);
+  }
+
+  private static String encoded(String segment) {
+    return URLEncoder.encode(segment, UTF_8).replace("+", "%20");
+  }
+
+  private static String code(String text) {
+    return "`" + text.strip().replace('`', '\'').replaceAll("[\\p{Cc}\\s]+", " ") + "`";
+  }
+}

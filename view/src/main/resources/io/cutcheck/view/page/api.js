@@ -1,0 +1,57 @@
+// Calls to the node that served the page. A saved page has its answers inside it instead.
+
+const savedText = document.getElementById('saved')?.textContent;
+export const saved = savedText && JSON.parse(savedText);
+
+const RETRIES = 5;
+
+/** The token lasts as long as the tab, and is never part of a link. */
+export const setToken = (token) => sessionStorage.setItem('token', token);
+
+export const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
+
+/** The response. A refusal is thrown as an Error with the problem document's keys. */
+export async function request(method, url, { body, signal } = {}) {
+  const token = sessionStorage.getItem('token');
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  for (let attempt = 1; ; attempt++) {
+    const response = await fetch(url.slice(1), { method, body, headers, signal });
+    if (response.ok) return response;
+    const problem = await response.json().catch(() => ({ status: response.status }));
+    if (response.status !== 503 || attempt > RETRIES) {
+      throw Object.assign(new Error(problem.detail ?? `HTTP ${response.status}`), problem);
+    }
+    await pause(500 * attempt);
+  }
+}
+
+/** The JSON at a URL, or what a saved page has under the key. */
+export async function load(url, { key, signal } = {}) {
+  if (!saved) return (await request('GET', url, { signal })).json();
+  if (Object.hasOwn(saved, key)) return saved[key];
+  throw new Error('This saved page does not include that. "cutcheck view" shows all of a run.');
+}
+
+/**
+ * Does a step again while it returns true, until the screen is left. A slow node is asked less
+ * often. Only the first step can fail; after that the screen says that it is out of date.
+ */
+export async function follow(signal, step) {
+  let rest = 0;
+  const timed = async () => {
+    const start = performance.now();
+    const more = await step();
+    rest = Math.max(1000, 2 * (performance.now() - start));
+    return more;
+  };
+  const again = async () => {
+    for (let more = true; more; ) {
+      await pause(rest);
+      if (signal.aborted) return;
+      if (document.hidden) continue;
+      const failure = await timed().then((result) => void (more = result), (error) => error);
+      document.body.classList.toggle('stale', Boolean(failure) && !signal.aborted);
+    }
+  };
+  if ((await timed()) && !saved) again();
+}

@@ -1,0 +1,83 @@
+// The query box. While the reader types it has a run plan the query, which also finds its errors.
+import { request, saved } from './api.js';
+import { button, complaint, html, link, path, pointAt, refill } from './dom.js';
+import { warningNotes } from './status.js';
+
+const TYPING_MILLIS = 400;
+
+/** Suites that the page has made of one query each. */
+export const isAsked = (suite) => suite.startsWith('asked-');
+
+async function askRun(run, query) {
+  const body = JSON.stringify({ query });
+  const response = await request('POST', path('v1', 'runs', run, 'queries'), { body });
+  return link('runs', run, 'queries', response.headers.get('Location').split('/').pop());
+}
+
+/** The suite is named after its text, by FNV-1a, so that asking twice checks once. */
+async function askBatch(batch, query) {
+  const hash = new TextEncoder().encode(query).reduce(
+    (sum, byte) => BigInt.asUintN(64, (sum ^ BigInt(byte)) * 0x100000001b3n), 0xcbf29ce484222325n);
+  const suite = `asked-${hash.toString(36)}`;
+  const body = `[query]\nquery = ${JSON.stringify(query)}\n`;
+  await request('PUT', path('v1', 'suites', suite), { body });
+  await request('PUT', path('v1', 'batches', batch, 'checks', suite));
+  return link('batches', batch, 'checks', suite);
+}
+
+/** With `whole`, Enter asks the batch, and the run is only a sample to plan on. */
+export function queryBox({ run, batch, whole, query = '', signal }) {
+  if (saved || !run) return null;
+  const answer = html('div.answer', { 'aria-live': 'polite' });
+  const field = html('textarea', {
+    id: 'query', rows: 1, spellcheck: 'false', 'aria-label': 'Query',
+    placeholder: 'possibly count(p.holds_lease for p in procs) >= 2',
+  }, query);
+  let timer;
+  let planning = Promise.resolve();
+
+  const refuse = (text, error) => refill(answer, complaint(error),
+    error.error && html('pre.query', pointAt(text, error.error)));
+
+  async function plan() {
+    const text = field.value;
+    if (!text.trim()) return refill(answer);
+    try {
+      const body = JSON.stringify({ query: text });
+      const response = await request('POST', path('v1', 'runs', run, 'plans'), { body, signal });
+      const found = await response.json();
+      if (text !== field.value) return;
+      refill(answer, html('pre.plan', html('b', `Plan on ${run}\n`), found.plan.join('\n')),
+        warningNotes(found.warnings));
+    } catch (error) {
+      if (text === field.value) refuse(text, error);
+    }
+  }
+
+  async function ask(ofBatch) {
+    const text = field.value;
+    clearTimeout(timer);
+    refill(answer, html('p.quiet', 'Asking…'));
+    try {
+      location.hash = await (ofBatch ? askBatch(batch, text) : askRun(run, text));
+      refill(answer);
+    } catch (error) {
+      // A refused suite names no place in the query; a refused plan does.
+      await (ofBatch && error.status === 422 ? plan() : refuse(text, error));
+    }
+  }
+
+  field.addEventListener('input', () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => (planning = planning.then(plan)), TYPING_MILLIS);
+  });
+  field.addEventListener('keydown', (event) => {
+    if (event.key !== 'Enter' || event.shiftKey) return;
+    event.preventDefault();
+    ask(whole);
+  });
+  return html('section.card.ask', html('div.row', field,
+    !whole && button('Ask this run', () => ask(false), { class: 'primary' }),
+    batch && button('Ask the batch', () => ask(true), { class: whole && 'primary', title: batch })),
+  answer);
+}

@@ -1,0 +1,109 @@
+// A batch against a suite: progress, then each query, with what needs attention first.
+import { follow, load, request, saved } from './api.js';
+import { isAsked, queryBox } from './ask.js';
+import { button, copyButton, html, link, number, path, plural, refill, tile } from './dom.js';
+import { runChips, runFinder } from './home.js';
+import { badge, bar, gravity, kindOf } from './status.js';
+
+const FEW_NAMES = 8;
+const MANY_NAMES = 500;
+
+export const firstSuite = (suites) => suites.find((suite) => !isAsked(suite)) ?? suites[0];
+
+export const suiteTabs = (suites, current, target) =>
+  suites.length > 1 && html('nav.tabs', { 'aria-label': 'Suites' }, suites.map((suite) =>
+    html('a', { href: target(suite), 'aria-current': suite === current && 'page' }, suite)));
+
+function groupRow(group, target, expand) {
+  const hidden = group.count - group.runs.length;
+  const more = `${number(hidden)} more`;
+  return html('li',
+    badge(group.kind, `${number(group.count)} ${group.kind}`),
+    html('span.key', group.key || html('i.quiet', 'being grouped…')),
+    html('span.chips', runChips(group.runs, group.kind !== 'rejected' && target),
+      hidden > 0 && (expand ? button(more, expand) : html('span.quiet', more))));
+}
+
+function queryCard(row, digest, expand) {
+  const warned = row.groups.reduce((sum, g) => sum + (g.kind === 'warned' ? g.count : 0), 0);
+  const parts = Object.entries(row.counts)
+    .map(([status, count]) => {
+      const kind = kindOf({ status, expect: row.expect });
+      return [kind, kind === 'passed' ? count - warned : count, status];
+    })
+    .concat([['warned', warned, `${row.expect} with a warning`]])
+    .filter(([, count]) => count > 0)
+    .sort(([a], [b]) => gravity(a) - gravity(b));
+  const target = (run) => link('runs', run, 'checks', digest.suite, row.name);
+  return html(`section.card.tally.${parts[0]?.[0] ?? 'unchecked'}`,
+    html('div.top', html('h3', row.name),
+      html('span.counts', parts.map(([kind, count, words]) =>
+        html(`span.${kind}`, `${number(count)} ${words}`))), bar(parts)),
+    html('pre.query', row.query),
+    row.groups.length > 0 && html('ul.groups', row.groups.map((g) => groupRow(g, target, expand))));
+}
+
+function overview(digest, expand) {
+  const { runs, failed, passed, running } = digest;
+  const troubled = digest.queries.filter((row) => row.groups.length);
+  const quiet = digest.queries.filter((row) => !row.groups.length);
+  const cards = (rows) => rows.map((row) => queryCard(row, digest, expand));
+  const target = (run) => link('runs', run, 'checks', digest.suite);
+  return [
+    html('div.tiles', tile(runs, 'runs'), tile(failed, 'failed', 'failed'),
+      tile(digest.doubtful, 'rejected, undecided or warned', 'warned'),
+      tile(passed, 'passed', 'passed'), tile(running, 'still running', 'running')),
+    running > 0 && html('p.progress',
+      html('progress', { max: runs, value: runs - running, 'aria-label': 'Progress' }),
+      `${number(runs - running)} of ${plural(runs, 'run')} finished`),
+    (troubled.length > 0 || digest.notices.length > 0) && html('h2', 'Needs attention'),
+    digest.notices.length > 0 && html(`section.card.tally.${digest.notices[0].kind}`,
+      html('h3', 'Whole runs'), html('ul.groups', digest.notices.map((group) =>
+        groupRow(group, group.kind === 'unchecked' ? (run) => link('runs', run) : target, expand)))),
+    cards(troubled),
+    quiet.length > 0 && html('h2', running ? 'No trouble so far' : 'No trouble'),
+    html('div.brief', cards(quiet)),
+    html('div.heading', html('h2', 'Runs'), !saved && runFinder()),
+    runChips(digest.some, target),
+  ];
+}
+
+export async function batchScreen({ show, signal }, batch, wanted) {
+  const about = saved
+    ? { suites: [saved.digest.suite], runs: [], rejected: [] }
+    : await load(path('v1', 'batches', batch), { signal });
+  const suite = wanted ?? firstSuite(about.suites);
+  const body = html('div');
+  const url = path('v1', 'batches', batch, 'checks', suite, 'digest');
+  const markdown = async () => (await request('GET', `${url}.md`)).text();
+  let names = FEW_NAMES;
+  let last;
+
+  async function update() {
+    const digest = await load(`${url}?wait=1&limit=${names}`, { key: 'digest', signal });
+    const expand = !saved && names === FEW_NAMES && (() => ((names = MANY_NAMES), update()));
+    if (last !== (last = JSON.stringify(digest))) {
+      const focused = body.contains(document.activeElement) && document.activeElement.href;
+      refill(body, overview(digest, expand));
+      [...body.querySelectorAll('a')].find((a) => a.href === focused)?.focus({ preventScroll: true });
+    }
+    // More runs may be uploaded at any time.
+    return true;
+  }
+
+  if (suite) {
+    await follow(signal, update);
+  } else {
+    const rejected = about.rejected.slice(0, MANY_NAMES).map(({ run, problem }) =>
+      groupRow({ kind: 'rejected', key: problem.message, count: 1, runs: [run] }));
+    refill(body, html('p.note.unchecked', 'No run of this batch has been checked.'),
+      html('ul.groups', rejected),
+      runChips(about.runs.slice(0, MANY_NAMES), (run) => link('runs', run)));
+  }
+  show([[batch, link('batches', batch)]],
+    html('div.heading', html('h1', batch), !saved && html('span.quiet', suite && `against ${suite}`),
+      !saved && suite && copyButton('Copy as Markdown', markdown)),
+    suiteTabs([...new Set([...about.suites, suite])].filter(Boolean), suite,
+      (name) => link('batches', batch, 'checks', name)),
+    queryBox({ run: about.runs[0], batch, whole: true, signal }), body);
+}

@@ -1,0 +1,53 @@
+// The nodes, the copies, the queues and the searches that are running.
+import { follow, load } from './api.js';
+import { html, link, number, refill, table, tile } from './dom.js';
+import { runChips } from './home.js';
+import { badge } from './status.js';
+
+const size = (bytes) =>
+  bytes >= 2 ** 30 ? `${(bytes / 2 ** 30).toFixed(1)} GiB` : `${(bytes / 2 ** 20).toFixed(1)} MiB`;
+
+function nodeRow(node) {
+  const state = !node.answers ? badge('failed', 'no answer')
+    : node.ready ? badge('passed', 'ready') : badge('running', 'catching up');
+  const role = node.leader ? 'keeper, leading' : node.keeper && 'keeper';
+  const figures = !node.answers ? Array(7).fill('') : [
+    ...[node.cores, node.running, Math.max(0, node.jobs - node.running), node.runs].map(number),
+    size(node.bytes), size(node.free_bytes),
+    node.damaged > 0 && badge('warned', `${number(node.damaged)} bad copies found`)];
+  return [html('b', { title: node.url }, node.id), state, role, node.zone, ...figures];
+}
+
+function searchRow(node, check) {
+  const [run, name] = check.split(',');
+  const adHoc = name.startsWith('+');
+  const href = adHoc ? link('runs', run, 'queries', name.slice(1)) : link('runs', run, 'checks', name);
+  return [html('a', { href }, run), adHoc ? 'an ad-hoc query' : name, node.id];
+}
+
+export async function clusterScreen({ show, signal }) {
+  const body = html('div');
+  await follow(signal, async () => {
+    const { nodes, departed, runs, jobs, alarms, replicas } = await load('/v1/cluster', { signal });
+    const ready = nodes.filter((node) => node.ready).length;
+    const searches = nodes.flatMap((node) => (node.searches ?? []).map((one) => searchRow(node, one)));
+    if (body.contains(document.activeElement)) return true;
+    refill(body,
+      alarms.map((alarm) => html('p.note.failed', `Alarm: ${alarm}`)),
+      html('div.tiles', tile(ready, 'nodes ready', 'passed'),
+        tile(nodes.length - ready + departed.length, 'gone or not ready', 'failed'),
+        tile(runs, 'stored runs'),
+        tile(replicas.under_replicated, `short of ${replicas.wanted} copies`, 'warned'),
+        tile(jobs, 'checks queued or running', 'running')),
+      departed.length > 0 && html('p.note.warned', `Gone: ${departed.join(', ')}`),
+      replicas.examples.length > 0 && html('p.note.warned', 'Short of copies: ',
+        runChips(replicas.examples, (run) => link('runs', run))),
+      html('h2', 'Long searches'),
+      searches.length ? table(['Run', 'Suite', 'Owner'], searches) : html('p.quiet', 'None now.'),
+      html('h2', 'Nodes'),
+      table(['Node', 'State', 'Role', 'Zone', 'Cores', 'Running', 'Queued', 'Copies', 'Stored', 'Free', ''],
+        nodes.toSorted((a, b) => a.ready - b.ready).map(nodeRow)));
+    return true;
+  });
+  show([['cluster', link('cluster')]], html('h1', 'Cluster'), body);
+}

@@ -1,0 +1,66 @@
+// Picks the screen that the address names. The address holds all that a link needs.
+import { saved, setToken } from './api.js';
+import { batchScreen } from './batch.js';
+import { clusterScreen } from './cluster.js';
+import { button, complaint, html, link, refill } from './dom.js';
+import { homeScreen } from './home.js';
+import { listenForKeys } from './keys.js';
+import { runScreen } from './run.js';
+import { verdictScreen } from './verdict.js';
+
+let leaving;
+
+function openScreen(context, [place, name, kind, check, query]) {
+  if (place === 'runs' && kind === 'queries') return verdictScreen(context, name, { key: check });
+  if (place === 'runs' && query) return verdictScreen(context, name, { suite: check, name: query });
+  if (place === 'runs') return runScreen(context, name, check);
+  if (place === 'batches') return batchScreen(context, name, check);
+  if (place === 'cluster') return clusterScreen(context);
+  return saved ? batchScreen(context, saved.digest.batch) : homeScreen(context);
+}
+
+function tokenForm() {
+  const enter = () => (setToken(token.value.trim()), route());
+  const token = html('input', {
+    id: 'token', type: 'password', 'aria-label': 'Token', autofocus: '',
+    onkeydown: ({ key }) => key === 'Enter' && enter(),
+  });
+  const refused = sessionStorage.getItem('token');
+  return html('section.card.token', html('h1', 'This cluster needs a token'),
+    html('p', 'A reading token shows everything and asks single runs. It is kept in this tab only.'),
+    refused && html('p.note.failed', 'That token was refused.'),
+    html('div.row', token, button('Continue', enter, { class: 'primary' })));
+}
+
+async function route() {
+  leaving?.abort();
+  const { signal } = (leaving = new AbortController());
+  const [address, parameters] = location.hash.slice(2).split('?');
+  const show = (crumbs, ...parts) => {
+    if (signal.aborted) return;
+    document.title = [...crumbs.map(([text]) => text).reverse(), 'cutcheck'].join(' · ');
+    document.body.classList.remove('stale', 'loading');
+    refill(document.getElementById('crumbs'), crumbs.map(([text, href]) => html('a', { href }, text)));
+    refill(document.querySelector('main'), parts);
+    scrollTo(0, 0);
+  };
+  document.body.classList.add('loading');
+  try {
+    const options = new URLSearchParams(parameters);
+    await openScreen({ show, signal, options }, address.split('/').map(decodeURIComponent));
+  } catch (error) {
+    show([], error.status === 401 ? tokenForm() : complaint(error));
+  }
+}
+
+if (saved) {
+  document.querySelector('.live').remove();
+  // A saved page about one run opens on that run.
+  const { runs, some, suite } = saved.digest;
+  if (!location.hash && runs === 1 && some.length) {
+    history.replaceState(null, '', link('runs', some[0], 'checks', suite));
+  }
+}
+listenForKeys();
+addEventListener('hashchange', route);
+route();

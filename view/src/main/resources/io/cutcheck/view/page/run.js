@@ -1,0 +1,58 @@
+// One run: its verdicts against a suite, with what needs attention first.
+import { follow, load, saved } from './api.js';
+import { queryBox } from './ask.js';
+import { firstSuite, suiteTabs } from './batch.js';
+import { html, link, path, plural, refill } from './dom.js';
+import { gravity, kindOf, verdictBadge, warningNotes } from './status.js';
+
+export const loadReport = (run, suite, signal) =>
+  load(path('v1', 'runs', run, 'checks', suite), { key: `report/${run}`, signal });
+
+/** The run's size, its suites, its latest batch, and the way to it from the first screen. */
+export async function aboutRun(run, signal) {
+  const about = saved
+    ? { ...await loadReport(run), batches: [saved.digest.batch], checks: [saved.digest] }
+    : await load(path('v1', 'runs', run), { signal });
+  const batch = about.batches.at(-1);
+  return {
+    batch,
+    suites: about.checks.map((check) => check.suite),
+    size: `${plural(about.processes, 'process')}, ${plural(about.events, 'event')}`,
+    crumbs: (suite) => {
+      const check = suite ? ['checks', suite] : [];
+      return [batch && [batch, link('batches', batch, ...check)], [run, link('runs', run, ...check)]]
+        .filter(Boolean);
+    },
+  };
+}
+
+function verdictCard(verdict, href) {
+  const gist = verdict.reason?.sentences[0] ?? verdict.error?.message ?? verdict.progress
+    ?? verdict.warnings?.[0];
+  return html(`section.card.tally.${kindOf(verdict)}`,
+    html('div.top', html('h3', html('a', { href }, verdict.name)), verdictBadge(verdict)),
+    html('pre.query', verdict.query), gist && html('p', gist));
+}
+
+export async function runScreen({ show, signal }, run, wanted) {
+  const about = await aboutRun(run, signal);
+  const suite = wanted ?? firstSuite(about.suites);
+  const body = html('div', html('p.note.unchecked', 'This run has not been checked against a suite.'));
+  let last;
+  if (suite) {
+    await follow(signal, async () => {
+      const { verdicts, warnings } = await loadReport(run, suite, signal);
+      const cards = (passed) => verdicts
+        .filter((verdict) => (kindOf(verdict) === 'passed') === passed)
+        .sort((a, b) => gravity(kindOf(a)) - gravity(kindOf(b)))
+        .map((verdict) => verdictCard(verdict, link('runs', run, 'checks', suite, verdict.name)));
+      if (last !== (last = JSON.stringify(verdicts))) {
+        refill(body, warningNotes(warnings), cards(false), html('div.brief', cards(true)));
+      }
+      return verdicts.some((verdict) => verdict.status === 'running');
+    });
+  }
+  show(about.crumbs(suite), html('div.heading', html('h1', run), html('span.quiet', about.size)),
+    suiteTabs(about.suites, suite, (name) => link('runs', run, 'checks', name)),
+    queryBox({ run, batch: about.batch, signal }), body);
+}

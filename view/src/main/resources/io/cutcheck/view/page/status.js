@@ -1,0 +1,33 @@
+// How statuses look. Only a verdict that is as expected, with no warning, ever looks like a pass.
+import { html } from './dom.js';
+
+/** The gravest first, each with a sign, so that nothing depends on colour alone. */
+const SIGNS = {
+  failed: '✕', rejected: '⊘', invalid: '!', incomplete: '?', unchecked: '?',
+  warned: '▲', running: '…', passed: '✓',
+};
+
+export function kindOf({ status, expect, warnings }) {
+  if (status in SIGNS) return status;
+  return status !== expect ? 'failed' : warnings?.length ? 'warned' : 'passed';
+}
+
+export const gravity = (kind) => Object.keys(SIGNS).indexOf(kind);
+
+export const badge = (kind, text = kind) =>
+  html(`span.badge.${kind}`, html('span', { 'aria-hidden': true }, SIGNS[kind]), text);
+
+export function verdictBadge(verdict) {
+  const kind = kindOf(verdict);
+  const more = { failed: `, expected ${verdict.expect}`, warned: ', with a warning' }[kind] ?? '';
+  return badge(kind, verdict.status + more);
+}
+
+/** Parts are [kind, count]. */
+export const bar = (parts) =>
+  html('div.bar', { 'aria-hidden': true }, parts
+    .filter(([, count]) => count > 0)
+    .map(([kind, count]) => html(`i.${kind}`, { style: { flexGrow: count } })));
+
+export const warningNotes = (warnings = []) =>
+  warnings.map((warning) => html('p.note.warned', `Warning: ${warning}`));

@@ -1,0 +1,85 @@
+// One verdict: the reason in words, the diagram, and the log lines that decide it.
+import { follow, load } from './api.js';
+import { queryBox } from './ask.js';
+import { diagram } from './diagram.js';
+import { button, complaint, copyButton, html, number, path, pointAt, refill, table } from './dom.js';
+import { aboutRun, loadReport } from './run.js';
+import { kindOf, verdictBadge, warningNotes } from './status.js';
+
+function sentences(verdict) {
+  switch (verdict.status) {
+    case 'held':
+      return verdict.reason?.sentences ?? ['The predicate is true at the cut that is drawn below.'];
+    case 'never_held':
+      return [`False at every consistent cut: ${verdict.coverage}`];
+    case 'avoidable':
+      return ['Some schedule never passes a cut where this is true.'];
+    case 'incomplete':
+      return [`The budget ran out, so this is NOT a pass: ${verdict.coverage}`,
+        `Try a budget of ${number(verdict.suggested_budget)}.`];
+    case 'invalid':
+      return [verdict.error.message];
+    default:
+      return [verdict.progress];
+  }
+}
+
+/** The reason's facts, as the terminal has them. Each leads to its event once that is drawn. */
+function facts({ values, messages }, marks = [], goTo) {
+  const rows = [
+    ...values.map((value) => [`${value.process}: ${value.variable} = ${value.value}`, value]),
+    ...messages.map((sent) => [`${sent.process} -> ${sent.to}${sent.lost ? ' (lost)' : ''}`
+      + (sent.fields && `: ${sent.fields}`), sent]),
+  ].map(([fact, { process, event, file, line }]) => {
+    const mark = marks.find((one) => one.process === process && one.event === event);
+    const place = event === 0 ? 'from the start' : `${file}:${line}`;
+    return [html('code.fact', fact),
+      mark ? button(place, () => goTo(mark), { class: 'plain' }) : html('span.quiet', place),
+      html('code.line', mark?.text)];
+  });
+  return rows.length > 0 && table(['At the cut', 'Since', 'Log line'], rows);
+}
+
+/** An ad-hoc query has a `key`; a suite's has `suite` and `name`. */
+export async function verdictScreen({ show, signal, options }, run, { suite, name, key }) {
+  const url = key ? path('v1', 'runs', run, 'queries', key) : path('v1', 'runs', run, 'checks', suite);
+  const about = await aboutRun(run, signal);
+  const body = html('div');
+  let verdict;
+
+  async function draw(figure, evidence) {
+    const source = (parameters) => load(
+      `${url}/diagram?${new URLSearchParams({ ...(name && { name }), ...parameters })}`,
+      { key: `diagram/${run}/${name}`, signal });
+    try {
+      const { element, marks, goTo } = await diagram(source, verdict.reason, options, signal);
+      refill(figure, element);
+      if (verdict.reason) refill(evidence, facts(verdict.reason, marks, goTo));
+    } catch (error) {
+      refill(figure, complaint(error));
+    }
+  }
+
+  await follow(signal, async () => {
+    const report = key
+      ? { verdicts: [await load(url, { signal })] }
+      : await loadReport(run, suite, signal);
+    verdict = report.verdicts.find((one) => key || one.name === name);
+    if (!verdict) throw new Error(`There is no query ${name} in ${suite}.`);
+    const running = verdict.status === 'running';
+    const figure = html('div', !running && html('p.card.waiting', 'Reading the run…'));
+    const evidence = html('div', verdict.reason && facts(verdict.reason));
+    refill(body,
+      html('div.heading', html('h1', key ? 'Your query' : name), verdictBadge(verdict),
+        html('span.quiet', `${run}: ${about.size}${verdict.method ? `; method: ${verdict.method}` : ''}`),
+        copyButton('Copy link', () => location.href)),
+      html(`section.card.tally.reason.${kindOf(verdict)}`,
+        html('pre.query', verdict.error ? pointAt(verdict.query, verdict.error) : verdict.query),
+        sentences(verdict).map((sentence) => html('p.sentence', sentence))),
+      warningNotes(report.warnings), warningNotes(verdict.warnings), figure, evidence);
+    if (!running) draw(figure, evidence);
+    return running;
+  });
+  show([...about.crumbs(suite), [name ?? 'query', location.hash]], body,
+    queryBox({ run, batch: about.batch, query: verdict.query, signal }));
+}
