@@ -3,9 +3,12 @@ package io.cutcheck.cluster.coordination;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.api.BackgroundPathable;
 import org.apache.curator.framework.api.CuratorEvent;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.AddWatchMode;
@@ -13,31 +16,37 @@ import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
-import org.apache.zookeeper.data.Stat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this node on the roll of members, one ephemeral znode a session, and keeps {@link Members}
- * equal to that roll.
+ * equal to that roll, at a cost that does not grow with the cluster.
  *
  * <p>A node holds one persistent watch. A change costs it one small notice and no request, since
- * the znode's name is the whole record. The full list is read once a session, and after a broken
- * connection only if the roll has had more changes than were heard of.
+ * the znode's name is the whole record. The full list is read once a session, and again only if the
+ * roll has had more changes than were heard of. In a storm, as when a thousand nodes start, the node
+ * drops its watch and reads the list instead, the more seldom the longer it is.
  */
 final class Roll implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Roll.class);
   private static final String PATH = "/members";
   private static final Duration RETRY = Duration.ofMillis(500);
+  private static final int STORM_NOTICES_A_SECOND = 16;
+  private static final int STORM_POLL_MILLIS_A_MEMBER = 3;
 
   private final CuratorFramework curator;
   private final Members members;
   private final Watcher watcher = this::hear;
-  private final Semaphore connected = new Semaphore(0);
+  private final Semaphore wakeUps = new Semaphore(0);
+  private final AtomicInteger changesKnown = new AtomicInteger();
   private final Thread thread = Thread.ofPlatform().name("roll").daemon().unstarted(this::run);
   private volatile Member self;
-  private final AtomicInteger changesKnown = new AtomicInteger();
+  private volatile boolean storm;
   private volatile boolean closed;
+  private boolean watching;
+  private long secondBeganNanos = System.nanoTime();
+  private int noticesThisSecond;
 
   Roll(CuratorFramework curator, Members members, Member self) {
     this.curator = curator;
@@ -49,7 +58,7 @@ final class Roll implements AutoCloseable {
             (_, state) -> {
               LOG.info("ZooKeeper session: {}", state);
               if (state.isConnected()) {
-                connected.release();
+                wakeUps.release();
               }
             });
     thread.start();
@@ -69,27 +78,38 @@ final class Roll implements AutoCloseable {
   }
 
   private void run() {
-    while (!closed) {
-      try {
-        connected.acquire();
-        connected.drainPermits();
+    try {
+      while (!closed) {
+        wakeUps.acquire();
+        wakeUps.drainPermits();
         while (!closed && !tryToCatchUp()) {
-          Thread.sleep(RETRY);
+          long spread = 1 + (storm ? 2L * STORM_POLL_MILLIS_A_MEMBER * members.list().size() : 0);
+          long millis = RETRY.toMillis() + ThreadLocalRandom.current().nextLong(spread);
+          wakeUps.tryAcquire(millis, TimeUnit.MILLISECONDS);
         }
-      } catch (InterruptedException e) {
-        return;
       }
+    } catch (InterruptedException e) {
+      LOG.debug("the roll was closed");
     }
   }
 
+  /** True if the members are current, and the watch will keep them so. */
   private boolean tryToCatchUp() throws InterruptedException {
     try {
       long session = session();
-      if (session != self.incarnation()) {
-        return session != 0 && join(self.inSession(session));
+      if (session == 0 || session != self.incarnation() && !join(self.inSession(session))) {
+        return false;
       }
-      Stat roll = curator.checkExists().forPath(PATH);
-      return roll.getCversion() == changesKnown.get() || relist();
+      if (storm) {
+        sitOutStorm();
+        return false;
+      }
+      if (!watching) {
+        curator.watchers().add().withMode(AddWatchMode.PERSISTENT_RECURSIVE).usingWatcher(watcher).forPath(PATH);
+        watching = true;
+      }
+      return inOrder(curator.checkExists(), roll -> roll.getStat().getCversion() == changesKnown.get())
+          || relist();
     } catch (InterruptedException e) {
       throw e;
     } catch (Exception e) {
@@ -99,21 +119,12 @@ final class Roll implements AutoCloseable {
   }
 
   private boolean join(Member joining) throws Exception {
+    watching = false;
     try {
-      curator
-          .create()
-          .creatingParentsIfNeeded()
-          .withMode(CreateMode.EPHEMERAL)
-          .forPath(path(joining), new byte[0]);
+      curator.create().creatingParentsIfNeeded().withMode(CreateMode.EPHEMERAL).forPath(path(joining));
     } catch (KeeperException.NodeExistsException e) {
       LOG.debug("an earlier attempt to join had succeeded");
     }
-    curator
-        .watchers()
-        .add()
-        .withMode(AddWatchMode.PERSISTENT_RECURSIVE)
-        .usingWatcher(watcher)
-        .forPath(PATH);
     if (!relist() || session() != joining.incarnation()) {
       return false;
     }
@@ -128,26 +139,39 @@ final class Roll implements AutoCloseable {
     return true;
   }
 
-  /** The list is taken in on ZooKeeper's event thread, and so in order with the notices. */
-  private boolean relist() throws Exception {
-    CompletableFuture<Boolean> listed = new CompletableFuture<>();
-    curator
-        .getChildren()
-        .inBackground((_, answer) -> listed.complete(takeIn(answer)))
-        .forPath(PATH);
-    return listed.get(1, TimeUnit.MINUTES);
-  }
-
-  private boolean takeIn(CuratorEvent list) {
-    if (list.getResultCode() != KeeperException.Code.OK.intValue()) {
-      return false;
+  private void sitOutStorm() throws Exception {
+    if (watching) {
+      watching = false;
+      curator.watchers().remove(watcher).ofType(Watcher.WatcherType.Any).quietly().forPath(PATH);
+      return;
     }
-    members.replace(list.getChildren());
-    changesKnown.set(list.getStat().getCversion());
-    return true;
+    int before = changesKnown.get();
+    if (relist() && changesKnown.get() - before < STORM_NOTICES_A_SECOND) {
+      storm = false;
+    }
   }
 
-  private void hear(WatchedEvent event) {
+  private boolean relist() throws Exception {
+    return inOrder(
+        curator.getChildren(),
+        list -> {
+          members.replace(list.getChildren());
+          changesKnown.set(list.getStat().getCversion());
+          return true;
+        });
+  }
+
+  /** Handles the answer on ZooKeeper's event thread, and so in order with the notices. */
+  private static boolean inOrder(BackgroundPathable<?> read, Predicate<CuratorEvent> handler)
+      throws Exception {
+    CompletableFuture<Boolean> handled = new CompletableFuture<>();
+    int ok = KeeperException.Code.OK.intValue();
+    read.inBackground((_, answer) -> handled.complete(answer.getResultCode() == ok && handler.test(answer)))
+        .forPath(PATH);
+    return handled.get(10, TimeUnit.SECONDS);
+  }
+
+  private synchronized void hear(WatchedEvent event) {
     switch (event.getType()) {
       case NodeCreated -> members.add(ZKPaths.getNodeFromPath(event.getPath()));
       case NodeDeleted -> members.remove(ZKPaths.getNodeFromPath(event.getPath()));
@@ -156,6 +180,14 @@ final class Roll implements AutoCloseable {
       }
     }
     changesKnown.incrementAndGet();
+    if (System.nanoTime() - secondBeganNanos > TimeUnit.SECONDS.toNanos(1)) {
+      secondBeganNanos = System.nanoTime();
+      noticesThisSecond = 0;
+    }
+    if (++noticesThisSecond == STORM_NOTICES_A_SECOND) {
+      storm = true;
+      wakeUps.release();
+    }
   }
 
   private long session() throws Exception {

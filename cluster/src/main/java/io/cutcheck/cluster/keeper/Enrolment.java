@@ -32,6 +32,11 @@ public record Enrolment(KeeperAddress newcomer, Optional<KeeperAddress> replaced
     }
   }
 
+  /** Whether it will make the newcomer a keeper, if this ensemble doesn't have it yet. */
+  boolean appliesTo(Ensemble ensemble) {
+    return replaced.isEmpty() || ensemble.idOf(replaced.get()).isPresent();
+  }
+
   private boolean attempt(CuratorFramework curator) throws InterruptedException {
     try {
       Ensemble now =
@@ -39,8 +44,7 @@ public record Enrolment(KeeperAddress newcomer, Optional<KeeperAddress> replaced
       if (now.idOf(newcomer).isPresent()) {
         return true;
       }
-      Optional<Long> leaving = replaced.flatMap(now::idOf);
-      if (replaced.isPresent() && leaving.isEmpty()) {
+      if (!appliesTo(now)) {
         LOG.error("can't replace {}: the keepers are {}", replaced.get(), now.addresses());
         return true;
       }
@@ -48,7 +52,7 @@ public record Enrolment(KeeperAddress newcomer, Optional<KeeperAddress> replaced
       curator
           .reconfig()
           .joining(List.of(Ensemble.line(id, newcomer)))
-          .leaving(leaving.map(String::valueOf).stream().toList())
+          .leaving(replaced.flatMap(now::idOf).map(String::valueOf).stream().toList())
           .fromConfig(now.version())
           .forEnsemble();
       LOG.info(

@@ -31,7 +31,7 @@ public final class Keeper implements AutoCloseable {
   private final ServerSocket standingPort;
   private final Thread thread = Thread.ofPlatform().name("keeper").daemon().unstarted(this::run);
   private volatile Supplier<Standing> standing = () -> null;
-  private volatile boolean outsider;
+  private volatile boolean retired;
   private volatile boolean closed;
   private String lastSaid = "";
 
@@ -52,9 +52,9 @@ public final class Keeper implements AutoCloseable {
     return keeper;
   }
 
-  /** Whether it has caught up with a quorum, or has learnt that it is not one of the keepers. */
+  /** Whether it has caught up with a quorum, or has learnt that it is no keeper any more. */
   public boolean isSettled() {
-    return outsider
+    return retired
         || standing().filter(s -> s.phase().compareTo(Phase.FOLLOWING) >= 0).isPresent();
   }
 
@@ -98,16 +98,18 @@ public final class Keeper implements AutoCloseable {
     standing = own;
     while (true) {
       Comparison comparison = standings.compare(options.self(), own.get(), options.founders());
-      outsider = comparison.ensemble().idOf(options.self()).isEmpty();
+      Ensemble ensemble = comparison.ensemble();
+      boolean outsider = ensemble.idOf(options.self()).isEmpty();
+      retired = outsider && options.enrolment().filter(e -> e.appliesTo(ensemble)).isEmpty();
       Optional<String> obstacle =
           outsider
-              ? Optional.of("it is not among " + comparison.ensemble().addresses())
+              ? Optional.of("it is not among " + ensemble.addresses())
               : comparison.obstacle();
       if (obstacle.isEmpty()) {
         return comparison;
       }
       say("waits: " + obstacle.get());
-      Thread.sleep(outsider ? POLL.multipliedBy(5) : POLL);
+      Thread.sleep(retired ? POLL.multipliedBy(25) : POLL);
     }
   }
 

@@ -13,8 +13,8 @@ import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 final class ServerSettings {
   private static final int TICK_MILLIS = 500;
 
-  /** A silent leader is given up after 4 s: longer than a collection, shorter than a session. */
-  private static final int SILENCE_TICKS = 8;
+  /** A silent leader is given up after 3 s: longer than a collection, shorter than a session. */
+  private static final int SILENCE_TICKS = 6;
 
   private static final int FAST_LEADER_ELECTION = 3;
   private static final int MAX_SESSION_MILLIS = 120_000;

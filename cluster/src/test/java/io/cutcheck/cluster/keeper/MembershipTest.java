@@ -7,6 +7,7 @@ import io.cutcheck.cluster.coordination.CoordinationFlags;
 import io.cutcheck.cluster.coordination.Member;
 import io.cutcheck.testkit.Eventually;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,27 @@ class MembershipTest {
       Eventually.holds("the death in the outage to show", () -> departed.contains(resumed));
       Eventually.holds("the observer to be back", observer::ready);
       assertThat(departed).contains(first);
+    }
+  }
+
+  /** So many come at once that nodes drop their watch. They must take it up again. */
+  @Test
+  void afterAStormEveryNodeKnowsEveryOtherAndHearsOfTheNextDeparture() throws Exception {
+    List<Coordination> nodes = new ArrayList<>();
+    try (Keepers keepers = Keepers.of(folder, 1)) {
+      for (int index = 0; index < 60; index++) {
+        nodes.add(start("--id=n" + index, "--no-keeper", "--keepers", keepers.connectString(0)));
+      }
+      keepers.start(0);
+      for (int round = 0; round < 3; round++) {
+        Eventually.holds(
+            "all to know the " + nodes.size() + " nodes and the keeper",
+            () -> nodes.stream().allMatch(n -> n.members().list().size() == nodes.size() + 1));
+        Thread.sleep(1500); // For the storm to pass.
+        nodes.removeLast().close();
+      }
+    } finally {
+      nodes.parallelStream().forEach(Coordination::close);
     }
   }
 

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.keeper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.keeper.Standing.Phase;
+import io.cutcheck.testkit.Eventually;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -110,6 +111,8 @@ class RestartTest {
       long epoch = keepers.standing(0).orElseThrow().acceptedEpoch();
       int spare = keepers.add("--replace-keeper", keepers.address(2).toString());
       keepers.start(spare);
+      Eventually.holds("the newcomer", () -> keepers.get(spare).log().contains(BareNode.READY));
+      assertThat(keepers.standing(spare).orElseThrow().phase()).isEqualTo(Phase.FOLLOWING);
       keepers.assertNothingLost(spare);
       assertThat(keepers.standing(0).orElseThrow().acceptedEpoch())
           .as("no election")
