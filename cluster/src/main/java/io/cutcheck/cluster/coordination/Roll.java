@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A node holds one persistent watch. A change costs it one small notice and no request, since
  * the znode's name is the whole record. The full list is read once a session, and again only if the
- * roll has had more changes than were heard of. In a storm, as when a thousand nodes start, the node
- * drops its watch and reads the list instead, the more seldom the longer it is.
+ * roll has had more changes than were heard of. In a storm, as when a thousand nodes start, the
+ * node drops its watch and reads the list instead, the more seldom the longer it is.
  */
 final class Roll implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Roll.class);
@@ -105,10 +105,16 @@ final class Roll implements AutoCloseable {
         return false;
       }
       if (!watching) {
-        curator.watchers().add().withMode(AddWatchMode.PERSISTENT_RECURSIVE).usingWatcher(watcher).forPath(PATH);
+        curator
+            .watchers()
+            .add()
+            .withMode(AddWatchMode.PERSISTENT_RECURSIVE)
+            .usingWatcher(watcher)
+            .forPath(PATH);
         watching = true;
       }
-      return inOrder(curator.checkExists(), roll -> roll.getStat().getCversion() == changesKnown.get())
+      return inOrder(
+              curator.checkExists(), roll -> roll.getStat().getCversion() == changesKnown.get())
           || relist();
     } catch (InterruptedException e) {
       throw e;
@@ -121,7 +127,11 @@ final class Roll implements AutoCloseable {
   private boolean join(Member joining) throws Exception {
     watching = false;
     try {
-      curator.create().creatingParentsIfNeeded().withMode(CreateMode.EPHEMERAL).forPath(path(joining));
+      curator
+          .create()
+          .creatingParentsIfNeeded()
+          .withMode(CreateMode.EPHEMERAL)
+          .forPath(path(joining));
     } catch (KeeperException.NodeExistsException e) {
       LOG.debug("an earlier attempt to join had succeeded");
     }
@@ -166,7 +176,8 @@ final class Roll implements AutoCloseable {
       throws Exception {
     CompletableFuture<Boolean> handled = new CompletableFuture<>();
     int ok = KeeperException.Code.OK.intValue();
-    read.inBackground((_, answer) -> handled.complete(answer.getResultCode() == ok && handler.test(answer)))
+    read.inBackground(
+            (_, answer) -> handled.complete(answer.getResultCode() == ok && handler.test(answer)))
         .forPath(PATH);
     return handled.get(10, TimeUnit.SECONDS);
   }

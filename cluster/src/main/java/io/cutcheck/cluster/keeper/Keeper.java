@@ -54,8 +54,7 @@ public final class Keeper implements AutoCloseable {
 
   /** Whether it has caught up with a quorum, or has learnt that it is no keeper any more. */
   public boolean isSettled() {
-    return retired
-        || standing().filter(s -> s.phase().compareTo(Phase.FOLLOWING) >= 0).isPresent();
+    return retired || standing().filter(s -> s.phase().compareTo(Phase.FOLLOWING) >= 0).isPresent();
   }
 
   public boolean isLeader() {
@@ -102,9 +101,7 @@ public final class Keeper implements AutoCloseable {
       boolean outsider = ensemble.idOf(options.self()).isEmpty();
       retired = outsider && options.enrolment().filter(e -> e.appliesTo(ensemble)).isEmpty();
       Optional<String> obstacle =
-          outsider
-              ? Optional.of("it is not among " + ensemble.addresses())
-              : comparison.obstacle();
+          outsider ? Optional.of("it is not among " + ensemble.addresses()) : comparison.obstacle();
       if (obstacle.isEmpty()) {
         return comparison;
       }

@@ -14,7 +14,11 @@ final class BareNode {
   public static void main(String[] arguments) throws Exception {
     var flags = CoordinationFlags.parse(Arrays.copyOfRange(arguments, 1, arguments.length));
     Coordination node = Coordination.start(flags.resolve(Path.of(arguments[0]), 1));
-    ProcessHandle.current().parent().orElseThrow().onExit().thenRun(() -> Runtime.getRuntime().halt(0));
+    ProcessHandle.current()
+        .parent()
+        .orElseThrow()
+        .onExit()
+        .thenRun(() -> Runtime.getRuntime().halt(0));
     while (!node.ready()) {
       Thread.sleep(10);
     }
