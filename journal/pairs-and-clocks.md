@@ -1,0 +1,38 @@
+# Two intervals at once: walks first, clocks last
+
+**Problem.** Half of the lease and lag questions ask whether two intervals can hold at once. The textbook answer is a table of
+vector clocks: 4.1 GB at full size. The design's trial streamed all 512 columns in 0.15 to 1.0 s, and left the idea of a chain
+of walks untried.
+
+## Options
+
+Milliseconds for one query on yardstick runs (512 x 2 million), warm, on one core of a busy machine; three runs each.
+
+| way | `two_leases` | `stale_holder` | `lag_spelled_out` |
+| --- | --- | --- | --- |
+| a chain of walks, where no two guards may overlap at all | 7 to 13 | does not apply | does not apply |
+| streamed clocks, 128 columns, shared when equal (as in commit 5cf08eb) | | 174 to 199 | 187 to 346 |
+| ranks, the timeline, and a walk for the few in doubt | | 131 to 187 | 86 to 147 |
+
+The last row's `stale_holder` includes building the timeline, which the suite's sums would otherwise build; they became that
+much cheaper. In the profile of six whole checks, pairs fell from 10.9% to 6.4% of the time, and 4.0 of those 6.4 are the
+timeline that moved there.
+
+**Chosen: all three, in that order.** The chain is tried whenever both halves of every case have a guard. Walks give up after
+one pass's worth of steps, as they must where news travels slowly, and then clocks take over, in shards that are narrowed
+until they fit 128 MiB. Both limits count steps, so the witness is the same everywhere. A test runs each way against brute force,
+and the clocks against plain vector clocks at every shard size, on slices with cycles too.
+
+## Why only looking back is enough
+
+The papers compare a forward and a backward clock. If intervals are met in the order of their starts, the earlier one's start
+can't follow the later one's end, so one test is left: is the earlier end in the past of the later start? For a threshold
+(`q.term > p.term`) a side keeps a stack of intervals that no later one beats, and only the latest that scores enough is
+tested. For any other relation it keeps the latest interval for each set of values, by key if the relation has an `==`.
+
+## Wrong guesses
+
+- I thought that sharing equal clocks would make streaming nearly free when few events are marked. Merging did fall to a fifth
+  of the cost, but the pass itself, with its scattered reads of 2 million events, stayed at about 130 ms a query. The gain had to
+  come from not making the pass.
+- Testing a new interval before remembering it looked harmless. It gave a wrong `never_held`; see [wrong-verdicts.md](wrong-verdicts.md).
