@@ -230,7 +230,7 @@
           <execution>
             <id>fetch-formatter</id>
             <inherited>false</inherited>
-            <phase>verify</phase>
+            <phase>package</phase>
             <goals>
               <goal>copy</goal>
             </goals>

@@ -39,6 +39,9 @@ Heap settings of the user's own switch all of ours off.
 - The time is won by compiling less. Hundreds of lukewarm methods were going through C2 for nothing.
 - I expected the collector and huge pages to matter most. They are within the noise: a trace is a few large primitive
   arrays. I also expected C1 alone to be hopeless, and it beat the defaults.
+- On more cores T makes no difference that a busy machine can show: 5.8 to 7.6 s with it and 4.8 to 7.1 s without on six
+  cores, 8.6 to 10.4 s and 9.6 to 10.5 s on two. There the runs overlap, so the heap grows to 2.5 GB unless it is capped;
+  under `-Xmx768m` or `-Xmx400m` they take turns and all finish.
 - `MaxRAMPercentage=70` on a 125 GB machine silently turned compressed pointers off, and the class archive with them. Hence
   the explicit `UseCompressedOops`, which caps the default heap at 32 GiB.
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,12 +35,15 @@ final class CutsCommand implements Callable<Integer> {
   @Option(names = "--threads", paramLabel = "N", description = "The default is one a core.")
   private int threads = Runtime.getRuntime().availableProcessors();
 
+  @Mixin private LimitOptions limits;
+
   @Override
   public Integer call() throws IOException, RejectedRun {
     if (threads < 1 || threads > 1024) {
       throw new UsageError("cutcheck: --threads must be from 1 to 1024");
     }
-    Cuts cuts = Cuts.count(Traces.read(Inputs.run(run)), budget, Workers.threads(threads));
+    Cuts cuts =
+        Cuts.count(Traces.read(Inputs.run(run), limits.limits()), budget, Workers.threads(threads));
     if (!cuts.complete()) {
       spec.commandLine()
           .getErr()
