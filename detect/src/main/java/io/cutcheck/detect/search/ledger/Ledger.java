@@ -23,11 +23,12 @@ import java.util.TreeMap;
 public final class Ledger {
   private static final long FORMAT = 1;
   private static final int MAX_OPEN_UNITS = 256;
+  private static final int FEW_OPEN_UNITS = 32;
   private static final int MAX_NEW_BOXES = 3;
-  private static final long STEPS_OF_A_LARGE_UNIT = 1 << 24;
+  private static final long STEPS_OF_A_LARGE_UNIT = 1 << 25;
 
   /** Units start small and grow with the steps spent, so that a small budget is used well too. */
-  private static final int SPENT_PER_UNIT_STEP = 128;
+  private static final int SPENT_PER_UNIT_STEP = 16;
 
   private final long leastStepLimit;
   private final NavigableMap<Long, Unit> open = new TreeMap<>();
@@ -114,7 +115,7 @@ public final class Ledger {
 
   /** The largest boxes that are left become units, and the rest goes on as one. */
   private void divide(Path stop, int floor) {
-    int boxes = Math.min(MAX_NEW_BOXES, MAX_OPEN_UNITS - 1 - open.size());
+    int boxes = open.size() < FEW_OPEN_UNITS ? MAX_NEW_BOXES : open.size() + 1 < MAX_OPEN_UNITS ? 1 : 0;
     for (int depth = floor; depth < stop.depth() && boxes > 0; depth++) {
       if (!Path.isWith(stop.splitAt(depth))) {
         floor = depth + 1;
