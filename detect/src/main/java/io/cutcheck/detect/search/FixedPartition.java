@@ -40,7 +40,7 @@ public final class FixedPartition {
     try (Crew crew = workers.hire(task)) {
       List<Supplier<byte[]>> running =
           paths.stream()
-              .map(path -> new Unit(0, new Path(path), path.length, Long.MAX_VALUE / 2))
+              .map(path -> new Unit(0, new Path(path), path.length, Long.MAX_VALUE / 2, 0))
               .map(unit -> crew.submit(unit.toBytes()))
               .toList();
       return running.stream().map(Supplier::get).map(Outcome::of).toList();

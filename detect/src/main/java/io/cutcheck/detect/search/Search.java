@@ -58,7 +58,7 @@ public final class Search {
             new Decision.NeverHeld(METHOD, "the whole space: " + work(search.ledger().tally()));
         case Ledger.OutOfBudget _ ->
             incomplete(
-                search.ledger().share(), "of the boxes: " + work(search.ledger().tally()), budget);
+                search.ledger().share(), "of the way: " + work(search.ledger().tally()), budget);
       };
     }
   }

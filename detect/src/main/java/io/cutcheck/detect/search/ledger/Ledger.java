@@ -39,7 +39,7 @@ public final class Ledger {
 
   public Ledger(long leastStepLimit) {
     this(leastStepLimit, new Tiling(), Tally.NOTHING, 0);
-    enqueue(Path.ROOT, 0);
+    enqueue(Path.ROOT, 0, leastStepLimit);
   }
 
   private Ledger(long leastStepLimit, Tiling covered, Tally tally, long nextSerial) {
@@ -67,9 +67,9 @@ public final class Ledger {
     return tally;
   }
 
-  /** About how much is covered, if each split is taken to halve its box. */
+  /** About how much of the work is done, if each open unit goes on at the pace of its parent. */
   public double share() {
-    return covered.share();
+    return tally.steps() / (tally.steps() + open.values().stream().mapToDouble(Unit::guess).sum());
   }
 
   /** Keeps the outcome until its turn, unless its unit is not open. */
@@ -107,28 +107,36 @@ public final class Ledger {
         throw new IllegalStateException("unit " + unit.serial() + " stopped outside its boxes");
       }
       covered.add(unit.start(), Point.start(stop));
-      divide(stop, unit.floor());
+      double part = stop.offsetBelow(unit.floor()) - unit.path().offsetBelow(unit.floor());
+      divide(stop, unit.floor(), outcome.tally().steps() / Math.max(part, Double.MIN_NORMAL));
     } else {
       covered.add(unit.start(), unit.end());
     }
   }
 
-  /** The largest boxes that are left become units, and the rest goes on as one. */
-  private void divide(Path stop, int floor) {
-    int boxes = open.size() < FEW_OPEN_UNITS ? MAX_NEW_BOXES : open.size() + 1 < MAX_OPEN_UNITS ? 1 : 0;
+  /**
+   * The largest boxes that are left become units, and the rest goes on as one.
+   *
+   * @param pace the steps that all of the box at the floor would take
+   */
+  private void divide(Path stop, int floor, double pace) {
+    int room = MAX_OPEN_UNITS - 1 - open.size();
+    int boxes = Math.min(room, open.size() < FEW_OPEN_UNITS ? MAX_NEW_BOXES : 1);
+    int rest = floor;
     for (int depth = floor; depth < stop.depth() && boxes > 0; depth++) {
       if (!Path.isWith(stop.splitAt(depth))) {
-        floor = depth + 1;
-        enqueue(stop.sibling(depth), floor);
+        rest = depth + 1;
+        enqueue(stop.sibling(depth), rest, Math.scalb(pace, floor - rest));
         boxes--;
       }
     }
-    enqueue(stop, floor);
+    enqueue(stop, rest, Math.scalb(pace, floor - rest) * (1 - stop.offsetBelow(rest)));
   }
 
-  private void enqueue(Path path, int floor) {
+  private void enqueue(Path path, int floor, double guess) {
     long grown = Math.min(STEPS_OF_A_LARGE_UNIT, tally.steps() / SPENT_PER_UNIT_STEP);
-    open.put(nextSerial, new Unit(nextSerial, path, floor, Math.max(leastStepLimit, grown)));
+    long stepLimit = Math.max(leastStepLimit, grown);
+    open.put(nextSerial, new Unit(nextSerial, path, floor, stepLimit, (long) guess));
     nextSerial++;
   }
 

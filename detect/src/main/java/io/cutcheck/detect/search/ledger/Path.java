@@ -40,6 +40,15 @@ public final class Path {
     return splits;
   }
 
+  /** How much of the box at the floor comes before this one, if each split halves its box. */
+  double offsetBelow(int floor) {
+    double offset = 0;
+    for (int depth = depth() - 1; depth >= floor; depth--) {
+      offset = (offset + (isWith(splits[depth]) ? 1 : 0)) / 2;
+    }
+    return offset;
+  }
+
   /** The box on the other side of the split at this depth. */
   Path sibling(int depth) {
     int[] sibling = Arrays.copyOf(splits, depth + 1);

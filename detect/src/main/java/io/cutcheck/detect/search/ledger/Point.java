@@ -31,10 +31,6 @@ record Point(BitSet bits) implements Comparable<Point> {
     return bits;
   }
 
-  double approximately() {
-    return bits.stream().mapToDouble(bit -> Math.scalb(1.0, -bit)).sum();
-  }
-
   @Override
   public int compareTo(Point other) {
     BitSet difference = (BitSet) bits.clone();

@@ -30,12 +30,6 @@ final class Tiling {
     return Point.ONE.equals(ends.get(Point.ZERO));
   }
 
-  double share() {
-    return ends.entrySet().stream()
-        .mapToDouble(entry -> entry.getValue().approximately() - entry.getKey().approximately())
-        .sum();
-  }
-
   Tiling copy() {
     Tiling copy = new Tiling();
     copy.ends.putAll(ends);

@@ -7,15 +7,17 @@ import java.nio.ByteBuffer;
  * box to which the path's first {@code floor} splits lead.
  *
  * @param serial the unit's place in the fixed order of its search
+ * @param guess at the steps that all its boxes will take. It serves only to show progress
  */
-public record Unit(long serial, Path path, int floor, long stepLimit) {
+public record Unit(long serial, Path path, int floor, long stepLimit, long guess) {
   public byte[] toBytes() {
-    return new Wire().put(serial).put(path.splits()).put(floor).put(stepLimit).toBytes();
+    return new Wire().put(serial).put(path.splits()).put(floor).put(stepLimit).put(guess).toBytes();
   }
 
   public static Unit of(byte[] bytes) {
     ByteBuffer in = ByteBuffer.wrap(bytes);
-    return new Unit(in.getLong(), new Path(Wire.ints(in)), (int) in.getLong(), in.getLong());
+    return new Unit(
+        in.getLong(), new Path(Wire.ints(in)), (int) in.getLong(), in.getLong(), in.getLong());
   }
 
   Point start() {

@@ -93,7 +93,7 @@ class LedgerSimulationTest {
       changed.remove(unit);
       assertThatThrownBy(() -> Ledger.of(checkpoint(head, changed))).hasMessageContaining("gap");
       changed.add(unit);
-      changed.add(new Unit(Long.MAX_VALUE, unit.path(), unit.floor(), 5));
+      changed.add(new Unit(Long.MAX_VALUE, unit.path(), unit.floor(), 5, 0));
       assertThatThrownBy(() -> Ledger.of(checkpoint(head, changed)))
           .hasMessageContaining("overlap");
     }
