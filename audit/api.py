@@ -1,0 +1,119 @@
+"""The contract's HTTP calls. Each is made once, never retried here, and recorded with whatever came back."""
+import http.client
+import json
+import ssl
+import time
+import urllib.parse
+
+from corpus import digest_of_logs
+from record import now, without_stats
+
+TIMEOUT_SECONDS = 20
+
+
+class Door:
+    """How to get in: the cluster's certificate and a token, where it has them."""
+
+    def __init__(self, credentials=None, role="write"):
+        self.headers, self.tls = {}, None
+        if credentials:
+            self.headers = {"Authorization": "Bearer " + (credentials / f"{role}.token").read_text().strip()}
+            self.tls = ssl.create_default_context(cafile=credentials / "ca.pem")
+            self.tls.check_hostname = False
+
+    def connect(self, url, timeout=TIMEOUT_SECONDS):
+        address = urllib.parse.urlsplit(url)
+        if address.scheme == "https":
+            return http.client.HTTPSConnection(address.hostname, address.port, timeout=timeout, context=self.tls)
+        return http.client.HTTPConnection(address.hostname, address.port, timeout=timeout)
+
+    def send(self, url, method, path, body=None, headers=None, timeout=TIMEOUT_SECONDS):
+        """The status, headers and body; the status is 0, and the body the reason, if no whole reply came."""
+        connection = self.connect(url, timeout)
+        try:
+            try:
+                connection.request(method, path, body, {**self.headers, **(headers or {})})
+            except (BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+                if connection.sock is None:  # Otherwise the node may have refused without reading the whole body.
+                    raise
+            reply = connection.getresponse()
+            return reply.status, reply.headers, reply.read()
+        except (OSError, http.client.HTTPException) as failure:
+            return 0, {}, repr(failure).encode()
+        finally:
+            connection.close()
+
+
+def _crawl(body, seconds):
+    step = len(body) // 10 + 1
+    for at in range(0, len(body), step):
+        time.sleep(seconds / 10)
+        yield body[at : at + step]
+
+
+def _vanish(body, sent_bytes):
+    yield body[:sent_bytes]
+    raise ConnectionAbortedError("the client vanishes")
+
+
+class Api:
+    def __init__(self, door, corpus, record):
+        self.door, self.corpus, self.record = door, corpus, record
+
+    def _call(self, op, url, method, path, body=None, headers=None, **facts):
+        start = now()
+        status, headers, content = self.door.send(url, method, path, body, headers)
+        entry = dict(op=op, url=url, start=start, end=now(), status=status, **facts)
+        entry.update((key, headers[key]) for key in ("Content-Type", "Retry-After", "Location") if key in headers)
+        try:
+            if op == "logs" and status == 200:
+                entry["logs"] = digest_of_logs(content)
+            elif status and content:
+                entry["reply"] = without_stats(json.loads(content))
+            elif content:
+                entry["failure"] = content.decode()
+        except Exception as failure:  # Whatever a damaged body makes the readers of tar, gzip or JSON raise.
+            entry["unreadable"] = f"{failure!r}: {content[:200]!r}"
+        return self.record.write(**entry)
+
+    def put_suite(self, url, suite, text):
+        return self._call("put_suite", url, "PUT", f"/v1/suites/{suite}", text.encode(), suite=suite, text=text)
+
+    def upload(self, url, run, sample, suite=None, batch=None, way=0, crawl_seconds=0, vanish_after=None):
+        """`vanish_after` is the share of the tar that is sent before the connection is dropped."""
+        body = tar = self.corpus.tar(sample, run, way)
+        if vanish_after is not None:
+            body = _vanish(tar, int(len(tar) * vanish_after))
+        elif crawl_seconds:
+            body = _crawl(tar, crawl_seconds)
+        parameters = urllib.parse.urlencode({key: value for key, value in (("suite", suite), ("batch", batch)) if value})
+        facts = dict(run=run, sample=sample, suite=suite, batch=batch, whole=vanish_after is None)
+        return self._call("upload", url, "PUT", f"/v1/runs/{run}?{parameters}", body, {"Content-Length": len(tar)}, **facts)
+
+    def check(self, url, run, suite):
+        return self._call("check", url, "PUT", f"/v1/runs/{run}/checks/{suite}", run=run, suite=suite)
+
+    def report(self, url, run, suite, wait=0, closing=False):
+        return self._call("report", url, "GET", f"/v1/runs/{run}/checks/{suite}?wait={wait}", run=run, suite=suite, closing=closing)
+
+    def ask(self, url, run, query, wait=0):
+        body = json.dumps({"query": query}).encode()
+        return self._call("ask", url, "POST", f"/v1/runs/{run}/queries?wait={wait}", body, run=run, query=query)
+
+    def ask_again(self, url, run, query, location, wait=0, closing=False):
+        return self._call("ask_again", url, "GET", f"{location}?wait={wait}", run=run, query=query, closing=closing)
+
+    def logs(self, url, run, closing=False):
+        return self._call("logs", url, "GET", f"/v1/runs/{run}/logs", run=run, closing=closing)
+
+    def delete(self, url, run):
+        return self._call("delete", url, "DELETE", f"/v1/runs/{run}", run=run)
+
+    def check_batch(self, url, batch, suite):
+        return self._call("check_batch", url, "PUT", f"/v1/batches/{batch}/checks/{suite}", batch=batch, suite=suite)
+
+    def summary(self, url, batch, suite):
+        return self._call("summary", url, "GET", f"/v1/batches/{batch}/checks/{suite}", batch=batch, suite=suite)
+
+    def cluster(self, url):
+        return self._call("cluster", url, "GET", "/v1/cluster")

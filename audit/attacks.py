@@ -1,0 +1,212 @@
+"""Attacks on the secured cluster, while the clients go on. Each yields its name, whether it was repelled, and what it saw."""
+import contextlib
+import gzip
+import json
+import socket
+import ssl
+import struct
+import subprocess
+import tarfile
+import time
+from pathlib import Path
+
+from api import Door
+from corpus import member
+from machine import HTTP_PORT
+from record import now
+
+LOG = b'{"init":{"x":0}}\n{"set":{"x":1}}\n'
+END = bytes(1024)
+
+# What each kind of ZooKeeper port would answer if it let anybody in: a new session, a command, a vote, a follower.
+GREETINGS = [
+    struct.pack(">iiqiqi16s?", 45, 0, 0, 6000, 0, 16, b"", False),
+    b"srvr",
+    struct.pack(">qqi", -65536, 99, 11) + b"127.0.0.1:1" + struct.pack(">iiqqqqii", 44, 0, 99, 0, 1, 0, 2, 0),
+    struct.pack(">iqiqiqi", 11, 0, 20, 99, 0x10000, 0, -1),
+    b"GET /v1/cluster HTTP/1.0\r\n\r\n",
+]
+
+
+def attack(lab, api, short):
+    target = Target(lab, api)
+    for family in (strangers, tokens, archives, bombs, queries, slow_clients, secrets):
+        print(f"{time.strftime('%T')} attack: {family.__name__}", flush=True)
+        for name, repelled, saw in family(target, 8 if short else 1):
+            lab.record.write(op="attack", end=now(), name=name, repelled=bool(repelled), saw=str(saw)[:300])
+    alive = target.process.poll() is None
+    lab.record.write(op="attack", end=now(), name="the node outlives the attacks", repelled=alive, saw=target.machine.name)
+
+
+class Target:
+    def __init__(self, lab, api):
+        self.lab, self.api, self.machine = lab, api, lab.keepers()[0]
+        self.process = self.machine.process
+        self.send("PUT", "/v1/runs/target", member("a.jsonl", LOG) + END)
+
+    def send(self, method, path, body=None):
+        """An attack that is put off with 503 has not been tried yet."""
+        for _ in range(30):
+            status, _, content = self.lab.door.send(self.machine.url, method, path, body, timeout=120)
+            if status != 503:
+                break
+            time.sleep(1)
+        return status, content
+
+
+def _heard(address, port, tls, greeting):
+    try:
+        with socket.create_connection((address, port), timeout=1) as plain:
+            with tls.wrap_socket(plain) if tls else contextlib.nullcontext(plain) as connection:
+                connection.sendall(greeting)
+                heard = connection.recv(4096)
+    except OSError:
+        return b""
+    return b"" if heard.startswith(b"\x15\x03") else heard  # A TLS alert is a refusal.
+
+
+def strangers(target, _):
+    foreign = target.lab.folder / "foreign"
+    subprocess.run([target.lab.cutcheck, "cluster", "credentials", "--dir", foreign], check=True, capture_output=True)
+    anonymous, forged = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    for context in anonymous, forged:
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    forged.load_cert_chain(foreign / "node.pem")
+    for machine in {target.machine, target.lab.leader(), target.lab.machines[-1]}:
+        for port in machine.ports():
+            for who, tls in ("without TLS", None), ("with no certificate", anonymous), ("with another cluster's", forged):
+                heard = [answer for greeting in GREETINGS if (answer := _heard(machine.address, port, tls, greeting))]
+                refused = all(port == HTTP_PORT and answer[:10] in (b"HTTP/1.1 4", b"HTTP/1.0 4", b"HTTP/1.1 5") for answer in heard)
+                yield f"a stranger {who} on port {port}", refused, heard
+
+
+def tokens(target, _):
+    url, door = target.machine.url, target.lab.door
+    described = json.loads(target.send("GET", "/openapi.json")[1])["paths"]
+    names = dict.fromkeys(["run", "suite", "batch", "query"], "target")
+    calls = [(method.upper(), path.format(**names)) for path, methods in described.items() for method in methods]
+    peers = [("GET", f"/peer/files/target/{'0' * 64}"), ("PUT", f"/peer/files/target/{'0' * 64}")]
+    sly = [("GET", path) for path in ("/healthz/../v1/runs", "/readyz/%2e%2e/v1/runs", "//v1/runs", "/healthz;/../v1/runs")]
+    right = door.headers["Authorization"]
+    wrong = {"no token": "", "an empty token": "Bearer ", "a cut token": right[:-1], "a longer token": right + "A"}
+    tries = [(who, token, call) for who, token in wrong.items() for call in calls + peers + sly]
+    reader = Door(target.lab.credentials, "read").headers["Authorization"]
+    tries += [("a reader's token", reader, call) for call in calls if call[0] in ("PUT", "DELETE")]
+    tries += [("a client's token", token, call) for token in (reader, right) for call in peers]
+    for who, token, (method, path) in tries:
+        if path not in ("/healthz", "/readyz", "/openapi.json"):
+            status, _, body = door.send(url, method, path, headers={"Authorization": token})
+            yield f"{method} {path} with {who}", status in ((400, 401, 404) if (method, path) in sly else (401, 403)), (status, body)
+
+
+def _link(name, to, kind):
+    header = tarfile.TarInfo(name)
+    header.type, header.linkname = kind, str(to)
+    return header.tobuf(tarfile.GNU_FORMAT)
+
+
+def archives(target, _):
+    outside = target.lab.folder / "outside"
+    outside.mkdir()
+    (outside / "private.jsonl").write_bytes(LOG)
+    huge = tarfile.TarInfo("a.jsonl")
+    huge.size = 1 << 60
+    hostile = {
+        "a path that climbs": member("../" * 12 + f"{outside}/b.jsonl", LOG),
+        "an absolute path": member(f"{outside}/b.jsonl", LOG),
+        "a symbolic link": _link("a.jsonl", outside / "private.jsonl", tarfile.SYMTYPE),
+        "a hard link": _link("a.jsonl", outside / "private.jsonl", tarfile.LNKTYPE),
+        "a link to itself": _link("a.jsonl", "a.jsonl", tarfile.LNKTYPE),
+        "a file through a linked folder": _link("d", outside, tarfile.SYMTYPE) + member("d/e/b.jsonl", LOG),
+        "a pipe": _link("a.jsonl", "", tarfile.FIFOTYPE),
+        "a size that lies": huge.tobuf(tarfile.GNU_FORMAT),
+        "a name of 30 MB": member("a" * 30_000_000 + ".jsonl", LOG),
+    }
+    for number, (name, tar) in enumerate(hostile.items()):
+        status, body = target.send("PUT", f"/v1/runs/archive-{number}", tar + END)
+        yield f"a tar with {name}", status == 422 and len(body) < 1 << 20, (status, len(body), body)
+    for name in "..", "%2e%2e%2foutside", "a%00b", "a%2fb", ".hidden", "a" * 129:
+        for path in f"/v1/runs/{name}", f"/v1/runs/named?batch={name}":
+            status, body = target.send("PUT", path, member("a.jsonl", LOG) + END)
+            yield f"PUT {path}", 400 <= status < 500, (status, body)
+    yield "nothing is written outside", len(list(outside.rglob("*"))) == 1, list(outside.rglob("*"))
+
+
+def _gzipped(chunk, times):
+    return gzip.compress(chunk) * times
+
+
+def bombs(target, smaller):
+    mebibyte = 1 << 20
+    logs = {
+        "one endless line": _gzipped(b"a" * 16 * mebibyte, 512),
+        "endless events": _gzipped(b"{}\n" * 4 * mebibyte, 512),
+        "deep nesting": gzip.compress(b'{"set":' + b"[" * 8 * mebibyte + b"\n"),
+    }
+    if smaller == 1:
+        logs["endless blank lines"] = _gzipped(b"\n" * 16 * mebibyte, 512)
+        logs["large strings"] = b"".join(gzip.compress(b'{"set":{"x":"%d%s"}}\n' % (n, b"a" * 8 * mebibyte), 1) for n in range(200))
+    tars = {name: member("a.jsonl.gz", log) for name, log in logs.items()}
+    tars["many logs"] = b"".join(member(f"p{n}.jsonl", LOG) for n in range(40_000 // smaller))
+    for number, (name, tar) in enumerate(tars.items()):
+        status, body = target.send("PUT", f"/v1/runs/bomb-{number}", tar + END)
+        yield f"a bomb of {name}", status == 422, (status, body)
+
+
+def queries(target, _):
+    nested = "true"
+    for depth in range(200):
+        nested = f"any({nested} for p{depth} in procs)"
+    hostile = {
+        "brackets": "(" * 20_000 + "true" + ")" * 20_000,
+        "negations": "not " * 15_000 + "true",
+        "signs": "-" * 60_000 + "1 == 1",
+        "terms": "1+" * 30_000 + "1 == 1",
+        "conjuncts": "true and " * 7_000 + "true",
+        "conditionals": "true if true else " * 3_000 + "true",
+        "aggregates": nested,
+        "digits": "9" * 60_000 + " == 1",
+        "stars": 'any(true for p in procs("' + "*a" * 20_000 + '"))',
+    }
+    for name, predicate in hostile.items():
+        status, body = target.send("POST", "/v1/runs/target/queries?wait=60", json.dumps({"query": "possibly " + predicate}))
+        yield f"a query of many {name}", status in (413, 422) or (status == 200 and json.loads(body)["status"] != "running"), (status, body)
+        status, body = target.send("PUT", f"/v1/suites/{name}", f"[q]\nquery = 'possibly {predicate}'\n")
+        yield f"a suite of many {name}", status in (201, 413, 422), (status, body)
+    for method, path, body in (
+        ("POST", "/v1/runs/target/queries", '{"query":"possibly true","unset":' + "[" * 60_000),
+        ("POST", "/v1/runs/target/queries", '{"query":"' + "a" * 100_000 + '"}'),
+        ("POST", "/v1/runs/target/queries?wait=NaN", '{"query":"possibly true","budget":-1}'),
+        ("PUT", "/v1/suites/deep", "a = " + "[" * 400_000),
+        ("PUT", "/v1/suites/dotted", "[" + "a." * 200_000 + "a]"),
+    ):
+        status, answer = target.send(method, path, body)
+        yield f"{method} {path} with {body[:40]}", status in (400, 413, 422), (status, answer)
+
+
+def slow_clients(target, smaller):
+    """Strangers who say nothing, and clients who never finish their headers or their uploads."""
+    door, address = target.lab.door, (target.machine.address, HTTP_PORT)
+    head = f"PUT /v1/runs/slow HTTP/1.1\r\nHost: {address[0]}\r\nAuthorization: {door.headers['Authorization']}\r\n"
+    with contextlib.ExitStack() as held:
+        for _ in range(400 // smaller):
+            held.enter_context(socket.create_connection(address))
+        for start in [head, head + "Content-Length: 1000000\r\n\r\nabc"] * (200 // smaller):
+            held.enter_context(door.tls.wrap_socket(socket.create_connection(address))).sendall(start.encode())
+        status, body = target.send("PUT", "/v1/runs/slow", member("a.jsonl", LOG) + END)
+        yield "an upload among slow clients", status == 201, (status, body)
+        status, body = target.send("POST", "/v1/runs/slow/queries?wait=60", '{"query":"possibly any(p.x == 1 for p in procs)"}')
+        yield "a query among slow clients", status == 200 and json.loads(body)["status"] == "held", (status, body)
+
+
+def secrets(target, _):
+    lab = target.lab
+    hidden = [path.read_bytes().strip() for path in lab.credentials.glob("*.token")]
+    shown = {f"the log of {machine.name}": machine.log.read_bytes() for machine in lab.machines}
+    shown["the arguments"] = Path(f"/proc/{target.machine.process.pid}/cmdline").read_bytes()
+    shown.update((path, target.send("GET", path)[1]) for path in ("/metrics", "/v1/cluster"))
+    for place, text in shown.items():
+        yield f"no secret in {place}", not any(secret in text for secret in hidden), ""
+    command = [lab.cutcheck, "node", "--data", lab.folder / "open", "--listen", "0.0.0.0"]
+    refusal = subprocess.run(["timeout", "30", *command], capture_output=True)
+    yield "no listening beyond loopback without credentials", refusal.returncode == 2, refusal.stderr

@@ -1,0 +1,236 @@
+"""Holds a record against each promise of PROMISES.md. A promise yields what broke it: a sentence, and the entry."""
+from clients import ACKNOWLEDGED, is_final
+from history import FOREVER
+
+PROMISES = []
+
+ANSWERS = {
+    "put_suite": {200, 201, 409},
+    "upload": {200, 201, 409, 422},
+    "check": {202, 404},
+    "check_batch": {202},
+    "delete": {204},
+    "cluster": {200},
+    **dict.fromkeys(["report", "ask", "ask_again", "logs", "summary"], {200, 404}),
+}
+
+
+def promise(check):
+    PROMISES.append(check)
+    return check
+
+
+def broken(history):
+    """For each promise, what broke it."""
+    return {check.__name__: list(check(history)) for check in PROMISES}
+
+
+@promise
+def no_trace_is_lost(history):
+    for call in history.calls("logs", "check", "ask"):
+        if call["status"] == 404 and history.must_exist(call["run"], call):
+            yield "404 after an acknowledgement", call
+    downloaded = {call["run"] for call in history.calls("logs") if call["closing"] and call["status"] == 200}
+    for run, upload in history.stored.items():
+        if run not in downloaded and run not in history.doomed:
+            yield "its logs could not be had once all faults had healed", upload
+
+
+@promise
+def logs_are_as_uploaded(history):
+    for call in history.calls("logs"):
+        if call["status"] == 200 and call.get("logs") not in [sample["logs"] for sample in history.candidates(call["run"])]:
+            yield "these are not the logs of a whole, valid upload under this name", call
+
+
+@promise
+def a_name_has_one_content(history):
+    for run, uploads in history.attempts.items():
+        for upload in uploads:
+            if upload["status"] in ACKNOWLEDGED and upload["sample"] != history.stored[run]["sample"]:
+                yield "two different runs were acknowledged under one name", upload
+            created_twice = any(other["status"] == 201 and other["end"] < upload["end"] for other in uploads)
+            if upload["status"] == 201 and (created_twice or history.must_exist(run, upload)):
+                yield "201 for a run that was there already", upload
+            if upload["status"] == 409 and all(sample["name"] == upload["sample"] for sample in history.candidates(run)):
+                yield "409, though the name has no other logs", upload
+    first = {}
+    for call in history.calls("put_suite"):
+        known = first.setdefault(call["suite"], call) if call["status"] in ACKNOWLEDGED else first.get(call["suite"])
+        if known and known["end"] < call["start"] and call["status"] not in (0, 503, 200 if known["text"] == call["text"] else 409):
+            yield "a stored suite was forgotten or replaced", call
+
+
+@promise
+def broken_logs_are_rejected(history):
+    for upload in history.calls("upload"):
+        sample = history.samples[upload["sample"]]
+        if upload["status"] in ACKNOWLEDGED and (sample["kind"] == "broken" or not upload["whole"]):
+            yield "broken or unfinished logs were acknowledged", upload
+        elif upload["status"] == 422 and sample["kind"] != "broken" and upload["whole"]:
+            yield "sound logs were rejected", upload
+        elif upload["status"] == 422 and upload["whole"]:
+            problems = upload.get("reply", {}).get("rejected", [])
+            if sample["truth"]["rejected"] not in [problem.get("code") for problem in problems]:
+                yield "the planted problem is not among the reasons", upload
+            elif problems != sample["reports"][upload["suite"]]["rejected"]:
+                yield "the reasons are not those of a local check", upload
+
+
+@promise
+def no_job_is_lost(history):
+    finished = set()
+    for call in history.calls("report", "ask_again"):
+        job = call["run"], call.get("suite") or call["query"]
+        since = history.asked[job]["end"] if job in history.asked else history.jobs.get(job, FOREVER)
+        if call["status"] == 404 and since < call["start"]:
+            yield "404 for an acknowledged job", call
+        if call["closing"] and is_final(call):
+            finished.add(job)
+    for job in [*history.jobs, *history.asked]:
+        if job not in finished:
+            yield "the job did not finish once all faults had healed", {"job": job}
+
+
+def _reference(sample, question):
+    """The local check's verdict for a suite's query, or for an ad-hoc one."""
+    suite, key = question
+    reports = [sample["reports"].get(suite, {})] if suite else sample["reports"].values()
+    return next((v for report in reports for v in report.get("verdicts", ()) if v["name" if suite else "query"] == key), {})
+
+
+def _final_sightings(history):
+    return (sighting for sighting in history.sightings() if sighting[3].get("status") != "running")
+
+
+@promise
+def no_verdict_is_wrong(history):
+    def is_true(sample, question, status):
+        local = _reference(sample, question)
+        undecided = status == local.get("status") == "incomplete"
+        return undecided or status == sample["truth"].get(local.get("name"), local.get("status"))
+
+    for call, run, question, verdict in _final_sightings(history):
+        if not any(is_true(sample, question, verdict.get("status")) for sample in history.candidates(run)):
+            yield f"{run} {question} is not {verdict.get('status')}", call
+
+
+@promise
+def held_has_a_confirmed_witness(history):
+    for call, run, question, verdict in _final_sightings(history):
+        if verdict.get("status") == "held" and call["op"] != "summary":
+            claim = [verdict.get("query"), verdict.get("witness", {}).get("cut")]
+            if not any(claim in sample["witnesses"] for sample in history.candidates(run)):
+                yield f"{run} {question} has no witness that the audit confirmed", call
+
+
+@promise
+def reports_equal_the_local_ones(history):
+    def equal(verdict, local, ad_hoc):
+        return verdict == local or (ad_hoc and {**verdict, "name": "", "expect": ""} == {**local, "name": "", "expect": ""})
+
+    def outline(report, run):
+        return {**report, "run": run, "verdicts": [verdict.get("name") for verdict in report.get("verdicts", ())]}
+
+    for call, run, question, verdict in _final_sightings(history):
+        locals_ = [_reference(sample, question) for sample in history.candidates(run)]
+        if call["op"] != "summary" and not any(equal(verdict, local, call["op"] != "report") for local in locals_):
+            yield f"{run} {question} is {verdict}, but locally {locals_}", call
+    for call in filter(is_final, history.calls("report")):
+        wanted = [outline(sample["reports"].get(call["suite"], {}), call["run"]) for sample in history.candidates(call["run"])]
+        if outline(call["reply"], call["reply"].get("run")) not in wanted:
+            yield "the report's head or its list of queries differs", call
+
+
+@promise
+def verdicts_are_final(history):
+    first, first_in_full = {}, {}
+    for call, run, question, verdict in history.sightings():
+        since, status = first.get((run, question), (FOREVER, None))
+        if verdict.get("status") == "running":
+            if since < call["start"]:
+                yield f"{run} {question} is running after it was {status}", call
+            continue
+        _, status = first.setdefault((run, question), (call["end"], verdict.get("status")))
+        changed = call["op"] != "summary" and first_in_full.setdefault((run, question), verdict) != verdict
+        if changed or status != verdict.get("status"):
+            yield f"{run} {question} has changed", call
+    for call in history.calls("cluster"):
+        if call.get("reply", {}).get("alarms"):
+            yield "the cluster got two results for one check", call
+
+
+@promise
+def summaries_are_whole(history):
+    for call in history.calls("summary"):
+        members = history.members(call["batch"], call["start"])
+        due = {run for run in members if history.jobs.get((run, call["suite"]), FOREVER) < call["start"]}
+        if call["status"] == 404 and due:
+            yield "404 for a batch with acknowledged jobs", call
+        for query in call["reply"]["queries"] if call["status"] == 200 else ():
+            listed = [run for runs in query["runs"].values() for run in runs]
+            counts = {status: len(runs) for status, runs in query["runs"].items() if runs}
+            if not due <= set(listed):
+                yield f"{query['name']} lacks {sorted(due - set(listed))}", call
+            elif len(listed) != len(set(listed)) or counts != {status: n for status, n in query["counts"].items() if n}:
+                yield f"the counts of {query['name']} disagree with its lists", call
+
+
+@promise
+def deleted_runs_stay_deleted(history):
+    for call in history.calls("logs"):
+        if call["status"] == 200 and history.deleted.get(call["run"], FOREVER) < call["start"]:
+            yield "a deleted run is back", call
+
+
+@promise
+def replies_follow_the_contract(history):
+    for call in history.calls(*ANSWERS):
+        if call["status"] not in ANSWERS[call["op"]] | {0, 503}:
+            yield "the contract has no such answer to this call", call
+        elif "unreadable" in call:
+            yield "the body can't be read", call
+        elif call["status"] >= 400 and not call.get("Content-Type", "").startswith("application/problem+json"):
+            yield "an error that is not a problem document", call
+        elif call["status"] == 503 and "Retry-After" not in call:
+            yield "503 without Retry-After", call
+        elif call["op"] == "ask" and call["status"] == 200 and "Location" not in call:
+            yield "an ad-hoc verdict without a Location", call
+
+
+@promise
+def no_acknowledgement_without_a_majority(history):
+    for outage in history.calls("outage"):
+        for upload in history.calls("upload"):
+            if upload["status"] == 201 and outage["start"] < upload["start"] and upload["end"] < outage["end"]:
+                tried_before = any(other["start"] < outage["start"] for other in history.attempts[upload["run"]])
+                if not tried_before:
+                    yield f"acknowledged while {outage['why']}", upload
+
+
+@promise
+def copies_are_on_disk(history):
+    for census in history.calls("census"):
+        if census["short"]:
+            yield f"runs with fewer than {census['wanted']} good copies {census['when']}", census
+
+
+@promise
+def nodes_come_back(history):
+    for entry in history.calls("stuck"):
+        yield "a node did not become ready, though every fault had healed", entry
+
+
+@promise
+def attacks_are_repelled(history):
+    for attack in history.calls("attack"):
+        if not attack["repelled"]:
+            yield attack["name"], attack
+
+
+@promise
+def the_audit_saw_work(history):
+    """An empty record keeps every other promise."""
+    for op, status in ("upload", 201), ("upload", 422), ("report", 200), ("ask", 200), ("logs", 200), ("summary", 200):
+        if not any(call["status"] == status for call in history.calls(op)):
+            yield f"no {op} was answered with {status}", {}

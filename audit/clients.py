@@ -1,0 +1,203 @@
+"""The load. Clients know nothing of the faults, and judge nothing: they only call, and the checker reads the record."""
+import collections
+import hashlib
+import itertools
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from record import now
+
+ACKNOWLEDGED = (200, 201)
+RUNS_A_BATCH = 25
+
+
+class Clients:
+    def __init__(self, api, urls, seed, pace=1.0):
+        """`urls` may change while the clients run. `pace` stretches their pauses."""
+        self.api, self.urls, self.seed, self.pace = api, urls, seed, pace
+        self.corpus = api.corpus
+        self.acknowledged = []
+        self._tars = collections.defaultdict(dict)
+        self._numbers = itertools.count()
+        self._stopping = threading.Event()
+        self._habits = []
+
+    def __enter__(self):
+        for suite, text in self.corpus.suites.items():
+            self._insist(lambda url: self.api.put_suite(url, suite, text), random.Random(self.seed), tries=200)
+        # A client for each node shows for how long that node acknowledged nothing.
+        habits = [(1, lambda dice, at=at: self.upload_to(self.urls[at], dice)) for at in range(len(self.urls))]
+        habits += [(0.3, self.read), (0.3, self.read), (1, self.ask), (1, self.summarise), (1, self.upload_again), (2, self.race)]
+        habits += [(2, self.upload_broken), (2, self.upload_badly), (6, self.upload_large), (12, self.search)]
+        habits += [(4, self.check_again), (4, self.delete), (3, self.look_around)]
+        pool = ThreadPoolExecutor(len(habits))
+        self._habits = [pool.submit(self._keep, *habit, random.Random(f"{self.seed} {n}")) for n, habit in enumerate(habits)]
+
+    def __exit__(self, *failure):
+        self._stopping.set()
+        for habit in self._habits:
+            habit.result()
+
+    def tars(self):
+        """For each acknowledged run, the SHA-256 and size of each tar that was sent under its name."""
+        return {upload["run"]: dict(self._tars[upload["run"]]) for upload in list(self.acknowledged)}
+
+    def _keep(self, pause_seconds, habit, dice):
+        while not self._stopping.wait(dice.uniform(0.5, 1.5) * pause_seconds * self.pace):
+            habit(dice)
+
+    def _any(self, dice):
+        return dice.choice(self.urls)
+
+    def _insist(self, call, dice, tries=3):
+        for _ in range(tries):
+            entry = call(self._any(dice))
+            if entry["status"] not in (0, 503) or self._stopping.wait(0.3):
+                break
+        return entry
+
+    def _fresh(self, dice, kind, prefix="run"):
+        number, sample = next(self._numbers), self.corpus.pick(dice, kind)
+        batch = f"{kind}-{self.seed}-{number // RUNS_A_BATCH}" if kind == "small" else None
+        return dict(run=f"{prefix}-{self.seed}-{number}", sample=sample, suite=self._suites(sample)[0], batch=batch)
+
+    def _suites(self, sample):
+        return list(self.corpus.samples[sample]["suites"])
+
+    def _upload(self, url, **upload):
+        tar = self.corpus.tar(upload["sample"], upload["run"], upload.get("way", 0))
+        self._tars[upload["run"]][hashlib.sha256(tar).hexdigest()] = len(tar)
+        entry = self.api.upload(url, **upload)
+        if entry["status"] in ACKNOWLEDGED:
+            self.acknowledged.append(entry)
+        return entry
+
+    def _stored(self, dice):
+        """Mostly one of the last few, which a lagging node would miss."""
+        return dice.choice(self.acknowledged[-8:] if dice.random() < 0.6 else self.acknowledged) if self.acknowledged else None
+
+    def upload_to(self, url, dice):
+        upload = self._fresh(dice, "small")
+        if self._upload(url, **upload)["status"] not in ACKNOWLEDGED and dice.random() < 0.3:
+            self._upload(url, **upload)
+
+    def upload_large(self, dice):
+        upload = self._fresh(dice, "large")
+        self._insist(lambda url: self._upload(url, **upload), dice)
+
+    def search(self, dice, url=None):
+        """Starts a long search, and watches it from every node for a while."""
+        upload = self._fresh(dice, "hot")
+        if self._upload(url or self._any(dice), **upload)["status"] in ACKNOWLEDGED:
+            for _ in range(20):
+                if self._stopping.wait(0.5) or is_final(self.api.report(self._any(dice), upload["run"], upload["suite"], wait=1)):
+                    break
+
+    def upload_again(self, dice):
+        """The same logs, packed the same way or another; or other logs under that name."""
+        if old := self._stored(dice):
+            sample = old["sample"] if dice.random() < 0.6 else self.corpus.pick(dice, "small")
+            self.api.upload(self._any(dice), old["run"], sample, dice.choice(self._suites(sample)), way=dice.randrange(2))
+
+    def race(self, dice):
+        """Two uploads under one name at once, of the same logs or not."""
+        first = self._fresh(dice, "small")
+        second = {**first, "sample": self.corpus.pick(dice, "small"), "way": 1}
+        with ThreadPoolExecutor(2) as pool:
+            for racer in [pool.submit(self._upload, self._any(dice), **upload) for upload in (first, second)]:
+                racer.result()
+
+    def upload_broken(self, dice):
+        upload = self._fresh(dice, "broken", "broken")
+        self.api.upload(self._any(dice), **upload)
+        self.api.logs(self._any(dice), upload["run"])
+
+    def upload_badly(self, dice):
+        upload = self._fresh(dice, "small")
+        if dice.random() < 0.4:
+            self._upload(self._any(dice), **upload, crawl_seconds=dice.uniform(1, 8))
+            return
+        self._upload(self._any(dice), **upload, vanish_after=dice.uniform(0, 0.9))
+        self.api.logs(self._any(dice), upload["run"])
+        if dice.random() < 0.5:
+            self._upload(self._any(dice), **upload)
+
+    def read(self, dice):
+        if old := self._stored(dice):
+            if dice.random() < 0.3:
+                self.api.logs(self._any(dice), old["run"])
+            for _ in range(2):
+                self.api.report(self._any(dice), old["run"], old["suite"], wait=dice.choice([0, 0, 1]))
+
+    def ask(self, dice):
+        if (old := self._stored(dice)) and self.corpus.samples[old["sample"]]["kind"] != "hot":
+            query = dice.choice(self.corpus.samples[old["sample"]]["reports"][old["suite"]]["verdicts"])["query"]
+            asked = self.api.ask(self._any(dice), old["run"], query, wait=dice.choice([0, 2]))
+            if "Location" in asked:
+                self.api.ask_again(self._any(dice), old["run"], query, asked["Location"])
+
+    def check_again(self, dice):
+        if (old := self._stored(dice)) and old["batch"]:
+            suite = self._suites(old["sample"])[-1]
+            if dice.random() < 0.2:
+                self.api.check_batch(self._any(dice), old["batch"], suite)
+                self.api.summary(self._any(dice), old["batch"], suite)
+            else:
+                self.api.check(self._any(dice), old["run"], suite)
+            self.api.report(self._any(dice), old["run"], suite)
+
+    def summarise(self, dice):
+        if (old := self._stored(dice)) and old["batch"]:
+            self.api.summary(self._any(dice), old["batch"], old["suite"])
+
+    def delete(self, dice):
+        upload = {**self._fresh(dice, "small", "doomed"), "batch": None}
+        if self.api.upload(self._any(dice), **upload)["status"] in ACKNOWLEDGED:
+            self._insist(lambda url: self.api.delete(url, upload["run"]), dice)
+            self.api.logs(self._any(dice), upload["run"])
+
+    def look_around(self, dice):
+        self.api.cluster(self._any(dice))
+        suite, text = dice.choice(list(self.corpus.suites.items()))
+        self.api.put_suite(self._any(dice), suite, dice.choice([text, SUITE_OF_ANOTHER]))
+
+
+SUITE_OF_ANOTHER = "[other]\nquery = 'possibly true'\n"
+
+
+def verdicts_of(entry):
+    """The verdicts in the reply to a report or an ad-hoc query."""
+    reply = entry.get("reply") or {}
+    return reply.get("verdicts", [reply]) if entry["status"] == 200 and reply else []
+
+
+def is_final(entry):
+    verdicts = verdicts_of(entry)
+    return bool(verdicts) and all(verdict.get("status") != "running" for verdict in verdicts)
+
+
+def close(api, urls, history, patience_seconds):
+    """Once the last fault has healed: reads everything that was ever promised, and waits for every job.
+
+    It only reads, so that it can't bring back a job that the cluster forgot.
+    """
+    deadline, servers = now() + patience_seconds, itertools.cycle(urls)
+
+    def until(done, call):
+        while not done(entry := call(next(servers))) and entry["status"] != 404 and now() < deadline:
+            threading.Event().wait(0.3)
+
+    def answered(entry):
+        return entry["status"] == 200
+
+    reads = [(answered, lambda url, run=run: api.logs(url, run, closing=True)) for run in history.attempts]
+    reads += [(is_final, lambda url, job=job: api.report(url, *job, wait=5, closing=True)) for job in history.jobs]
+    reads += [
+        (is_final, lambda url, key=key, asked=asked: api.ask_again(url, *key, asked["Location"], wait=5, closing=True))
+        for key, asked in history.asked.items()
+    ]
+    summaries = [(answered, lambda url, of=of: api.summary(url, *of)) for of in history.batch_suites()]
+    for stage in (reads, summaries, [(answered, api.cluster)]):
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda read: until(*read), stage))

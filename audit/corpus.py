@@ -1,0 +1,120 @@
+"""The runs that clients upload, each with what must come back: its planted truth and the report of a local check."""
+import gzip
+import hashlib
+import io
+import json
+import os
+import random
+import subprocess
+import tarfile
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import witness
+from record import without_stats
+
+BROKEN = """malformed empty_run sequence_gap truncated type_conflict unknown_process duplicate_send unmatched_receive
+wrong_receiver duplicate_receive causal_cycle""".split()
+
+# A second suite for stored runs. Its first two names are the planted suite's, so their truth is known.
+SECOND_SUITE = """
+[credits_over_limit]
+query = 'possibly sum(m.credits for m in inflight) > 10000'
+[two_leases]
+query = 'possibly count(p.holds_lease for p in procs) >= 2'
+[typo]
+query = 'possibly any(p.hold_lease for p in procs)'
+[starved]
+query = 'possibly sum(p.balance * p.queue for p in procs) % 1000003 == 17'
+budget = 1000
+"""
+
+
+def recipes(seed, short):
+    """Each sample's kind, and its options for `cutcheck generate`."""
+    dice = random.Random(seed)
+    shapes = ["payments"] * 2 if short else ["payments"] * 5 + ["lopsided", "chain", "silent"]
+    plan = [("small", f"--shape {s} --processes {dice.randint(6, 16)} --events {dice.randint(1500, 4000)}") for s in shapes]
+    plan.append(("large", f"--processes 64 --events {20_000 if short else 200_000}"))
+    for needle in ["--needle"] if short else ["", "--needle", ""]:
+        plan.append(("hot", f"--shape hot --processes 8 --events 2000 --cuts {10**7 if short else 5 * 10**7} {needle}"))
+    for code in dice.sample(BROKEN, 2) if short else BROKEN:
+        plan.append(("broken", f"--broken {code} --processes 6 --events 1500"))
+    return [(kind, f"--seed {dice.randrange(10**6)} --no-zstd {options}".split()) for kind, options in plan]
+
+
+def prepare(cutcheck, folder, seed, short):
+    folder.mkdir(parents=True, exist_ok=True)
+    with ThreadPoolExecutor(min(4, len(os.sched_getaffinity(0)))) as pool:
+        made = pool.map(lambda plan: _make(cutcheck, folder, f"{plan[1][0]}{plan[0]}", *plan[1]), enumerate(recipes(seed, short)))
+        samples = {sample["name"]: sample for sample in made}
+    (folder / "samples.json").write_text(json.dumps(samples))
+
+
+def _make(cutcheck, folder, name, kind, options):
+    with tempfile.TemporaryDirectory() as scratch:
+        run = Path(scratch, "run")
+        subprocess.run([cutcheck, "generate", *options, "--out", run], check=True, capture_output=True)
+        files = {path.name: path.read_bytes() for path in sorted(run.iterdir())}
+        truth = json.loads(files.pop("expected.json"))
+        suites = [files.pop("suite.toml", SECOND_SUITE.encode()).decode()] + [SECOND_SUITE] * (kind == "small")
+        (folder / f"{name}.0.tar").write_bytes(pack(files, "", level=1))
+        (folder / f"{name}.1.tar").write_bytes(pack(dict(reversed(files.items())), "run/", level=2))
+        sample = {"name": name, "kind": kind, "options": options, "truth": truth, "suites": {}, "reports": {}}
+        sample["logs"] = digest_of_logs((folder / f"{name}.0.tar").read_bytes())
+        for text in suites:
+            suite = "suite-" + hashlib.sha256(text.encode()).hexdigest()[:8]
+            Path(scratch, suite).write_text(text)
+            command = [cutcheck, "check", folder / f"{name}.0.tar", "--suite", Path(scratch, suite), "--json", "--threads", "1"]
+            sample["suites"][suite] = text
+            sample["reports"][suite] = without_stats(json.loads(subprocess.run(command, capture_output=True).stdout))
+    sample["witnesses"] = [] if kind == "broken" else _confirmed_witnesses(files, sample["reports"].values())
+    return sample
+
+
+def _confirmed_witnesses(files, reports):
+    run = witness.Run({name.removesuffix(".jsonl"): log for name, log in files.items() if name.endswith(".jsonl")})
+    claims = [[v["query"], v["witness"]["cut"]] for report in reports for v in report["verdicts"] if "witness" in v]
+    return [claim for claim in claims if run.confirms(*claim)]
+
+
+def member(name, content):
+    """One file of a tar."""
+    header = tarfile.TarInfo(name)
+    header.size = len(content)
+    return header.tobuf(tarfile.GNU_FORMAT) + content + bytes(-len(content) % 512)
+
+
+def pack(files, top="", level=1):
+    members = (
+        member(f"{top}{name}.gz", gzip.compress(content, level, mtime=0)) if name.endswith(".jsonl") else member(top + name, content)
+        for name, content in files.items()
+    )
+    return b"".join(members) + bytes(1024)
+
+
+def digest_of_logs(tar):
+    """Stands for the processes' names and their decompressed logs, however they are packed."""
+    logs = []
+    with tarfile.open(fileobj=io.BytesIO(tar), mode="r:") as archive:
+        for entry in archive:
+            if entry.isfile() and ".jsonl" in entry.name:
+                content = archive.extractfile(entry).read()
+                content = gzip.decompress(content) if entry.name.endswith(".gz") else content
+                logs.append((os.path.basename(entry.name).removesuffix(".gz"), hashlib.sha256(content).hexdigest()))
+    return hashlib.sha256(repr(sorted(logs)).encode()).hexdigest()[:16]
+
+
+class Corpus:
+    def __init__(self, folder):
+        self.samples = json.loads((folder / "samples.json").read_text())
+        self.suites = {name: text for sample in self.samples.values() for name, text in sample["suites"].items()}
+        self._tars = {(name, way): (folder / f"{name}.{way}.tar").read_bytes() for name in self.samples for way in (0, 1)}
+
+    def pick(self, dice, kind):
+        return dice.choice([name for name, sample in self.samples.items() if sample["kind"] == kind])
+
+    def tar(self, sample, run, way=0):
+        """The same logs packed in one of two ways. A note makes the bytes this run's own, to be known again on a disk."""
+        return member(("", "run/")[way] + "note.txt", run.encode()) + self._tars[sample, way]

@@ -1,0 +1,306 @@
+"""The faults. Each method injects one, lets it last, and heals it.
+
+The fault model: any machines may stop, pause or be cut off, but only one disk at a time is lost, stale or damaged,
+until every run has three good copies again. So only faults that spare the disks are laid over others.
+"""
+import contextlib
+import os
+import random
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from record import now
+
+CRASH_POINTS = """upload_received upload_validated upload_kept upload_replicated upload_recorded copy_kept job_started
+verdict_decided verdict_replicated verdict_recorded checkpoint_replicated checkpoint_recorded""".split()
+
+SHORT = "kill partition_leader power_loss_of_all old_disk flipped_bits".split()
+LAID_OVER = "kill pause slow_disk clock_jump partition one_way_partition".split()
+ON_ONE_MACHINE = LAID_OVER + "power_loss full_disk failing_fsync empty_disk flipped_bits truncated_files".split()
+ON_THE_CLUSTER = """kill_leader kill_two kill_all pause_leader partition_leader bridged_leader power_loss_of_all machine_gone
+old_disk failing_fsync_of_most rolling_restart""".split() + ["crash_point"] * 4
+KINDS = ON_ONE_MACHINE + ON_THE_CLUSTER
+
+LEASE_SECONDS = 6
+DAY = 86400
+
+
+class Faults:
+    def __init__(self, lab, clients, seed):
+        self.lab, self.clients, self.seed = lab, clients, seed
+        self.dice, self.count = random.Random(seed), 0
+        self._points = self.dice.sample(CRASH_POINTS, len(CRASH_POINTS))
+        self._overlaid = False
+
+    def run(self, kinds, count, overlay):
+        """Goes through the kinds, shuffled, again and again, until there have been `count` faults."""
+        plan, deck = random.Random(self.seed), []
+        with ThreadPoolExecutor(1) as beside:
+            while self.count < count:
+                deck = deck or plan.sample(kinds, len(kinds))
+                kind, (first, second) = deck.pop(), plan.sample(self.lab.machines, 2)
+                self._overlaid = overlay and kind in ON_ONE_MACHINE and plan.random() < 0.6
+                other = beside.submit(self._inject, plan.choice(LAID_OVER), second, plan.uniform(0, 3)) if self._overlaid else None
+                self._inject(kind, first)
+                if other:
+                    other.result()
+                self.lab.await_ready()
+                if kind in ("empty_disk", "old_disk", "flipped_bits", "truncated_files"):
+                    self.restore("after a disk came back empty, old or damaged")
+                time.sleep(plan.uniform(0.5, 2))
+
+    def _inject(self, kind, machine, delay_seconds=0):
+        time.sleep(delay_seconds)
+        start = now()
+        print(f"{time.strftime('%T')} {kind} ({machine.name})", flush=True)
+        detail = getattr(self, kind)(machine)
+        self.count += 1
+        self.lab.record.write(op="fault", kind=kind, machine=machine.name, detail=detail, start=start, end=now())
+
+    def restore(self, when, machines=None):
+        self.lab.census(self.clients.tars(), 3, when, machines)
+
+    def _last(self, least_seconds=LEASE_SECONDS + 1, most_seconds=LEASE_SECONDS + 6):
+        time.sleep(self.dice.uniform(least_seconds, most_seconds))
+
+    @contextlib.contextmanager
+    def _noting(self, op, **facts):
+        start = now()
+        yield
+        self.lab.record.write(op=op, start=start, end=now(), **facts)
+
+    def _down(self, machine, how):
+        """Marks a time in which this machine alone is out of service."""
+        return contextlib.nullcontext() if self._overlaid else self._noting("down", url=machine.url, how=how)
+
+    def kill(self, machine):
+        with self._down(machine, "killed"):
+            machine.stop()
+            self._last(0, 12)
+        machine.start()
+
+    def kill_leader(self, _):
+        self.kill(self.lab.leader())
+
+    def kill_two(self, _):
+        self._kill_together(self.dice.sample(self.lab.keepers(), 2))
+
+    def kill_all(self, _):
+        self._kill_together(self.lab.machines)
+
+    def _kill_together(self, machines):
+        for act in "pause", "stop":
+            for machine in machines:
+                getattr(machine, act)()
+        with self._noting("outage", why="most keepers were dead"):
+            self._last(1, 8)
+        for machine in machines:
+            machine.start()
+
+    def pause(self, machine):
+        with self._down(machine, "paused"):
+            machine.pause()
+            self._last()
+        machine.resume()
+
+    def pause_leader(self, _):
+        self.pause(self.lab.leader())
+
+    def _cut(self, deaf, unheard):
+        for machine in deaf:
+            machine.deafen([other.address for other in unheard])
+
+    def _mend(self):
+        for machine in self.lab.machines:
+            machine.hear_all()
+
+    def partition(self, machine):
+        """Clients still reach both sides."""
+        with self._down(machine, "cut off"):
+            self._cut([machine], self.lab.others(machine))
+            self._cut(self.lab.others(machine), [machine])
+            self._last()
+        self._mend()
+
+    def one_way_partition(self, machine):
+        self._cut(*self.dice.sample([[machine], self.lab.others(machine)], 2))
+        self._last()
+        self._mend()
+
+    def partition_leader(self, _):
+        """The leader keeps the nodes that are no keepers, and so most of the machines, on its side."""
+        leader = self.lab.leader()
+        followers = [keeper for keeper in self.lab.keepers() if keeper is not leader]
+        self._cut(followers, self.lab.others(*followers))
+        self._cut(self.lab.others(*followers), followers)
+        self._last()
+        self._mend()
+
+    def bridged_leader(self, _):
+        """The leader and one follower can't reach each other, and everybody else reaches both."""
+        leader = self.lab.leader()
+        self._cut([leader], [self.dice.choice([keeper for keeper in self.lab.keepers() if keeper is not leader])])
+        self._last()
+        self._mend()
+
+    def power_loss(self, machine):
+        with self._down(machine, "without power"):
+            machine.lose_power()
+            self._last(0, 12)
+        machine.plug(True)
+        machine.start()
+
+    def power_loss_of_all(self, _):
+        for machine in self.lab.machines:
+            machine.pause()
+        tars = self.clients.tars()
+        for machine in self.lab.machines:
+            machine.lose_power()
+        try:
+            self.lab.census(tars, 2, "after all machines lost power", patience_seconds=0)
+        finally:
+            for machine in self.lab.machines:
+                machine.plug(True)
+                machine.start()
+
+    def machine_gone(self, machine):
+        """A cluster of three has no room for a third copy until the new machine is there."""
+        with self._down(machine, "gone"):
+            machine.plug(False)
+            machine.stop()
+            if len(self.lab.machines) > 3:
+                self.restore("after a machine was lost", self.lab.others(machine))
+            else:
+                self._last()
+        machine.scrap()
+        self.lab.replace(machine)
+        self.restore("after a new machine was ready")
+
+    def empty_disk(self, machine):
+        machine.stop()
+        machine.replace_disk(with_old_copy=False)
+        machine.start()
+
+    def old_disk(self, _):
+        """The worst case: the stale keeper meets only one that lags, while the one that knows better is silent."""
+        stale, lagging, current = self.dice.sample(self.lab.keepers(), 3)
+        if not (stale.home / "old").exists() or self.dice.random() < 0.5:
+            stale.copy_disk()
+        self._cut([lagging], self.lab.others(lagging))
+        self._cut(self.lab.others(lagging), [lagging])
+        self._last()
+        current.pause()
+        stale.stop()
+        stale.replace_disk(with_old_copy=True)
+        self._mend()
+        stale.start()
+        self._last()
+        current.resume()
+
+    def flipped_bits(self, machine):
+        def flip(file, size):
+            at = self.dice.randrange(min(size, self.dice.choice([size, 1 << 16])))  # A log may be mostly padding.
+            os.pwrite(file, bytes([(os.pread(file, 1, at) or b"0")[0] ^ 1 << self.dice.randrange(8)]), at)
+
+        return self._damage(machine, flip)
+
+    def truncated_files(self, machine):
+        return self._damage(machine, lambda file, size: os.ftruncate(file, self.dice.randrange(min(size, 1 << 16))))
+
+    def _damage(self, machine, harm):
+        """Harms some files in each of the node's folders, running or not, restarts it, and reads the harmed runs through it."""
+        stopped, harmed = self.dice.random() < 0.5, []
+        if stopped:
+            machine.stop()
+        files = machine.files()
+        for top in sorted(machine.data.iterdir()):
+            inside = sorted(path for path in files if top in path.parents)
+            for path in self.dice.sample(inside, min(len(inside), max(2, min(30, len(inside) // 4)))):
+                with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
+                    if size := os.fstat(file.fileno()).st_size:
+                        harm(file.fileno(), size)
+                        os.fsync(file)
+                        harmed.append(str(path.relative_to(machine.data)))
+        if not stopped:
+            self._read_back(machine, harmed[::2])
+            machine.stop()
+        machine.start()
+        self.lab.await_ready()
+        self._read_back(machine, harmed)
+        return harmed
+
+    def _read_back(self, machine, harmed):
+        parts = {part for path in harmed for part in path.split("/")}
+        for upload in list(self.clients.acknowledged):
+            if upload["run"] in parts:
+                self.clients.api.logs(machine.url, upload["run"])
+                self.clients.api.report(machine.url, upload["run"], upload["suite"])
+
+    def full_disk(self, machine):
+        """Takes the reserve too, and whatever the node frees meanwhile."""
+        with open(machine.disk / "filler", "wb") as filler:
+            for _ in range(self.dice.randint(12, 24)):
+                step = 1 << 28
+                while step >= 4096:
+                    try:
+                        os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, step)
+                    except OSError:
+                        step //= 4
+                time.sleep(0.5)
+        (machine.disk / "filler").unlink()
+
+    def slow_disk(self, machine):
+        millis = self.dice.choice([100, 500, 2000, 60000])
+        machine.turn(sync_millis=millis)
+        self._last()
+        machine.turn(sync_millis=0)
+        return millis
+
+    def failing_fsync(self, machine):
+        """What could not be synced is then really lost."""
+        machine.turn(sync_fails=1)
+        self._last(3, 8)
+        machine.lose_power()
+        machine.turn(sync_fails=0)
+        machine.plug(True)
+        machine.start()
+
+    def failing_fsync_of_most(self, spared):
+        for machine in self.lab.others(spared):
+            machine.turn(sync_fails=1)
+        with self._noting("outage", why="only one machine could sync"):
+            self._last(3, 6)
+        for machine in self.lab.machines:
+            machine.turn(sync_fails=0)
+
+    def clock_jump(self, machine):
+        """Thirty days is more than runs are kept."""
+        seconds = self.dice.choice([-30 * DAY, -3600, -20, 20, 3600, 30 * DAY])
+        machine.turn(clock_seconds=seconds)
+        self._last()
+        machine.turn(clock_seconds=0)
+        return seconds
+
+    def rolling_restart(self, _):
+        for machine in self.lab.machines:
+            machine.stop(signal.SIGTERM)
+            machine.start()
+            self.lab.await_ready([machine])
+
+    def crash_point(self, machine):
+        """Arms the next point, and sends the node work until it gets there."""
+        point = self._points.pop(0)
+        self._points.append(point)
+        machine.stop(signal.SIGTERM)
+        machine.environment = {"CUTCHECK_CRASH_AT": f"{point}:{1 if 'checkpoint' in point else self.dice.randint(1, 3)}"}
+        machine.start()
+        armed, deadline = machine.process, now() + 60
+        while armed.poll() is None and now() < deadline:
+            if "checkpoint" in point:
+                self.clients.search(self.dice, machine.url)
+            time.sleep(0.5)
+        if armed.poll() is None:
+            self.kill(machine)
+            return f"{point}, not reached"
+        return point

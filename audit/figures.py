@@ -1,0 +1,68 @@
+"""Prints what a record shows: the work done, the times measured, and each promise kept or broken."""
+import collections
+import json
+import statistics
+
+import checker
+from clients import ACKNOWLEDGED
+
+SILENCE_BAR_SECONDS = 10
+
+
+def longest_silence(acknowledged, start, end):
+    """The longest time without an acknowledgement that began between `start` and `end`."""
+    times = [start] + [at for at in acknowledged if start < at <= end]
+    times.append(next((at for at in acknowledged if at > end), end))
+    return max(later - earlier for earlier, later in zip(times, times[1:]))
+
+
+def silences(history):
+    """For each time that one machine was down: the cluster's longest silence, and that of the worst surviving node."""
+    acknowledged = [upload for upload in history.calls("upload") if upload["status"] in ACKNOWLEDGED]
+    for down in history.calls("down"):
+        during = {u["url"] for u in history.calls("upload") if down["start"] < u["end"] and u["start"] < down["end"]}
+        by_node = [[u["end"] for u in acknowledged if u["url"] == url] for url in during - {down["url"]}]
+        yield (
+            down,
+            longest_silence([u["end"] for u in acknowledged], down["start"], down["end"]),
+            max((longest_silence(times, down["start"], down["end"]) for times in by_node), default=0),
+        )
+
+
+def _spread(seconds):
+    return f"median {statistics.median(seconds):.1f} s, worst {max(seconds):.1f} s, of {len(seconds)}" if seconds else "not measured"
+
+
+def report(histories, timed):
+    """Whether all is well. Times count against their bar only if `timed`."""
+    def every(*ops):
+        return [entry for history in histories for entry in history.calls(*ops)]
+
+    faults = collections.Counter(fault["kind"] for fault in every("fault"))
+    print(f"{faults.total()} faults:", ", ".join(f"{kind} {count}" for kind, count in sorted(faults.items())))
+    points = collections.Counter(fault["detail"] for fault in every("fault") if fault["kind"] == "crash_point")
+    print("crash points:", "; ".join(f"{point} {count}" for point, count in sorted(points.items())) or "none")
+    print(
+        f"{len(every(*checker.ANSWERS))} calls, {sum(len(h.stored) for h in histories)} runs and",
+        f"{sum(len(h.jobs) + len(h.asked) for h in histories)} jobs acknowledged,",
+        f"{sum(1 for h in histories for _ in h.sightings())} verdicts seen, {len(every('attack'))} attacks",
+    )
+    quiet = [silence for history in histories for silence in silences(history)]
+    print("one machine down, until an upload is acknowledged:", _spread([cluster for _, cluster, _ in quiet]))
+    print("one machine down, until every other node acknowledges:", _spread([node for _, _, node in quiet]))
+    for when in sorted({census["when"] for census in every("census") if census["wanted"] == 3}):
+        print(f"three copies {when}:", _spread([c["end"] - c["start"] for c in every("census") if c["when"] == when]))
+
+    broken = collections.defaultdict(list)
+    for history in histories:
+        for name, cases in checker.broken(history).items():
+            broken[name] += cases
+    if timed:
+        broken["uploads_resume_in_time"] = [(f"{took:.1f} s", down) for down, took, _ in quiet if took > SILENCE_BAR_SECONDS]
+    for name, cases in broken.items():
+        print(f"{'BROKEN' if cases else 'kept':6} {name}" + (f": {len(cases)} times" if cases else ""))
+        for sentence, entry in cases[:3]:
+            print(f"         {sentence[:700]}\n           {json.dumps(entry)[:700]}")
+    failed = sum(1 for cases in broken.values() if cases)
+    print(f"audit: {len(broken) - failed} passed, {failed} failed")
+    return not failed

@@ -1,0 +1,77 @@
+"""What a record says the cluster committed itself to, and from when."""
+import collections
+
+from clients import ACKNOWLEDGED, verdicts_of
+
+FOREVER = float("inf")
+
+
+class History:
+    def __init__(self, entries, samples):
+        self.entries, self.samples = entries, samples
+        self.attempts = collections.defaultdict(list)  # run -> every upload of it
+        self.stored = {}  # run -> its first acknowledged upload
+        self.jobs = {}  # (run, suite) -> when it was first acknowledged
+        self.asked = {}  # (run, query) -> its first acknowledged call
+        self.batches = collections.defaultdict(dict)  # batch -> run -> when it was acknowledged to be in it
+        self.doomed = {}  # run -> when its deletion was first asked for
+        self.deleted = {}  # run -> when its deletion was first acknowledged
+        for entry in entries:
+            self._note(entry)
+        self.jobs = {job: since for job, since in self.jobs.items() if job[0] not in self.doomed}
+
+    def _note(self, entry):
+        op, status, run = entry["op"], entry.get("status"), entry.get("run")
+        if op == "upload":
+            self.attempts[run].append(entry)
+        if op == "upload" and status in ACKNOWLEDGED:
+            self.stored.setdefault(run, entry)
+            if entry["batch"]:
+                self.batches[entry["batch"]].setdefault(run, entry["end"])
+        if (op == "upload" and status in ACKNOWLEDGED and entry["suite"]) or (op == "check" and status == 202):
+            self.jobs.setdefault((run, entry["suite"]), entry["end"])
+        if op == "check_batch" and status == 202:
+            for member in self.members(entry["batch"], entry["start"]):
+                self.jobs.setdefault((member, entry["suite"]), entry["end"])
+        if op == "ask" and status == 200 and "Location" in entry:
+            self.asked.setdefault((run, entry["query"]), entry)
+        if op == "delete":
+            self.doomed.setdefault(run, entry["start"])
+            if status == 204:
+                self.deleted.setdefault(run, entry["end"])
+
+    def calls(self, *ops):
+        return [entry for entry in self.entries if entry["op"] in ops]
+
+    def members(self, batch, at):
+        return [run for run, since in self.batches[batch].items() if since < at]
+
+    def batch_suites(self):
+        batch_of = {run: batch for batch, runs in self.batches.items() for run in runs}
+        return sorted({(batch_of[run], suite) for run, suite in self.jobs if run in batch_of})
+
+    def must_exist(self, run, call):
+        """Whether the run was acknowledged before this call began, and nobody has tried to delete it."""
+        return run in self.stored and self.stored[run]["end"] < call["start"] and call["end"] < self.doomed.get(run, FOREVER)
+
+    def candidates(self, run):
+        """The samples that a run may be. An upload that got no answer may have been stored, or not."""
+        if run in self.stored:
+            return [self.samples[self.stored[run]["sample"]]]
+        sent = [self.samples[u["sample"]] for u in self.attempts.get(run, ()) if u["whole"] and u["status"] not in (409, 422)]
+        return [sample for sample in sent if sample["kind"] != "broken"]
+
+    def sightings(self):
+        """Every verdict that a client saw, as (call, run, question, verdict). A summary shows only the status."""
+        for call in self.calls("report", "ask", "ask_again", "summary"):
+            if call["op"] == "report":
+                for verdict in verdicts_of(call):
+                    yield call, call["run"], (call["suite"], verdict.get("name")), verdict
+            elif call["op"] != "summary":
+                for verdict in verdicts_of(call):
+                    yield call, call["run"], (None, call["query"]), verdict
+            elif call["status"] == 200:
+                for query in call["reply"]["queries"]:
+                    for status, runs in query["runs"].items():
+                        for run in runs:
+                            yield call, run, (call["suite"], query["name"]), {"status": status}

@@ -1,0 +1,120 @@
+"""A secured cluster on test hosts, inside namespaces that end with this process and take everything in them along."""
+import itertools
+import json
+import os
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+from api import Door
+from machine import HTTP_PORT, KEEPER_PORT, NETWORK, Machine, sh
+from record import now
+
+KEEPERS = 3
+PATIENCE_SECONDS = 120
+
+
+class Stuck(Exception):
+    """The cluster does not recover, so no further fault would be within the fault model."""
+
+
+def enter_namespaces():
+    """Starts this program again with a network, mounts and process ids of its own, unless that has been done."""
+    if os.getpid() != 1:
+        if os.geteuid():
+            sys.exit("The audit's test hosts need root, for network namespaces and loop devices.")
+        os.execvp("unshare", ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", sys.executable, *sys.argv])
+    os.makedirs("/run/netns", exist_ok=True)
+    sh("mount -t tmpfs none /run/netns")
+    # A bridge with no address of its own would take a port's, and change it when that machine is unplugged.
+    wire = f"link add wire address 02:00:00:00:00:01 up type bridge\naddress add {NETWORK}.254/24 dev wire\n"
+    sh("ip -batch -", stdin="link set lo up\n" + wire)
+
+
+class Lab:
+    def __init__(self, cutcheck, folder, record, size):
+        self.cutcheck, self.folder, self.record = cutcheck, folder, record
+        self.credentials, self.shim = folder / "credentials", folder / "shim.so"
+        self.environment = {"CUTCHECK_JAVA_OPTS": "-Xmx1g -XX:ActiveProcessorCount=2 -XX:+UseSerialGC -XX:TieredStopAtLevel=1"}
+        sh("cc -O2 -shared -fPIC -o", self.shim, Path(__file__).with_name("shim.c"), "-ldl")
+        subprocess.run([cutcheck, "cluster", "credentials", "--dir", self.credentials], check=True, capture_output=True)
+        self.door = Door(self.credentials)
+        self._numbers = itertools.count(size)
+        self.machines = [Machine(self, number, keeper=number < KEEPERS) for number in range(size)]
+        self.urls = [machine.url for machine in self.machines]
+        self._closed = threading.Event()
+        self._supervisor = threading.Thread(target=self._supervise, daemon=True)
+
+    def __enter__(self):
+        for machine in self.machines:
+            machine.start()
+        self._supervisor.start()
+        return self
+
+    def __exit__(self, *failure):
+        self._closed.set()
+        self._supervisor.join()
+        for machine in self.machines:
+            machine.stop()
+
+    def command(self, machine):
+        keepers = ",".join(f"{keeper.address}:{KEEPER_PORT}" for keeper in self.keepers())
+        options = f"--id {machine.name} --host {machine.address} --port {HTTP_PORT} --keepers {keepers} --keeper-port {KEEPER_PORT}"
+        options += " --cores 1 --checkpoint-every 1s"
+        return [self.cutcheck, "node", "--data", machine.data, "--credentials", self.credentials, *options.split()]
+
+    def _supervise(self):
+        while not self._closed.wait(1):
+            for machine in list(self.machines):
+                if (code := machine.revive()) is not None:
+                    self.record.write(op="exit", end=now(), machine=machine.name, code=code)
+
+    def keepers(self):
+        return [machine for machine in self.machines if machine.keeper]
+
+    def others(self, *these):
+        return [machine for machine in self.machines if machine not in these]
+
+    def leader(self):
+        """The keeper that leads ZooKeeper, or any keeper during an election."""
+        for keeper in self.keepers():
+            status, _, body = self.door.send(keeper.url, "GET", "/v1/cluster", timeout=5)
+            leaders = [node["id"] for node in json.loads(body)["nodes"] if node.get("leader")] if status == 200 else []
+            for machine in self.keepers():
+                if machine.name in leaders:
+                    return machine
+        return self.keepers()[0]
+
+    def replace(self, gone):
+        """A new machine, with another name and address, takes the place of one that is gone for good."""
+        new, place = Machine(self, next(self._numbers), gone.keeper), self.machines.index(gone)
+        self.machines[place], self.urls[place] = new, new.url
+        new.flags = [f"--replace-keeper={gone.address}:{KEEPER_PORT}"] if gone.keeper else []
+        new.start()
+        self.await_ready([new])
+        new.flags = []
+
+    def await_ready(self, machines=None):
+        start = now()
+        for machine in machines or self.machines:
+            while (answer := self.door.send(machine.url, "GET", "/readyz", timeout=3))[0] != 200:
+                if now() > start + PATIENCE_SECONDS:
+                    self.record.write(op="stuck", start=start, end=now(), machine=machine.name, answer=answer[2].decode())
+                    raise Stuck
+                time.sleep(0.25)
+
+    def census(self, uploads, wanted, when, machines=None, patience_seconds=PATIENCE_SECONDS):
+        """Looks at the disks until each of these runs has `wanted` good copies, and records how long that took."""
+        start = now()
+        while True:
+            sizes = {size for tars in uploads.values() for size in tars.values()}
+            disks = [machine.contents(sizes) for machine in machines or self.machines]
+            short = [run for run, tars in uploads.items() if sum(not disk.isdisjoint(tars) for disk in disks) < wanted]
+            if not short or now() >= start + patience_seconds:
+                break
+            time.sleep(0.5)
+        self.record.write(op="census", start=start, end=now(), when=when, wanted=wanted, runs=len(uploads), short=short[:50])
+        if short:
+            raise Stuck

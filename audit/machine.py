@@ -1,0 +1,164 @@
+"""One test host: a network namespace, an ext4 disk of its own, and a node that is restarted whenever it exits."""
+import fcntl
+import hashlib
+import os
+import shutil
+import signal
+import struct
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+HTTP_PORT, KEEPER_PORT = 7700, 7800
+NETWORK = "10.213.0"
+DISK_BYTES = 3 << 30
+
+# Stops a file system at once, without writing its journal or its dirty pages.
+EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
+
+
+def sh(command, *arguments, stdin=None):
+    subprocess.run([*command.split(), *arguments], input=stdin, check=True, text=True)
+
+
+class Machine:
+    def __init__(self, lab, number, keeper):
+        self.lab, self.keeper = lab, keeper
+        self.name, self.address = f"m{number}", f"{NETWORK}.{number + 1}"
+        self.url = f"https://{self.address}:{HTTP_PORT}"
+        self.home = lab.folder / self.name
+        self.disk, self.data, self.log = self.home / "disk", self.home / "disk/data", self.home / "node.log"
+        self.flags, self.environment, self.process = [], {}, None
+        self._wanted, self._lock, self._hashes = False, threading.RLock(), {}
+        self._knobs = dict(clock_seconds=0, sync_millis=0, sync_fails=0)
+        # "ip netns exec" would copy the mounts, and so keep another machine's disk mounted through its power loss.
+        self._inside = f"nsenter --net=/run/netns/{self.name}"
+        self.disk.mkdir(parents=True)
+        (self.home / "knobs").touch()
+        self.turn()
+        sh(f"truncate -s {DISK_BYTES}", self.home / "disk.img")
+        sh("mkfs.ext4 -q -m 0 -b 4096 -E lazy_itable_init=1,lazy_journal_init=1", self.home / "disk.img")
+        self._mount()
+        sh(f"ip netns add {self.name}")
+        sh(f"ip link add {self.name} master wire up type veth peer name eth0 netns {self.name}")
+        sh(f"{self._inside} ip -batch -", stdin=f"address add {self.address}/24 dev eth0\nlink set eth0 up\nlink set lo up\n")
+        sh(f"{self._inside} nft -f -", stdin=_FILTER)
+
+    def _mount(self):
+        sh("mount -o loop,noinit_itable", self.home / "disk.img", self.disk)
+
+    def _unmount(self):
+        for _ in range(20):  # A child that another thread is just starting may hold the disk for a moment.
+            if not subprocess.run(["umount", self.disk], capture_output=True).returncode:
+                return
+            time.sleep(0.25)
+        sh("umount", self.disk)
+
+    def start(self):
+        with self._lock, open(self.log, "ab") as log:
+            self._wanted = True
+            command = [*self._inside.split(), *self.lab.command(self), *self.flags]
+            shimmed = {"LD_PRELOAD": str(self.lab.shim), "AUDIT_KNOBS": str(self.home / "knobs")}
+            environment = {**os.environ, **shimmed, **self.lab.environment, **self.environment}
+            self.process = subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            self.environment = {}
+
+    def revive(self):
+        """What a service manager does. Returns the exit code, if the node had exited."""
+        with self._lock:
+            code = self.process.poll() if self._wanted else None
+            if code is not None:
+                self.start()
+            return code
+
+    def stop(self, how=signal.SIGKILL):
+        with self._lock:
+            self._wanted = False
+        self.process.send_signal(how)
+        try:
+            self.process.wait(60)
+        except subprocess.TimeoutExpired:
+            self.process.kill()
+            self.process.wait()
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def turn(self, **knobs):
+        """Sets what shim.c reads."""
+        self._knobs.update(knobs)
+        with open(self.home / "knobs", "r+b") as file:
+            file.write(struct.pack("3q", *self._knobs.values()))
+
+    def deafen(self, addresses, verb="add"):
+        """Silently drops what arrives from these addresses."""
+        sh(f"{self._inside} nft {verb} element ip faults deaf", "{" + ",".join(addresses) + "}")
+
+    def hear_all(self):
+        sh(f"{self._inside} nft flush set ip faults deaf")
+
+    def plug(self, state):
+        """An unplugged machine can't even reset its connections."""
+        sh(f"ip link set {self.name} " + ("master wire" if state else "nomaster"))
+
+    def lose_power(self):
+        """Leaves the node stopped and unplugged, and its disk with only what had been synced."""
+        self.plug(False)
+        self.pause()
+        disk = os.open(self.disk, os.O_RDONLY)
+        fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
+        os.close(disk)
+        self.stop()
+        self._unmount()
+        self._mount()
+        self._hashes.clear()
+
+    def copy_disk(self):
+        self.pause()
+        shutil.rmtree(self.home / "old", ignore_errors=True)
+        sh("cp -a", self.data, self.home / "old")
+        self.resume()
+
+    def replace_disk(self, with_old_copy):
+        shutil.rmtree(self.data)
+        if with_old_copy:
+            sh("cp -a", self.home / "old", self.data)
+        sh("sync -f", self.disk)
+        self._hashes.clear()
+
+    def files(self):
+        return [Path(folder, name) for folder, _, names in os.walk(self.data) for name in names]
+
+    def contents(self, sizes):
+        """The SHA-256 of each file that has one of these sizes. Where and under what name it lies is the node's affair."""
+        found = set()
+        for path in self.files():
+            try:
+                facts = path.stat()
+                key = path, facts.st_ino, facts.st_mtime_ns, facts.st_size
+                if facts.st_size in sizes and key not in self._hashes:
+                    self._hashes[key] = hashlib.sha256(path.read_bytes()).hexdigest()
+                found.add(self._hashes.get(key))
+            except FileNotFoundError:
+                continue
+        return found
+
+    def ports(self):
+        listening = subprocess.check_output([*self._inside.split(), "ss", "-Hltn"], text=True)
+        return sorted({int(line.split()[3].rpartition(":")[2]) for line in listening.splitlines()})
+
+    def scrap(self):
+        self._unmount()
+        (self.home / "disk.img").unlink()
+        shutil.rmtree(self.home / "old", ignore_errors=True)
+
+
+_FILTER = """table ip faults {
+  set deaf { type ipv4_addr; }
+  chain input { type filter hook input priority 0; ip saddr @deaf drop; }
+}
+"""

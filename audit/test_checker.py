@@ -1,0 +1,168 @@
+"""The checker must pass a sound record, and catch each way of breaking each promise."""
+import copy
+import unittest
+
+import checker
+import figures
+import witness
+from history import History
+
+QUERY = "possibly count(p.lease for p in procs) >= 2"
+HELD = {"name": "two", "query": QUERY, "status": "held", "witness": {"cut": {"a": 1, "b": 1}}}
+RUNNING = {"name": "two", "query": QUERY, "status": "running"}
+REPORT = {"run": "r", "events": 2, "verdicts": [HELD]}
+PROBLEMS = [{"code": "truncated", "line": 3}]
+SAMPLE = dict(kind="small", truth={"two": "held"}, reports={"s": REPORT}, witnesses=[[QUERY, {"a": 1, "b": 1}]])
+SAMPLES = {
+    "good": dict(SAMPLE, name="good", logs="good logs"),
+    "other": dict(SAMPLE, name="other", logs="other logs"),
+    "bad": dict(name="bad", kind="broken", logs="bad logs", truth={"rejected": "truncated"}, reports={"s": {"rejected": PROBLEMS}}),
+}
+PROBLEM = {"Content-Type": "application/problem+json"}
+UPLOAD = dict(op="upload", url="u", run="r", sample="good", suite="s", batch="b", whole=True)
+READ = dict(run="r", suite="s", status=200, closing=False)
+
+
+def summary(status, runs, count=1):
+    return {"queries": [{"name": "two", "counts": {status: count}, "runs": {status: runs}}]}
+
+
+# One call after another, with nothing wrong.
+SOUND = {
+    "suite": dict(op="put_suite", suite="s", text="x", status=201),
+    "other suite": dict(op="put_suite", suite="s", text="y", status=409, **PROBLEM),
+    "too early": dict(READ, op="logs", status=404, **PROBLEM),
+    "busy": dict(UPLOAD, status=503, **PROBLEM, **{"Retry-After": "1"}),
+    "upload": dict(UPLOAD, status=201),
+    "repeat": dict(UPLOAD, status=200),
+    "conflict": dict(UPLOAD, sample="other", status=409, **PROBLEM),
+    "broken": dict(UPLOAD, run="x", sample="bad", status=422, reply={"rejected": PROBLEMS}, **PROBLEM),
+    "vanished": dict(UPLOAD, run="v", whole=False, status=0),
+    "read vanished": dict(READ, op="logs", run="v", status=404, **PROBLEM),
+    "unanswered": dict(UPLOAD, run="u", status=0),
+    "read unanswered": dict(READ, op="logs", run="u", logs="good logs"),
+    "running": dict(READ, op="report", reply=dict(REPORT, verdicts=[RUNNING])),
+    "final": dict(READ, op="report", reply=REPORT),
+    "again": dict(READ, op="report", reply=REPORT),
+    "logs": dict(READ, op="logs", logs="good logs"),
+    "ask": dict(op="ask", run="r", query=QUERY, status=200, reply=dict(HELD, name="query"), Location="/q"),
+    "summary": dict(op="summary", batch="b", suite="s", status=200, reply=summary("held", ["r"])),
+    "doomed": dict(UPLOAD, run="d", batch=None, status=201),
+    "delete": dict(op="delete", run="d", status=204),
+    "read deleted": dict(READ, op="logs", run="d", status=404, **PROBLEM),
+    "outage": dict(op="outage", why="two were down"),
+    "census": dict(op="census", wanted=3, when="at the end", short=[]),
+    "attack": dict(op="attack", name="a stranger", repelled=True),
+    "cluster": dict(op="cluster", status=200, reply={"alarms": []}),
+    "last logs": dict(READ, op="logs", logs="good logs", closing=True),
+    "last report": dict(READ, op="report", reply=REPORT, closing=True),
+    "last ask": dict(op="ask_again", run="r", query=QUERY, status=200, reply=dict(HELD, name="query"), closing=True),
+}
+
+
+def saying(**changes):
+    return dict(reply=dict(REPORT, verdicts=[dict(HELD, **changes)]))
+
+
+# For each promise, changes of one entry that break it.
+BREACHES = {
+    "no_trace_is_lost": [("logs", dict(status=404)), ("last logs", dict(status=503))],
+    "logs_are_as_uploaded": [
+        ("logs", dict(logs="other logs")),
+        ("read vanished", dict(status=200, logs="good logs")),
+        ("logs", dict(run="x", logs="bad logs")),
+    ],
+    "a_name_has_one_content": [
+        ("conflict", dict(status=200)),
+        ("repeat", dict(status=201)),
+        ("repeat", dict(status=201, start=0)),
+        ("repeat", dict(status=409)),
+        ("other suite", dict(status=201)),
+    ],
+    "broken_logs_are_rejected": [
+        ("broken", dict(status=201)),
+        ("vanished", dict(status=201)),
+        ("repeat", dict(status=422)),
+        ("broken", dict(reply={"rejected": []})),
+        ("broken", dict(reply={"rejected": [{"code": "truncated", "line": 4}]})),
+    ],
+    "no_job_is_lost": [
+        ("running", dict(status=404)),
+        ("last report", dict(reply=dict(REPORT, verdicts=[RUNNING]))),
+        ("last ask", dict(status=404)),
+        ("cluster", dict(op="check_batch", batch="b", suite="t", status=202)),
+        ("cluster", dict(op="check", run="r", suite="t", status=202)),
+    ],
+    "no_verdict_is_wrong": [
+        ("final", saying(status="never_held")),
+        ("final", saying(status="incomplete")),
+        ("ask", dict(reply=dict(HELD, status="never_held"))),
+        ("summary", dict(reply=summary("never_held", ["r"]))),
+    ],
+    "held_has_a_confirmed_witness": [("final", saying(witness={})), ("final", saying(witness={"cut": {"a": 0, "b": 1}}))],
+    "reports_equal_the_local_ones": [
+        ("final", saying(method="guess")),
+        ("final", dict(reply=dict(REPORT, events=1))),
+        ("final", dict(reply=dict(REPORT, run="u"))),
+        ("final", dict(reply=dict(REPORT, verdicts=[HELD, HELD]))),
+    ],
+    "verdicts_are_final": [
+        ("again", saying(status="running")),
+        ("again", saying(witness={"cut": {"a": 2, "b": 1}})),
+        ("summary", dict(reply=summary("running", ["r"]))),
+        ("summary", dict(reply=summary("incomplete", ["r"]))),
+        ("last ask", dict(reply=RUNNING)),
+        ("cluster", dict(reply={"alarms": ["r,s"]})),
+    ],
+    "summaries_are_whole": [
+        ("summary", dict(status=404)),
+        ("summary", dict(reply=summary("held", [], 0))),
+        ("summary", dict(reply=summary("held", ["r"], 2))),
+    ],
+    "deleted_runs_stay_deleted": [("read deleted", dict(status=200, logs="good logs"))],
+    "replies_follow_the_contract": [
+        ("busy", dict(status=500)),
+        ("busy", {"Content-Type": "text/html"}),
+        ("conflict", dict(status=503)),
+        ("logs", dict(unreadable="half a tar")),
+        ("last ask", dict(op="ask")),
+    ],
+    "no_acknowledgement_without_a_majority": [("outage", dict(start=0))],
+    "copies_are_on_disk": [("census", dict(short=["r"]))],
+    "nodes_come_back": [("census", dict(op="stuck"))],
+    "attacks_are_repelled": [("attack", dict(repelled=False))],
+    "the_audit_saw_work": [("broken", dict(status=0))],
+}
+
+
+def broken_by(changed=None, changes=None):
+    entries = {name: dict(copy.deepcopy(entry), start=at, end=at + 0.5) for at, (name, entry) in enumerate(SOUND.items())}
+    entries.get(changed, {}).update(changes or {})
+    return {name for name, cases in checker.broken(History(list(entries.values()), SAMPLES)).items() if cases}
+
+
+class CheckerTest(unittest.TestCase):
+    def test_a_sound_record_keeps_every_promise(self):
+        self.assertEqual(broken_by(), set())
+
+    def test_every_promise_can_be_broken(self):
+        self.assertEqual(set(BREACHES), {promise.__name__ for promise in checker.PROMISES})
+        for promise, breaches in BREACHES.items():
+            for breach in breaches:
+                with self.subTest(promise, breach=breach):
+                    self.assertIn(promise, broken_by(*breach))
+
+    def test_a_read_that_began_earlier_may_be_behind(self):
+        self.assertEqual(broken_by("again", dict(saying(status="running"), start=0)), set())
+        self.assertEqual(broken_by("logs", dict(status=404, start=0, **PROBLEM)), set())
+
+    def test_a_silence_lasts_until_the_next_acknowledgement(self):
+        self.assertEqual(figures.longest_silence([0, 11, 12, 30], 10, 15), 18)
+        self.assertEqual(figures.longest_silence([0, 17, 18, 21], 10, 20), 7)
+
+    def test_a_witness_must_be_consistent_and_true(self):
+        run = witness.Run({"a": b'{"set":{"lease":true}}\n{"send":[{"id":"m","to":"b"}]}', "b": b'{"recv":["m"],"set":{"lease":true}}'})
+        self.assertTrue(run.confirms(QUERY, {"a": 2, "b": 1}))
+        self.assertTrue(run.confirms('possibly any(dst(m) == "b" for m in inflight)', {"a": 2, "b": 0}))
+        for cut in {"a": 1, "b": 1}, {"a": 2, "b": 0}, {"a": 3, "b": 1}, {"a": 2}:
+            self.assertFalse(run.confirms(QUERY, cut), cut)
