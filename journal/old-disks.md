@@ -35,7 +35,7 @@ logged zxid" is really the last *applied* one, which on a running server can be 
 | an uncommitted tail | may set the floor. Its owner wins and commits it, or the others reach a later epoch, which is past it |
 | the furthest keeper dies after answering | the others refuse each other as leader, and wait for it |
 | first boot | all disks are blank, which two wiped ones beside a third that is down would be too: so all keepers must be there |
-| a failing or full disk | the keeper leaves the quorum, and starts again from step 1 every two seconds |
+| a failing or full disk | the keeper leaves the quorum, and starts again from step 1 when the disk takes writes |
 | a replaced keeper | the newcomer gets a new server id and a blank disk. An old disk also has an old list, so enough must answer from the newest list, and from any proposed one |
 
 ## The options
@@ -70,14 +70,19 @@ that leader gives up.
   file with a checksum, which also names the zxid at which the epoch began: a copy taken while the server ran can
   have a newer epoch than its logs.
 - A leader sends followers what it reads from its logs, holes included. That is switched off: memory or a snapshot.
-- It syncs a new log, but not the folder that names it.
+- It syncs a new log, but not the folder that names it, nor its own snapshots, nor a truncation.
 
 ## Tests, and what they found
 
-`OldDiskTest`, `RestartTest` and `DamagedDiskTest` use real processes. The random one (kill one, two or three under
+`OldDiskTest`, `RestartTest` and `DamagedDiskTest` use real processes, and `ComparisonTest` shows that the count of answers is exactly what safety needs. The random one (kill one, two or three under
 load, one returns old or blank, and another kill falls in the recovery) ran 45 rounds on seed 2305641596746 with
 nothing lost. A real full disk (a small tmpfs) and cutting off the leader were tried by hand in network namespaces.
 
 That trial found one bug. A node that was replacing a keeper said "ready" as soon as it saw that it was not yet a
 keeper. The script, like any operator, went on to stop the next keeper, and the cluster stood still until that one
 returned. Such a node is now ready only once it follows the leader.
+
+The audit found a worse one (`--seed 1 --kinds power_loss_of_all`). Power was cut on all machines seven seconds after
+their first boot. ZooKeeper had not synced the empty first snapshot, refuses logs without one, and so no keeper had a
+sound disk. I had taken "the log is synced" for "the disk is", and `kill -9`, which keeps the page cache, can't show the
+difference. Now every snapshot is synced, and so is the whole folder before it is read. `SyncTest` is the regression test.

@@ -5,10 +5,12 @@ import static org.apache.zookeeper.server.util.ZxidUtils.getEpochFromZxid;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.jute.Record;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.server.DataTree;
@@ -51,7 +53,11 @@ final class CheckedLog extends FileTxnSnapLog {
             holeBefore = mismatch;
           }
         });
-    return replay(() -> super.restore(tree, sessions, listener));
+    return replay(
+        () -> {
+          syncEverything();
+          return super.restore(tree, sessions, listener);
+        });
   }
 
   @Override
@@ -117,7 +123,7 @@ final class CheckedLog extends FileTxnSnapLog {
         () -> {
           super.commit();
           if (startsFile && appended > synced) {
-            Seal.syncFolder(getDataLogDir().toPath()); // ZooKeeper syncs only the file.
+            Seal.sync(getDataLogDir().toPath()); // ZooKeeper syncs only the file.
             startsFile = false;
           }
           return synced = Math.max(synced, appended);
@@ -127,23 +133,43 @@ final class CheckedLog extends FileTxnSnapLog {
     }
   }
 
-  /** A snapshot is synced only when it came from the leader, and then it replaces everything. */
+  /**
+   * ZooKeeper syncs a snapshot only when it came from the leader, and so replaces everything. We
+   * sync each, since logs are of no use without the snapshot before them.
+   */
   @Override
-  public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync)
+  public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean fromLeader)
       throws IOException {
     long zxid = tree.lastProcessedZxid;
-    File file = reporting(() -> super.save(tree, sessions, sync));
-    if (sync) {
-      Seal.syncFolder(getSnapDir().toPath());
-      rewind(zxid);
-    }
-    return file;
+    return reporting(
+        () -> {
+          File file = super.save(tree, sessions, fromLeader);
+          Seal.sync(file.toPath());
+          Seal.sync(getSnapDir().toPath());
+          if (fromLeader) {
+            rewind(zxid);
+          }
+          return file;
+        });
   }
 
   @Override
   public boolean truncateLog(long zxid) {
     rewind(Math.min(synced, zxid));
     return super.truncateLog(zxid);
+  }
+
+  /** What a killed process wrote, or a truncation removed, may so far be only in the page cache. */
+  private void syncEverything() throws IOException {
+    Path files = getSnapDir().toPath().toAbsolutePath();
+    try (Stream<Path> listing = Files.list(files)) {
+      for (Path file : listing.toList()) {
+        Seal.sync(file);
+      }
+    }
+    Seal.sync(files);
+    Seal.sync(files.getParent());
+    Seal.sync(files.getParent().getParent());
   }
 
   private synchronized void rewind(long zxid) {

@@ -20,7 +20,6 @@ import org.apache.zookeeper.server.quorum.QuorumPeer;
  */
 final class Disk implements AutoCloseable {
   private static final int SNAPSHOTS_KEPT = 3;
-  private static final long LEAST_FREE_BYTES = 64 << 20;
 
   private final Path folder;
   private final CheckedLog log;
@@ -78,9 +77,6 @@ final class Disk implements AutoCloseable {
 
   /** Writes what ZooKeeper reads when it starts, and so proves that the disk takes writes. */
   void prepare(Comparison comparison) throws IOException {
-    if (Files.getFileStore(folder).getUsableSpace() < LEAST_FREE_BYTES) {
-      throw new IOException(folder + " has less than " + (LEAST_FREE_BYTES >> 20) + " MiB free");
-    }
     Ensemble ensemble = comparison.ensemble();
     reseal(
         old ->

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.keeper.Standing.Phase;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -23,6 +24,7 @@ public final class Keeper implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
   private static final Duration STOP_WAIT = Duration.ofSeconds(10);
+  private static final long LEAST_FREE_MIB = 64;
   private static final int POLLS_BETWEEN_PURGES = 300;
 
   private final KeeperOptions options;
@@ -69,6 +71,7 @@ public final class Keeper implements AutoCloseable {
     try {
       while (!closed) {
         try (Disk disk = openOrReplace()) {
+          awaitRoom(disk);
           serve(disk, awaitAdmission(() -> disk.standing(Phase.WAITING)));
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
           LOG.error("the keeper stopped, and will start again: {}", e.toString());
@@ -90,6 +93,15 @@ public final class Keeper implements AutoCloseable {
       awaitAdmission(() -> new Standing(Phase.DAMAGED, 0, 0, founders, founders, 0));
       Disk.setAside(options.folder());
       return Disk.open(options.folder(), founders);
+    }
+  }
+
+  /** Meanwhile it answers the others, who can't restart without its word. */
+  private void awaitRoom(Disk disk) throws IOException, InterruptedException {
+    standing = () -> disk.standing(Phase.WAITING);
+    while (Files.getFileStore(options.folder()).getUsableSpace() >> 20 < LEAST_FREE_MIB) {
+      say("waits: " + options.folder() + " has less than " + LEAST_FREE_MIB + " MiB free");
+      Thread.sleep(POLL);
     }
   }
 

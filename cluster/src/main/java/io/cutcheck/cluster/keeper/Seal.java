@@ -55,11 +55,11 @@ record Seal(
     Path draft = file.resolveSibling(file.getFileName() + ".new");
     Files.write(draft, List.of(header(json), json), CREATE, TRUNCATE_EXISTING, SYNC);
     Files.move(draft, file, ATOMIC_MOVE);
-    syncFolder(file.getParent());
+    sync(file.getParent());
   }
 
-  static void syncFolder(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder)) {
+  static void sync(Path fileOrFolder) throws IOException {
+    try (FileChannel channel = FileChannel.open(fileOrFolder)) {
       channel.force(true);
     }
   }
