@@ -96,8 +96,8 @@ class Api:
     def report(self, url, run, suite, wait=0, closing=False):
         return self._call("report", url, "GET", f"/v1/runs/{run}/checks/{suite}?wait={wait}", run=run, suite=suite, closing=closing)
 
-    def ask(self, url, run, query, wait=0):
-        body = json.dumps({"query": query}).encode()
+    def ask(self, url, run, query, expect, wait=0):
+        body = json.dumps({"query": query, "expect": expect}).encode()
         return self._call("ask", url, "POST", f"/v1/runs/{run}/queries?wait={wait}", body, run=run, query=query)
 
     def ask_again(self, url, run, query, location, wait=0, closing=False):

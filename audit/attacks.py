@@ -2,6 +2,7 @@
 import contextlib
 import gzip
 import json
+import re
 import socket
 import ssl
 import struct
@@ -85,7 +86,10 @@ def tokens(target, _):
     described = json.loads(target.send("GET", "/openapi.json")[1])["paths"]
     names = dict.fromkeys(["run", "suite", "batch", "query"], "target")
     calls = [(method.upper(), path.format(**names)) for path, methods in described.items() for method in methods]
-    peers = [("GET", f"/peer/files/target/{'0' * 64}"), ("PUT", f"/peer/files/target/{'0' * 64}")]
+    # The peers' calls are described nowhere, but the metrics name those that have been made.
+    metrics = target.send("GET", "/metrics")[1].decode()
+    peers = sorted({(method, re.sub(r"{.*?}", "0" * 64, path)) for method, path in re.findall(r'"([A-Z]+) (/peer/[^"]*)"', metrics)})
+    yield "the peers' calls are known", peers, peers
     sly = [("GET", path) for path in ("/healthz/../v1/runs", "/readyz/%2e%2e/v1/runs", "//v1/runs", "/healthz;/../v1/runs")]
     right = door.headers["Authorization"]
     wrong = {"no token": "", "an empty token": "Bearer ", "a cut token": right[:-1], "a longer token": right + "A"}

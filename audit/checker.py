@@ -127,7 +127,7 @@ def held_has_a_confirmed_witness(history):
 @promise
 def reports_equal_the_local_ones(history):
     def equal(verdict, local, ad_hoc):
-        return verdict == local or (ad_hoc and {**verdict, "name": "", "expect": ""} == {**local, "name": "", "expect": ""})
+        return verdict == (dict(local, name=verdict.get("name")) if ad_hoc else local)
 
     def outline(report, run):
         return {**report, "run": run, "verdicts": [verdict.get("name") for verdict in report.get("verdicts", ())]}

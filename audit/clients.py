@@ -132,10 +132,10 @@ class Clients:
 
     def ask(self, dice):
         if (old := self._stored(dice)) and self.corpus.samples[old["sample"]]["kind"] != "hot":
-            query = dice.choice(self.corpus.samples[old["sample"]]["reports"][old["suite"]]["verdicts"])["query"]
-            asked = self.api.ask(self._any(dice), old["run"], query, wait=dice.choice([0, 2]))
+            local = dice.choice(self.corpus.samples[old["sample"]]["reports"][old["suite"]]["verdicts"])
+            asked = self.api.ask(self._any(dice), old["run"], local["query"], local["expect"], wait=dice.choice([0, 2]))
             if "Location" in asked:
-                self.api.ask_again(self._any(dice), old["run"], query, asked["Location"])
+                self.api.ask_again(self._any(dice), old["run"], local["query"], asked["Location"])
 
     def check_again(self, dice):
         if (old := self._stored(dice)) and old["batch"]:
