@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Builds terms for one query, folding constants and all that is about a single process. */
 public final class Terms {
@@ -18,6 +19,7 @@ public final class Terms {
   private final Locals locals;
   private final Allowance allowance;
   private final Map<Term, Range> ranges = new IdentityHashMap<>();
+  private final Map<Term, Double> reaches = new IdentityHashMap<>();
 
   Terms(Locals locals, Allowance allowance) {
     this.locals = locals;
@@ -47,9 +49,31 @@ public final class Terms {
     for (Addend addend : addends(term)) {
       // Spread over their events, messages count on both sides: as sends and as receives.
       double spread = addend.term() instanceof Flight ? 4 : 1;
-      total += spread * Math.abs((double) addend.factor()) * rangeOf(addend.term()).magnitude();
+      total += spread * Math.abs((double) addend.factor()) * reach(addend.term());
     }
     return total;
+  }
+
+  /** A rewrite may put any branch or option in its place, even one that is never the one chosen. */
+  private double reach(Term term) {
+    return switch (term) {
+      case Term.Choice(_, Term then, Term otherwise)
+          when !(then instanceof Constant && otherwise instanceof Constant) ->
+          greatestMagnitude(term, Stream.of(then, otherwise));
+      case Term.Extreme extreme ->
+          greatestMagnitude(term, extreme.options().stream().map(Option::value));
+      default -> rangeOf(term).magnitude();
+    };
+  }
+
+  private double greatestMagnitude(Term whole, Stream<Term> candidates) {
+    Double known = reaches.get(whole);
+    if (known == null) {
+      known = candidates.mapToDouble(this::magnitude).max().orElseThrow();
+      allowance.keep(6);
+      reaches.put(whole, known);
+    }
+    return known;
   }
 
   public Term plus(Term left, Term right) {

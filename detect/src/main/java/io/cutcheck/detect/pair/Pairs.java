@@ -7,8 +7,7 @@ import io.cutcheck.detect.formula.Steps;
 import io.cutcheck.detect.order.Order;
 import io.cutcheck.query.Relation;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -64,8 +63,8 @@ public final class Pairs {
 
   /** If no two guards ever hold at once, it doesn't matter what else the cases ask. */
   private boolean guardsExcludeEachOther(List<TwoSided> cases) {
-    Set<Steps> locals = Collections.newSetFromMap(new IdentityHashMap<>());
-    Set<Formula> messages = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<Steps> locals = new LinkedHashSet<>();
+    Set<Formula> messages = new LinkedHashSet<>();
     for (TwoSided twoSided : cases) {
       if (twoSided instanceof TwoSided.Related related) {
         if (related.firstGuard() == null || related.secondGuard() == null) {
@@ -74,7 +73,7 @@ public final class Pairs {
         locals.add(related.firstGuard());
         locals.add(related.secondGuard());
       } else if (twoSided instanceof TwoSided.Plain(Formula first, Formula second)) {
-        if (first == second) {
+        if (first.equals(second)) {
           return false; // one message would do for both
         }
         for (Formula guard : List.of(first, second)) {

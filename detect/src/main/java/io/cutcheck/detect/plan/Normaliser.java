@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -80,7 +81,7 @@ final class Normaliser {
 
   private Formula comparison(Formula.Compare compare) {
     if (!terms.areModest(compare.left(), compare.right())) {
-      return compare;
+      return sideBySide(compare);
     }
     long bound = compare.right() instanceof Term.Constant(long value) ? value : 0;
     Term term =
@@ -95,6 +96,43 @@ final class Normaliser {
       case EQUAL -> equal(term, bound);
       case NOT_EQUAL -> formulas.or(reaches(1, term, bound + 1), reaches(-1, term, bound - 1));
     };
+  }
+
+  /**
+   * For sides too large to take one from the other, such as a least deadline where "none" is the
+   * greatest long. A side that only picks among values can still be taken apart.
+   */
+  private Formula sideBySide(Formula.Compare compare) {
+    boolean onLeft = picks(compare.left());
+    Term side = onLeft ? compare.left() : compare.right();
+    Term other = onLeft ? compare.right() : compare.left();
+    if (!picks(side)) {
+      return compare;
+    }
+    BiFunction<Relation, Term, Formula> related =
+        (relation, value) -> {
+          formulas.allowance().work(WORK_PER_ADDEND);
+          return normalise(
+              formulas.compare(relation, onLeft ? value : other, onLeft ? other : value));
+        };
+    Relation relation = compare.relation();
+    Function<Term, Formula> with = value -> related.apply(relation, value);
+    if (!(side instanceof Term.Extreme(boolean greatest, List<Term.Option> options))) {
+      return either((Term.Choice) side, with);
+    }
+    return switch (relation) {
+      case GREATER, AT_LEAST -> overOptions(greatest != onLeft, options, with);
+      case LESS, AT_MOST -> overOptions(greatest == onLeft, options, with);
+      case EQUAL ->
+          formulas.and(
+              related.apply(Relation.AT_LEAST, side), related.apply(Relation.AT_MOST, side));
+      case NOT_EQUAL ->
+          formulas.or(related.apply(Relation.GREATER, side), related.apply(Relation.LESS, side));
+    };
+  }
+
+  private static boolean picks(Term term) {
+    return term instanceof Term.Extreme || term instanceof Term.Choice;
   }
 
   private Formula equal(Term term, long bound) {
