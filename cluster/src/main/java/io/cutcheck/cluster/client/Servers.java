@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 
@@ -27,6 +28,9 @@ final class Servers implements AutoCloseable {
   private static final Duration SHUN = Duration.ofSeconds(5);
   private static final Duration LONGEST_CALL = Duration.ofMinutes(30);
 
+  /** Servers that have never answered are more likely misspelt than restarting. */
+  private static final Duration FIRST_CONTACT = Duration.ofSeconds(20);
+
   private final List<URI> urls;
   private final String token;
   private final Duration patience;
@@ -34,7 +38,10 @@ final class Servers implements AutoCloseable {
   private final AtomicInteger turn =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 20));
   private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
-  private volatile long servedAtNanos = System.nanoTime();
+  private volatile boolean everAnswered;
+
+  /** The first failure since a call was last served, or null. */
+  private final AtomicReference<Long> failingSinceNanos = new AtomicReference<>();
 
   Servers(List<URI> urls, String token, SSLContext tls, Duration patience) {
     if (urls.isEmpty()) {
@@ -62,8 +69,9 @@ final class Servers implements AutoCloseable {
       try {
         HttpResponse<byte[]> response = exchange(server, method, path, body);
         int status = response.statusCode();
+        everAnswered = true;
         if (status < 500 && status != 408 && status != 429) {
-          servedAtNanos = System.nanoTime();
+          failingSinceNanos.set(null);
           return response;
         }
         failure = new ClusterException(status, server + ": " + ClusterClient.detail(response));
@@ -77,9 +85,12 @@ final class Servers implements AutoCloseable {
           throw failure;
         }
       }
-      long waited = System.nanoTime() - start;
-      boolean dead = Math.min(waited, System.nanoTime() - servedAtNanos) > patience.toNanos();
-      if (dead || waited > Math.max(patience.toNanos(), LONGEST_CALL.toNanos())) {
+      long now = System.nanoTime();
+      long failing = now - failingSinceNanos.updateAndGet(since -> since == null ? now : since);
+      long limit =
+          Math.min(patience.toNanos(), everAnswered ? Long.MAX_VALUE : FIRST_CONTACT.toNanos());
+      boolean dead = failing > limit && attempt >= Math.min(urls.size(), 3);
+      if (dead || now - start > Math.max(patience.toNanos(), LONGEST_CALL.toNanos())) {
         throw failure;
       }
       Thread.sleep((long) (pauseMillis * ThreadLocalRandom.current().nextDouble(0.75, 1.25)));

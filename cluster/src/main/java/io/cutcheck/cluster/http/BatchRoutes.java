@@ -14,9 +14,9 @@ import java.util.Map;
 public record BatchRoutes(Lookup lookup, Orders orders) {
   public void addTo(Routes routes) {
     routes.get("/v1/batches", this::list);
-    routes.get("/v1/batches/{batch}", this::describe);
+    routes.listing("/v1/batches/{batch}", this::describe);
     routes.put("/v1/batches/{batch}/checks/{suite}", this::check);
-    routes.get("/v1/batches/{batch}/checks/{suite}", this::summary);
+    routes.listing("/v1/batches/{batch}/checks/{suite}", this::summary);
   }
 
   private void list(Call call) throws IOException {

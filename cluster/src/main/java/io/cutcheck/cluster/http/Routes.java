@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.catalog.Unavailable;
 import io.cutcheck.cluster.security.Role;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -7,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /** The table of calls. It is filled before the server starts. */
 public final class Routes {
@@ -34,6 +37,9 @@ public final class Routes {
     }
   }
 
+  private static final int LISTING_WAIT_SECONDS = 5;
+
+  private final Semaphore listings = new Semaphore(16, true);
   private final List<Route> routes = new ArrayList<>();
 
   /** A GET that needs no token. */
@@ -43,6 +49,22 @@ public final class Routes {
 
   public void get(String pattern, Handler handler) {
     add("GET", pattern, Role.READ, handler);
+  }
+
+  /** A GET whose answer may name a whole night's runs. Only a few are made at once. */
+  public void listing(String pattern, Handler handler) {
+    get(
+        pattern,
+        call -> {
+          if (!listings.tryAcquire(LISTING_WAIT_SECONDS, TimeUnit.SECONDS)) {
+            throw new Unavailable("this node is making too many listings");
+          }
+          try {
+            handler.handle(call);
+          } finally {
+            listings.release();
+          }
+        });
   }
 
   public void put(String pattern, Handler handler) {

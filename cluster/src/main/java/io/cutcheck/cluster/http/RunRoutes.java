@@ -41,7 +41,7 @@ public final class RunRoutes {
   }
 
   public void addTo(Routes routes) {
-    routes.get("/v1/runs", this::list);
+    routes.listing("/v1/runs", this::list);
     routes.put("/v1/runs/{run}", this::upload);
     routes.get("/v1/runs/{run}", this::describe);
     routes.add("DELETE", "/v1/runs/{run}", Role.WRITE, this::delete);

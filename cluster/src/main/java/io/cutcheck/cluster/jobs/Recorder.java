@@ -148,7 +148,7 @@ final class Recorder {
         compared = stored;
       }
       try {
-        store.secure(run, stored.trace(), true);
+        store.secure(run, stored.trace(), false);
       } catch (Unavailable e) {
         if (!identical || kept) {
           throw e;

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 
 /**
  * Answers "what are this check's verdicts?" the same on every node, and never with an older state.
@@ -27,6 +28,11 @@ import java.util.Optional;
 public final class Reports {
   private static final Duration ASK_OWNER_EVERY = Duration.ofSeconds(1);
   private static final Progress QUEUED = new Progress(-1, "queued");
+
+  /**
+   * A client that has gone is not noticed until its wait is over. Such must not block all calls.
+   */
+  private final Semaphore waits = new Semaphore(2048);
 
   private final Catalog catalog;
   private final Peers peers;
@@ -59,25 +65,19 @@ public final class Reports {
    */
   public Optional<Report> await(CheckId id, Duration wait, boolean proofs)
       throws IOException, InterruptedException {
-    long deadline = System.nanoTime() + wait.toNanos();
-    Optional<CheckEntry> check = catalog.checks().read(id);
-    for (long left; isOpen(check) && (left = deadline - System.nanoTime()) > 0; ) {
-      try {
-        Duration slice = Duration.ofNanos(Math.min(left, ASK_OWNER_EVERY.toNanos()));
-        check = catalog.checks().awaitChange(check.get(), slice);
-      } catch (Unavailable election) {
-        if (deadline - System.nanoTime() <= 0) {
-          throw election;
-        }
+    if (wait.isPositive()) {
+      if (!waits.tryAcquire()) {
+        throw new Unavailable("too many calls are waiting on this node");
       }
-      if (isOpen(check) && deadline - System.nanoTime() > 0) {
-        // Only for the side effect: a closed port starts the takeover.
-        peers.find(check.get().record().claim().owner()).ifPresent(this::knock);
+      try {
+        awaitFinal(id, System.nanoTime() + wait.toNanos());
+      } finally {
+        waits.release();
       }
     }
     for (int attempt = 1; ; attempt++) {
       RunEntry run = catalog.runs().read(id.run());
-      check = catalog.checks().read(id);
+      Optional<CheckEntry> check = catalog.checks().read(id);
       if (check.isEmpty() || !run.exists()) {
         return Optional.empty();
       }
@@ -93,9 +93,21 @@ public final class Reports {
     }
   }
 
-  private void knock(Member owner) {
-    if (!peers.isSelf(owner.id())) {
-      peers.tell(owner, "/peer/knock");
+  private void awaitFinal(CheckId id, long deadline) throws Unavailable, InterruptedException {
+    Optional<CheckEntry> check = catalog.checks().read(id);
+    for (long left; isOpen(check) && (left = deadline - System.nanoTime()) > 0; ) {
+      try {
+        Duration slice = Duration.ofNanos(Math.min(left, ASK_OWNER_EVERY.toNanos()));
+        check = catalog.checks().awaitChange(check.get(), slice);
+      } catch (Unavailable election) {
+        if (deadline - System.nanoTime() <= 0 || Thread.currentThread().isInterrupted()) {
+          throw election;
+        }
+      }
+      if (isOpen(check)) {
+        // A closed port starts the takeover.
+        peers.find(check.get().record().claim().owner()).ifPresent(peers::knock);
+      }
     }
   }
 

@@ -32,12 +32,14 @@ import java.util.function.Consumer;
 public final class Peers {
   private static final Duration DISTRUST = Duration.ofSeconds(5);
   private static final Duration DOWNLOAD_SILENCE = Duration.ofSeconds(8);
+  private static final long KNOCK_EVERY_NANOS = 1_000_000_000;
   private static final int STEWARDS = 2;
 
   private final Coordination coordination;
   private final Wire wire;
   private final long startedAtNanos = System.nanoTime();
   private final Map<String, Long> failedAtNanos = new ConcurrentHashMap<>();
+  private final Map<String, Long> knockedAtNanos = new ConcurrentHashMap<>();
   private final Map<String, Long> leftAtNanos = new ConcurrentHashMap<>();
   private final List<Consumer<String>> refusalListeners = new CopyOnWriteArrayList<>();
   private volatile Roster roster = Roster.of(List.of());
@@ -170,6 +172,15 @@ public final class Peers {
   public void tell(Member peer, String path) {
     Thread.startVirtualThread(
         new FutureTask<>(() -> call(peer, path, new byte[0], DISTRUST, _ -> null)));
+  }
+
+  /** Finds out, at most once a second and without waiting, whether the peer's port is closed. */
+  public void knock(Member peer) {
+    long now = System.nanoTime();
+    long last = knockedAtNanos.merge(peer.id(), now, (a, b) -> b - a > KNOCK_EVERY_NANOS ? b : a);
+    if (last == now && !isSelf(peer.id())) {
+      tell(peer, "/peer/knock");
+    }
   }
 
   public <T> T download(Member peer, String path, Wire.Reader<T> reader) throws IOException {

@@ -32,6 +32,10 @@ public final class Copies {
     public Hold {
       Names.require(run);
     }
+
+    Hold byName() {
+      return new Hold(run, files, nodes, false);
+    }
   }
 
   /** The answer to a {@link Hold}: the files that the node neither has nor could fetch. */

@@ -52,18 +52,18 @@ public final class Replicator {
     var nodes = new ArrayList<>(self);
     nodes.addAll(Placement.candidates(peers, run, self));
     List<String> first = nodes.stream().limit(wanted).map(Member::id).toList();
-    var request = new Hold(run, List.of(trace), first, false);
-    return gather(request, nodes).stream()
+    var request = new Hold(run, List.of(trace), first, true);
+    return gather(request, nodes, true).stream()
         .sorted((a, b) -> Boolean.compare(peers.isSelf(b), peers.isSelf(a)))
         .toList();
   }
 
   /**
-   * Returns once a majority of the run's holders have the file synced.
+   * Returns once a majority of the run's holders have the file synced and know it to be sound.
    *
-   * @param thorough to have them read through the copies that they have already
+   * @param justKept whether this node has just written it, and so need not read it through
    */
-  public void spread(RunEntry run, Blob file, boolean thorough)
+  public void spread(RunEntry run, Blob file, boolean justKept)
       throws IOException, InterruptedException {
     List<String> holders = run.record().holders();
     var nodes = Stream.concat(Stream.of(peers.self().id()), holders.stream()).distinct().toList();
@@ -71,7 +71,7 @@ public final class Replicator {
     if (live.size() < wanted) {
       backlog.lacking(run.name());
     }
-    gather(new Hold(run.name(), List.of(file), nodes, thorough), live);
+    gather(new Hold(run.name(), List.of(file), nodes, true), live, justKept);
   }
 
   /** Serves a request to hold files, from a peer or from this node. */
@@ -89,7 +89,7 @@ public final class Replicator {
   /**
    * Asks the first nodes, and one more for each that fails or dawdles. Names the confirmed first.
    */
-  private List<String> gather(Hold request, List<Member> nodes)
+  private List<String> gather(Hold request, List<Member> nodes, boolean justKept)
       throws IOException, InterruptedException {
     var spares = new ArrayDeque<>(nodes);
     var answers = new LinkedBlockingQueue<Answer>();
@@ -102,7 +102,8 @@ public final class Replicator {
         dawdling = false;
         Member node = spares.remove();
         pending.add(node);
-        Thread.startVirtualThread(() -> answers.add(answer(node, request)));
+        Hold asked = justKept && peers.isSelf(node.id()) ? request.byName() : request;
+        Thread.startVirtualThread(() -> answers.add(answer(node, asked)));
       }
       if (confirmed.size() >= majority()) {
         var all = Stream.concat(confirmed.stream(), pending.stream()).map(Member::id).toList();

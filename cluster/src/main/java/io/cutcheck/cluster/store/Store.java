@@ -110,7 +110,7 @@ public final class Store {
   public Blob save(RunEntry run, byte[] bytes) throws IOException, InterruptedException {
     try (Spool spool = scratch.spool(new ByteArrayInputStream(bytes), bytes.length)) {
       disk.keep(run.name(), spool);
-      secure(run, spool.blob(), false);
+      secure(run, spool.blob(), true);
       return spool.blob();
     }
   }
@@ -118,10 +118,10 @@ public final class Store {
   /**
    * Has a majority of the holders confirm the file. If too few are left, the next try finds more.
    */
-  public void secure(RunEntry run, Blob file, boolean thorough)
+  public void secure(RunEntry run, Blob file, boolean justKept)
       throws IOException, InterruptedException {
     try {
-      replicator.spread(run, file, thorough);
+      replicator.spread(run, file, justKept);
     } catch (Unavailable e) {
       repair.mend(run.name());
       RunEntry now = catalog.runs().read(run.name());

@@ -72,9 +72,8 @@ final class Upkeep {
     try {
       State state = repair.mend(run);
       if (state == State.LACKING) {
-        // With too few nodes, only one that joins can help, and that is an event.
-        boolean hopeless = peers.all().size() < settings.copies();
-        backlog.lacking(run, hopeless ? Duration.ofHours(1) : RETRY);
+        boolean here = disk.files(run).size() > catalog.runs().read(run).checks();
+        backlog.lacking(run, here ? unlessHopeless(RETRY) : RETRY);
         return;
       }
       backlog.whole(run);
@@ -94,6 +93,11 @@ final class Upkeep {
     }
   }
 
+  /** With too few nodes, only one that joins can help, and that is an event. */
+  private Duration unlessHopeless(Duration delay) {
+    return peers.all().size() < settings.copies() ? Duration.ofHours(1) : delay;
+  }
+
   /** Compares the disk with the records. The catalog's load from this is the same at any size. */
   private void patrol() throws IOException, InterruptedException {
     List<String> names = disk.runs();
@@ -108,9 +112,10 @@ final class Upkeep {
       if (!record.holders().contains(peers.self().id())
           || disk.files(run.name()).size() > 1 + run.checks()) {
         backlog.schedule(run.name(), QUIET);
-      } else if (peers.live(record.holders()).size() < settings.copies()
-          || !disk.files(run.name()).contains(record.trace())) {
-        backlog.lacking(run.name(), settings.repairAfter());
+      } else if (!disk.files(run.name()).contains(record.trace())) {
+        backlog.lacking(run.name());
+      } else if (peers.live(record.holders()).size() < settings.copies()) {
+        backlog.lacking(run.name(), unlessHopeless(settings.repairAfter()));
       }
     }
     long millis = Math.max(1000L * peers.all().size(), 10L * names.size());
