@@ -53,7 +53,7 @@ class Cluster:
                 answer = link.getresponse()
                 body = answer.read()
                 if answer.status < 300:
-                    return json.loads(body or "{}")
+                    return body.decode() if path == "/metrics" else json.loads(body or "{}")
                 if answer.status != 503:
                     sys.exit(f"{method} {path}: {answer.status} {body}")
                 time.sleep(int(answer.getheader("Retry-After")))
@@ -67,6 +67,12 @@ class Cluster:
     def cpu_seconds(self):
         fields = [pathlib.Path(f"/proc/{node['pid']}/stat").read_text().split() for node in self.nodes]
         return sum(int(f[13]) + int(f[14]) for f in fields) / os.sysconf("SC_CLK_TCK")
+
+    def passed_on(self):
+        """The part of all uploads so far that the node which got them passed on."""
+        lines = "".join(self.call(node, "GET", "/metrics") for node in range(len(self.nodes))).splitlines()
+        total = lambda name: sum(float(line.split()[-1]) for line in lines if line.startswith(name))
+        return total("cutcheck_uploads_passed_on_total") / total("cutcheck_uploads_total")
 
     def leader(self):
         url = next(node["url"] for node in self.call(0, "GET", "/v1/cluster")["nodes"] if node.get("leader"))
@@ -183,7 +189,7 @@ def cpu_of(command):
 def measure(night, only, local_cpu, zstd_seconds):
     night.flat_out(night.any_node)  # Lets the compilers finish.
     even, cpu = night.flat_out(night.any_node)
-    print(f"even: {even:.2f} runs/s, {3600 * even / night.size:.0f} runs an hour a core", flush=True)
+    print(f"even: {even:.2f} runs/s, {3600 * even / night.size:.0f} runs an hour a core, {night.cluster.passed_on():.0%} passed on", flush=True)
     if "cpu" in only:
         print(f"cpu: {cpu:.2f} s a run, {local_cpu:.2f} s locally: ratio {cpu / local_cpu:.2f}", flush=True)
     if "skew" in only:
