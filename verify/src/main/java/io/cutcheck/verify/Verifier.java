@@ -24,14 +24,16 @@ public final class Verifier {
   /** The key of a verdict's proof. */
   public static final String PROOF = "proof";
 
-  /** The work that one verdict may take before it is published: five to ten seconds. */
+  /** The work that one verdict may take before it is published: five to fifteen seconds. */
   public static final long STEPS = 600_000_000;
 
   /**
-   * A proof that was whole when it was published gets this much more, as the two readers code
-   * strings differently. So does a schedule, whose replay is sure to end.
+   * A proof without a gap gets this much more later, as the two readers code strings differently.
    */
-  private static final int MARGIN = 4;
+  private static final int MARGIN = 2;
+
+  /** A schedule gets this much more, since its replay is sure to end. */
+  private static final int REPLAY_FACTOR = 4;
 
   /** A verdict without a proof gets this much less, since more rarely helps. */
   private static final int UNAIDED_SHARE = 4;
@@ -50,7 +52,7 @@ public final class Verifier {
   Verifier(Run run, long steps) {
     this.run = run;
     this.order = new Order(run);
-    this.steps = Math.min(steps, Long.MAX_VALUE / MARGIN);
+    this.steps = Math.min(steps, Long.MAX_VALUE / REPLAY_FACTOR);
   }
 
   /** Whether a verdict with this status carries a proof, where proofs are asked for. */
@@ -66,7 +68,7 @@ public final class Verifier {
 
   /** Checks an outcome that is about to be published. The query must fit the run. */
   public Certificate certify(Query query, Outcome outcome, Proof proof) {
-    long allowed = outcome instanceof Outcome.Avoidable ? steps * MARGIN : steps;
+    long allowed = outcome instanceof Outcome.Avoidable ? steps * REPLAY_FACTOR : steps;
     Finding finding = new Examination(run, order, query, proof, allowed).of(outcome);
     return finding.isOpen() && needsProof(query, outcome.status())
         ? new Certificate(
@@ -122,9 +124,12 @@ public final class Verifier {
     if (proof.gap() != null && !proof.gap().claim().equals(Claims.digest(run, query))) {
       return Finding.refused("its proof was made for another query or another run");
     }
-    boolean promised =
-        outcome instanceof Outcome.Avoidable it ? it.schedule().isPresent() : given.isPresent();
-    long allowed = !promised ? steps / UNAIDED_SHARE : proof.gap() == null ? steps * MARGIN : steps;
+    long allowed = steps / UNAIDED_SHARE;
+    if (outcome instanceof Outcome.Avoidable it && it.schedule().isPresent()) {
+      allowed = steps * REPLAY_FACTOR;
+    } else if (given.isPresent()) {
+      allowed = proof.gap() == null ? steps * MARGIN : steps;
+    }
     Finding finding = new Examination(run, order, query, proof, allowed).of(outcome);
     if (!finding.isOpen() || given.isEmpty() || !needsProof(query, outcome.status())) {
       return finding;
