@@ -57,9 +57,12 @@ final class Session extends ZooKeeper {
       return servers.next(0);
     }
 
+    /**
+     * An attempt gets the session's time divided by this. A fifth is short for a busy handshake.
+     */
     @Override
     public int size() {
-      return servers.size();
+      return Math.min(3, servers.size());
     }
 
     @Override
