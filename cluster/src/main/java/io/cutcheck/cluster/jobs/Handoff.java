@@ -73,9 +73,9 @@ public final class Handoff {
     }
   }
 
-  /** The extra copy is not free, so a small difference is left alone. */
+  /** The extra copy costs a twentieth of a run, and is only needed to keep a peer from idling. */
   static boolean isWorthIt(long backlog, long peersBacklog) {
-    return peersBacklog < backlog * 0.75;
+    return peersBacklog < backlog / 2;
   }
 
   private List<Bid> bids() throws InterruptedException {

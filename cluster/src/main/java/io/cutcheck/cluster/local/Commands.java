@@ -71,6 +71,10 @@ record Commands(Plan plan, int keepers, int keeperPort) {
         environment("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "JAVA_OPTS", "CUTCHECK_JAVA_OPTS");
     if (!theirs.contains("-Xmx") && !theirs.contains("RAMPercentage")) {
       command.add("-Xmx" + heapMib(cores) + "m");
+      if (cores == 1) {
+        // The serial collector takes half the time if a whole run can be born and die young.
+        command.addAll(List.of("-Xms" + heapMib(cores) + "m", "-XX:NewRatio=1"));
+      }
     }
     Stream.of(environment("JAVA_OPTS", "CUTCHECK_JAVA_OPTS").split("\\s+"))
         .filter(option -> !option.isEmpty())
