@@ -1,5 +1,6 @@
 """Attacks on the secured cluster, while the clients go on. Each yields its name, whether it was repelled, and what it saw."""
 import contextlib
+import functools
 import gzip
 import json
 import re
@@ -9,6 +10,7 @@ import struct
 import subprocess
 import tarfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from api import Door
@@ -46,10 +48,10 @@ class Target:
         self.send("PUT", "/v1/runs/target", member("a.jsonl", LOG) + END)
 
     def send(self, method, path, body=None):
-        """An attack that is put off with 503 has not been tried yet."""
+        """An attack that is put off with 503 has not been tried yet. A refusal may be lost when the node hangs up on the body."""
         for _ in range(30):
             status, _, content = self.lab.door.send(self.machine.url, method, path, body, timeout=120)
-            if status != 503:
+            if status != 503 and not (status == 0 and b"Timeout" not in content):
                 break
             time.sleep(1)
         return status, content
@@ -76,7 +78,8 @@ def strangers(target, _):
     for machine in {target.machine, target.lab.leader(), target.lab.machines[-1]}:
         for port in machine.ports():
             for who, tls in ("without TLS", None), ("with no certificate", anonymous), ("with another cluster's", forged):
-                heard = [answer for greeting in GREETINGS if (answer := _heard(machine.address, port, tls, greeting))]
+                with ThreadPoolExecutor(len(GREETINGS)) as pool:
+                    heard = list(filter(None, pool.map(functools.partial(_heard, machine.address, port, tls), GREETINGS)))
                 refused = all(port == HTTP_PORT and answer[:10] in (b"HTTP/1.1 4", b"HTTP/1.0 4", b"HTTP/1.1 5") for answer in heard)
                 yield f"a stranger {who} on port {port}", refused, heard
 
@@ -198,7 +201,7 @@ def slow_clients(target, smaller):
         for start in [head, head + "Content-Length: 1000000\r\n\r\nabc"] * (200 // smaller):
             held.enter_context(door.tls.wrap_socket(socket.create_connection(address))).sendall(start.encode())
         status, body = target.send("PUT", "/v1/runs/slow", member("a.jsonl", LOG) + END)
-        yield "an upload among slow clients", status == 201, (status, body)
+        yield "an upload among slow clients", status in (200, 201), (status, body)
         status, body = target.send("POST", "/v1/runs/slow/queries?wait=60", '{"query":"possibly any(p.x == 1 for p in procs)"}')
         yield "a query among slow clients", status == 200 and json.loads(body)["status"] == "held", (status, body)
 

@@ -19,11 +19,19 @@ SHORT = "kill partition_leader power_loss_of_all old_disk flipped_bits".split()
 LAID_OVER = "kill pause slow_disk clock_jump partition one_way_partition".split()
 ON_ONE_MACHINE = LAID_OVER + "power_loss full_disk failing_fsync empty_disk flipped_bits truncated_files".split()
 ON_THE_CLUSTER = """kill_leader kill_two kill_all pause_leader partition_leader bridged_leader power_loss_of_all machine_gone
-old_disk failing_fsync_of_most rolling_restart""".split() + ["crash_point"] * 4
-KINDS = ON_ONE_MACHINE + ON_THE_CLUSTER
+old_disk failing_fsync_of_most rolling_restart power_loss_in_recovery bad_disk_after_outage interrupted_catch_up""".split()
+KINDS = ON_ONE_MACHINE + ON_THE_CLUSTER + ["crash_point"] * 4
+HARM_A_DISK = "empty_disk old_disk flipped_bits truncated_files bad_disk_after_outage interrupted_catch_up".split()
 
 LEASE_SECONDS = 6
 DAY = 86400
+
+
+def _stop_at_once(machines):
+    for machine in machines:
+        machine.pause()
+    for machine in machines:
+        machine.stop()
 
 
 class Faults:
@@ -46,7 +54,7 @@ class Faults:
                 if other:
                     other.result()
                 self.lab.await_ready()
-                if kind in ("empty_disk", "old_disk", "flipped_bits", "truncated_files"):
+                if kind in HARM_A_DISK:
                     self.restore("after a disk came back empty, old or damaged")
                 time.sleep(plan.uniform(0.5, 2))
 
@@ -90,9 +98,7 @@ class Faults:
         self._kill_together(self.lab.machines)
 
     def _kill_together(self, machines):
-        for act in "pause", "stop":
-            for machine in machines:
-                getattr(machine, act)()
+        _stop_at_once(machines)
         with self._noting("outage", why="most keepers were dead"):
             self._last(1, 8)
         for machine in machines:
@@ -111,6 +117,10 @@ class Faults:
         for machine in deaf:
             machine.deafen([other.address for other in unheard])
 
+    def _isolate(self, *machines):
+        self._cut(machines, self.lab.others(*machines))
+        self._cut(self.lab.others(*machines), machines)
+
     def _mend(self):
         for machine in self.lab.machines:
             machine.hear_all()
@@ -118,8 +128,7 @@ class Faults:
     def partition(self, machine):
         """Clients still reach both sides."""
         with self._down(machine, "cut off"):
-            self._cut([machine], self.lab.others(machine))
-            self._cut(self.lab.others(machine), [machine])
+            self._isolate(machine)
             self._last()
         self._mend()
 
@@ -130,10 +139,7 @@ class Faults:
 
     def partition_leader(self, _):
         """The leader keeps the nodes that are no keepers, and so most of the machines, on its side."""
-        leader = self.lab.leader()
-        followers = [keeper for keeper in self.lab.keepers() if keeper is not leader]
-        self._cut(followers, self.lab.others(*followers))
-        self._cut(self.lab.others(*followers), followers)
+        self._isolate(*set(self.lab.keepers()) - {self.lab.leader()})
         self._last()
         self._mend()
 
@@ -164,6 +170,13 @@ class Faults:
                 machine.plug(True)
                 machine.start()
 
+    def power_loss_in_recovery(self, _):
+        """What a node finds on its disk after a kill may not have been synced yet."""
+        self.kill_all(None)
+        for _ in range(2):
+            self._last(1, 6)
+            self.power_loss_of_all(None)
+
     def machine_gone(self, machine):
         """A cluster of three has no room for a third copy until the new machine is there."""
         with self._down(machine, "gone"):
@@ -187,8 +200,7 @@ class Faults:
         stale, lagging, current = self.dice.sample(self.lab.keepers(), 3)
         if not (stale.home / "old").exists() or self.dice.random() < 0.5:
             stale.copy_disk()
-        self._cut([lagging], self.lab.others(lagging))
-        self._cut(self.lab.others(lagging), [lagging])
+        self._isolate(lagging)
         self._last()
         current.pause()
         stale.stop()
@@ -197,6 +209,29 @@ class Faults:
         stale.start()
         self._last()
         current.resume()
+
+    def bad_disk_after_outage(self, _):
+        """All stop while one keeper lags, and another comes back with less than it had: no running node can tell."""
+        bad, lagging = self.dice.sample(self.lab.keepers(), 2)
+        bad.copy_disk()
+        self._isolate(lagging)
+        self._last()
+        _stop_at_once(self.lab.machines)
+        old = self.dice.random() < 0.5
+        bad.replace_disk(with_old_copy=old)
+        self._mend()
+        for machine in [bad, lagging, *self.lab.others(bad, lagging)]:
+            machine.start()
+            self._last(0, 3)
+        return f"{bad.name} is {'old' if old else 'empty'}"
+
+    def interrupted_catch_up(self, machine):
+        self.empty_disk(machine)
+        for _ in range(3):
+            self._last(1, 5)
+            machine.lose_power()
+            machine.plug(True)
+            machine.start()
 
     def flipped_bits(self, machine):
         def flip(file, size):
