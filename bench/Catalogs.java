@@ -36,11 +36,12 @@ import java.util.stream.IntStream;
 
 /**
  * The catalog at the size of the largest cluster, on one Linux machine. The keepers are real
- * processes, each held to one core and the heap of a 4 GiB machine. The nodes are real sessions with
- * the real records and watches, all in this process, and neither store nor check anything.
+ * processes, each held to one core and the heap of a 4 GiB machine. The nodes are real sessions
+ * with the real records and watches, all in this process, and neither store nor check anything.
  *
  * <p>{@code java -Xmx8g -cp cli/target/cutcheck.jar [-Dnodes=1000] [-Druns=280000] [-Dkeepers=5]
- * [-Drates=70,300] [-Dtls=true] [-DfirstCore=0] [-DkeeperJvm=FLAGS] bench/Catalogs.java EMPTY_FOLDER}
+ * [-Drates=70,300] [-Dtls=true] [-DfirstCore=0] [-DkeeperJvm=FLAGS] bench/Catalogs.java
+ * EMPTY_FOLDER}
  */
 final class Catalogs {
   private static final int NODES = Integer.getInteger("nodes", 1000);
@@ -75,7 +76,9 @@ final class Catalogs {
     Runtime.getRuntime().halt(0); // The keepers end with their standard input.
   }
 
-  /** Answers each line of input with: whether it is ready, whether it leads, and its collections. */
+  /**
+   * Answers each line of input with: whether it is ready, whether it leads, and its collections.
+   */
   private static void beKeeper(List<String> arguments) throws Exception {
     var flags = CoordinationFlags.parse(arguments.stream().skip(1).toArray(String[]::new));
     Coordination node = Coordination.start(flags.resolve(Path.of(arguments.getFirst()), 1));
@@ -116,7 +119,9 @@ final class Catalogs {
     phase("all keepers killed", this::restartAll);
   }
 
-  /** Prints what a step says, its time, the busiest keeper's CPU, and how many sessions it broke. */
+  /**
+   * Prints what a step says, its time, the busiest keeper's CPU, and how many sessions it broke.
+   */
   private void phase(String name, Callable<String> step) throws Exception {
     List<Long> sessions = nodes.stream().map(node -> node.self().incarnation()).toList();
     List<Process> processes = List.of(keepers);
@@ -131,7 +136,8 @@ final class Catalogs {
             .orElseThrow();
     long lost =
         IntStream.range(0, sessions.size())
-            .filter(n -> !nodes.get(n).ready() || nodes.get(n).self().incarnation() != sessions.get(n))
+            .filter(
+                n -> !nodes.get(n).ready() || nodes.get(n).self().incarnation() != sessions.get(n))
             .count();
     System.out.printf(
         "%-32s %5.1f s, keeper at %3.0f%%, %d sessions lost. %s%n",
@@ -145,7 +151,8 @@ final class Catalogs {
       List<Change> changes = new ArrayList<>();
       for (RunEntry run : catalog.runs().readAll(names)) {
         CheckId check = new CheckId(run.name(), "nightly");
-        changes.add(catalog.change(run).put(record("night-" + from / NIGHT)).add(check, finished()));
+        changes.add(
+            catalog.change(run).put(record("night-" + from / NIGHT)).add(check, finished()));
       }
       Change.commitTogether(changes);
     }
@@ -155,11 +162,17 @@ final class Catalogs {
 
   private String startNodes() throws Exception {
     try (ExecutorService starters = Executors.newFixedThreadPool(8)) {
-      for (var node : starters.invokeAll(IntStream.range(0, NODES).<Callable<Coordination>>mapToObj(n -> () -> join(nodeName(n))).toList())) {
+      for (var node :
+          starters.invokeAll(
+              IntStream.range(0, NODES)
+                  .<Callable<Coordination>>mapToObj(n -> () -> join(nodeName(n)))
+                  .toList())) {
         nodes.add(node.get());
       }
     }
-    await(() -> nodes.stream().allMatch(n -> n.ready() && n.members().list().size() > NODES + KEEPERS));
+    await(
+        () ->
+            nodes.stream().allMatch(n -> n.ready() && n.members().list().size() > NODES + KEEPERS));
     for (Coordination node : nodes) {
       Catalog catalog = new Catalog(node.curator());
       catalog.queues().open(node.self().id());
@@ -184,7 +197,8 @@ final class Catalogs {
       }
     }
     List<Double> sorted = waits.stream().sorted().toList();
-    String summary = "summary of a night " + summaries.stream().map("%.1f"::formatted).toList() + " s";
+    String summary =
+        "summary of a night " + summaries.stream().map("%.1f"::formatted).toList() + " s";
     return sorted.isEmpty()
         ? summary
         : "%d of %d runs; their calls take %.3f s, slowest 1%% %.2f s; %s"
@@ -196,7 +210,9 @@ final class Catalogs {
                 summary);
   }
 
-  /** What one run asks of the catalog: upload, start of its check, verdicts, and the client's read. */
+  /**
+   * What one run asks of the catalog: upload, start of its check, verdicts, and the client's read.
+   */
   private boolean oneRun() throws Exception {
     int node = ThreadLocalRandom.current().nextInt(NODES);
     Catalog catalog = catalogs.get(node);
@@ -207,7 +223,8 @@ final class Catalogs {
     for (RunEntry run; !(run = catalog.runs().read(id.run())).exists(); ) {
       catalog.change(run).put(record("tonight")).add(id, CheckRecord.pending(null, claim)).commit();
     }
-    for (CheckRecord next : List.of(CheckRecord.pending(null, claim.withStrikes(1, null)), finished())) {
+    for (CheckRecord next :
+        List.of(CheckRecord.pending(null, claim.withStrikes(1, null)), finished())) {
       RunEntry run = catalog.runs().read(id.run());
       CheckEntry check = catalog.checks().read(id).orElseThrow();
       catalog.change(run).update(check, next).commit();
@@ -237,8 +254,12 @@ final class Catalogs {
       long before = System.nanoTime();
       Catalog catalog = anyCatalog();
       catalog.catchUp();
-      List<CheckId> checks = catalog.batches().runs("night-0").stream().map(run -> new CheckId(run, "nightly")).toList();
-      if (catalog.checks().readAll(checks).stream().flatMap(Optional::stream).count() == Math.min(RUNS, NIGHT)) {
+      List<CheckId> checks =
+          catalog.batches().runs("night-0").stream()
+              .map(run -> new CheckId(run, "nightly"))
+              .toList();
+      if (catalog.checks().readAll(checks).stream().flatMap(Optional::stream).count()
+          == Math.min(RUNS, NIGHT)) {
         seconds.add(secondsSince(before));
       }
       Thread.sleep(Duration.ofSeconds(5));
@@ -257,7 +278,13 @@ final class Catalogs {
   private String killAndAwaitDeparture(int keeper) throws InterruptedException {
     long start = System.nanoTime();
     keepers[keeper].destroyForcibly().waitFor();
-    await(() -> nodes.stream().allMatch(n -> n.members().list().stream().noneMatch(m -> m.id().equals("keeper-" + keeper))));
+    await(
+        () ->
+            nodes.stream()
+                .allMatch(
+                    n ->
+                        n.members().list().stream()
+                            .noneMatch(m -> m.id().equals("keeper-" + keeper))));
     return "all know after %.1f s".formatted(secondsSince(start));
   }
 
@@ -279,10 +306,16 @@ final class Catalogs {
   }
 
   private void startKeeper(int index) {
-    List<String> command = new ArrayList<>(List.of("taskset", "-c", "" + (Integer.getInteger("firstCore", 0) + index)));
+    List<String> command =
+        new ArrayList<>(
+            List.of("taskset", "-c", "" + (Integer.getInteger("firstCore", 0) + index)));
     command.addAll(List.of(ProcessHandle.current().info().command().orElseThrow(), "-Xmx2800m"));
     command.addAll(List.of(System.getProperty("keeperJvm", "-XX:-UsePerfData").split(" ")));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), System.getProperty("jdk.launcher.sourcefile")));
+    command.addAll(
+        List.of(
+            "-cp",
+            System.getProperty("java.class.path"),
+            System.getProperty("jdk.launcher.sourcefile")));
     command.add(folder.resolve("keeper-" + index).toString());
     command.addAll(flags("--id=keeper-" + index, "--keeper-port=" + (port + 4 * index)));
     try {
@@ -300,7 +333,10 @@ final class Catalogs {
 
   private List<String> flags(String... own) {
     List<String> flags = new ArrayList<>(List.of(own));
-    flags.add(IntStream.range(0, KEEPERS).mapToObj(k -> "127.0.0.1:" + (port + 4 * k)).collect(Collectors.joining(",", "--keepers=", "")));
+    flags.add(
+        IntStream.range(0, KEEPERS)
+            .mapToObj(k -> "127.0.0.1:" + (port + 4 * k))
+            .collect(Collectors.joining(",", "--keepers=", "")));
     if (Boolean.getBoolean("tls")) {
       flags.add("--credentials=" + folder.resolve("credentials"));
     }
@@ -333,7 +369,17 @@ final class Catalogs {
   private static RunRecord record(String batch) {
     var random = ThreadLocalRandom.current();
     List<String> holders = random.ints(3, 0, NODES).mapToObj(Catalogs::nodeName).toList();
-    return new RunRecord(blob(), holders, List.of(batch), 512, 2_000_000, 1L << 28, true, "" + Instant.now(), 1L << 30, random.nextLong());
+    return new RunRecord(
+        blob(),
+        holders,
+        List.of(batch),
+        512,
+        2_000_000,
+        1L << 28,
+        true,
+        "" + Instant.now(),
+        1L << 30,
+        random.nextLong());
   }
 
   private static CheckRecord finished() {
@@ -341,7 +387,8 @@ final class Catalogs {
   }
 
   private static Blob blob() {
-    return new Blob("%016x".formatted(ThreadLocalRandom.current().nextLong()).repeat(4), 27_000_000);
+    return new Blob(
+        "%016x".formatted(ThreadLocalRandom.current().nextLong()).repeat(4), 27_000_000);
   }
 
   private static String runName(int index) {

@@ -85,4 +85,10 @@ returned. Such a node is now ready only once it follows the leader.
 The audit found a worse one (`--seed 1 --kinds power_loss_of_all`). Power was cut on all machines seven seconds after
 their first boot. ZooKeeper had not synced the empty first snapshot, refuses logs without one, and so no keeper had a
 sound disk. I had taken "the log is synced" for "the disk is", and `kill -9`, which keeps the page cache, can't show the
-difference. Now every snapshot is synced, and so is the whole folder before it is read. `SyncTest` is the regression test.
+difference. Now every snapshot is synced, and so is the whole folder before the keeper votes. `SyncTest` is the regression test.
+
+The audit's logs showed two more things. After a failed `fsync`, a keeper re-read its log from the page cache, carried
+on, and had a hole on disk that only its next power cut revealed (it was found, and mended from the others). The newest
+logs are now written again at each start. And ZooKeeper logs "First digest mismatch" when a follower is sent a snapshot
+under load. That snapshot already has some of the transactions that follow it, so the digests differ for a moment; the
+same keepers later replayed their logs with no mismatch. It is a false alarm.

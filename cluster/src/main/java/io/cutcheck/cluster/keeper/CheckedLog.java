@@ -5,17 +5,25 @@ import static org.apache.zookeeper.server.util.ZxidUtils.getEpochFromZxid;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.jute.Record;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.txn.TxnHeader;
 
 /**
@@ -46,17 +54,27 @@ final class CheckedLog extends FileTxnSnapLog {
   @Override
   public long restore(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener)
       throws IOException {
-    // Across epochs zxids can't show a hole, but the digest in the first transaction does.
+    // Across epochs zxids can't show a hole, but the digest in the first transaction does. A
+    // snapshot that the leader sent while it worked also differs, but only for a while.
+    TreeSet<Long> mismatches = new TreeSet<>();
+    AtomicBoolean restoring = new AtomicBoolean(true);
     tree.addDigestWatcher(
-        mismatch -> {
-          if (getCounterFromZxid(mismatch) == 1) {
-            holeBefore = mismatch;
+        zxid -> {
+          if (restoring.get()) {
+            mismatches.add(zxid);
           }
         });
     return replay(
         () -> {
-          syncEverything();
-          return super.restore(tree, sessions, listener);
+          long reached = super.restore(tree, sessions, listener);
+          restoring.set(false);
+          if (mismatches.contains(reached)) {
+            mismatches.stream()
+                .filter(zxid -> getCounterFromZxid(zxid) == 1)
+                .findFirst()
+                .ifPresent(zxid -> holeBefore = zxid);
+          }
+          return reached;
         });
   }
 
@@ -159,9 +177,24 @@ final class CheckedLog extends FileTxnSnapLog {
     return super.truncateLog(zxid);
   }
 
-  /** What a killed process wrote, or a truncation removed, may so far be only in the page cache. */
-  private void syncEverything() throws IOException {
+  /**
+   * What a killed process wrote, or a truncation removed, may so far be only in the page cache. And
+   * after a failed sync the kernel shows pages that it will never write, so the newest logs are
+   * written over with their own bytes.
+   */
+  void syncEverything() throws IOException {
     Path files = getSnapDir().toPath().toAbsolutePath();
+    List<File> logs =
+        Util.sortDataDir(
+            FileTxnLog.getLogFiles(files.toFile().listFiles(), 0),
+            FileTxnLog.LOG_FILE_PREFIX,
+            false);
+    for (File log : logs.subList(0, Math.min(2, logs.size()))) {
+      try (InputStream in = Files.newInputStream(log.toPath());
+          OutputStream out = Files.newOutputStream(log.toPath(), StandardOpenOption.WRITE)) {
+        in.transferTo(out);
+      }
+    }
     try (Stream<Path> listing = Files.list(files)) {
       for (Path file : listing.toList()) {
         Seal.sync(file);

@@ -75,8 +75,9 @@ final class Disk implements AutoCloseable {
     seal = read;
   }
 
-  /** Writes what ZooKeeper reads when it starts, and so proves that the disk takes writes. */
+  /** Makes durable what was read, and writes what ZooKeeper reads. A failure here is no damage. */
   void prepare(Comparison comparison) throws IOException {
+    log.syncEverything();
     Ensemble ensemble = comparison.ensemble();
     reseal(
         old ->
@@ -159,7 +160,9 @@ final class Disk implements AutoCloseable {
     @Override
     public boolean truncateLog(long zxid) throws IOException {
       reseal(old -> old.inEpoch(old.currentEpoch(), Math.min(old.epochZxid(), zxid)));
-      return super.truncateLog(zxid);
+      boolean truncated = super.truncateLog(zxid);
+      log.syncEverything();
+      return truncated;
     }
   }
 }

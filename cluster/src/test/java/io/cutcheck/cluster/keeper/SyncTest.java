@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
@@ -33,7 +34,6 @@ class SyncTest {
         .contains(folder, scratch);
 
     try (Disk disk = Disk.open(folder, ALONE)) {
-      disk.reseal(seal -> seal);
       ZKDatabase database = disk.database();
       TxnHeader header = new TxnHeader(7, 0, 1, 0, OpCode.createSession);
       database.append(new Request(7, 0, OpCode.createSession, header, new CreateSessionTxn(1), 1));
@@ -54,7 +54,11 @@ class SyncTest {
   }
 
   private static Void reopen(Path folder) throws Exception {
-    Disk.open(folder, ALONE).close();
+    try (Disk disk = Disk.open(folder, ALONE)) {
+      disk.prepare(
+          new Comparison(
+              new KeeperAddress("k", 1), disk.standing(Standing.Phase.WAITING), Map.of()));
+    }
     return null;
   }
 
