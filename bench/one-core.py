@@ -7,7 +7,7 @@ Each run is a folder of .zst logs; the first one's suite.toml is asked of all. T
 turns. Every timed answer must equal one that the independent checker has confirmed from the raw logs.
 JVM options to compare go in CUTCHECK_JAVA_OPTS.
 """
-import argparse, json, os, pathlib, statistics, subprocess, sys, tempfile, time
+import argparse, os, pathlib, re, statistics, subprocess, sys, tempfile, time
 
 
 def timed(command, core):
@@ -24,7 +24,8 @@ def timed(command, core):
 
 
 def statuses(reports):
-    return [[v["status"] for v in json.loads(line)["verdicts"]] for line in reports.splitlines()]
+    """Not parsed: proofs would swell this process, and a child's peak memory starts from its parent's."""
+    return re.findall(rb'"status":"(\w+)"', reports)
 
 
 def confirmed(launcher, runs, suite):
