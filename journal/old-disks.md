@@ -92,3 +92,8 @@ on, and had a hole on disk that only its next power cut revealed (it was found, 
 logs are now written again at each start. And ZooKeeper logs "First digest mismatch" when a follower is sent a snapshot
 under load. That snapshot already has some of the transactions that follow it, so the digests differ for a moment; the
 same keepers later replayed their logs with no mismatch. It is a false alarm.
+
+My first fix of the power cut synced the folder while reading it. So an `fsync` that failed for five seconds on all
+keepers made each call its sound disk damaged (audit seed 11). Syncing now comes after the verdict on the disk, and a
+failure there is only retried (`SyncTest.aSoundFolderIsJudgedWithoutSyncingIt`). A failure to *read* still counts as
+damage; if that strikes every keeper and then passes, they need a restart.

@@ -53,6 +53,21 @@ class SyncTest {
     }
   }
 
+  /**
+   * Any failure to open a disk counts as damage, so a sync that fails for a while must not be one.
+   */
+  @Test
+  void aSoundFolderIsJudgedWithoutSyncingIt() throws Exception {
+    Path folder = scratch.resolve("keeper");
+    reopen(folder);
+    Callable<?> judge =
+        () -> {
+          Disk.open(folder, ALONE).close();
+          return null;
+        };
+    assertThat(syncedBy(judge)).noneMatch(file -> file.startsWith(folder));
+  }
+
   private static Void reopen(Path folder) throws Exception {
     try (Disk disk = Disk.open(folder, ALONE)) {
       disk.prepare(
