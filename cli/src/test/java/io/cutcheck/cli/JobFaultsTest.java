@@ -10,7 +10,11 @@ import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -144,6 +148,45 @@ class JobFaultsTest {
       assertThat(isRunning(verdict)).isTrue();
       assertThat(verdict.get("progress").asText()).startsWith("set aside after 5 failed attempts");
       run.assertIntact(api);
+    }
+  }
+
+  @Test
+  void aBusyNodePassesUploadsOn() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 3, "--cores", "1");
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Sample run = Sample.of(folder, "run", Recipe.of(1, 16, 300_000));
+      Api hot = cluster.api(0);
+      run.putSuite(hot);
+      List<String> names = IntStream.range(0, 12).mapToObj(i -> "/v1/runs/copy-" + i).toList();
+      var uploads =
+          names.stream().map(n -> threads.submit(() -> hot.put(n + "?suite=run", run.bytes())));
+      for (Future<Api.Answer> upload : uploads.toList()) {
+        upload.get().is(201);
+      }
+      assertThat(hot.get("/metrics").text()).contains("cutcheck_uploads_passed_on_total");
+      JsonNode expected = run.localReport().get("verdicts");
+      for (String name : names) {
+        JsonNode report = hot.get(name + "/checks/run?wait=100").is(200).json();
+        assertThat(Sample.withoutStats(report).get("verdicts")).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void overloadIsRefusedAndNotQueuedWithoutEnd() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1, "--cores", "1")) {
+      Api api = cluster.api(0);
+      api.put("/v1/runs/hard", endless("hard").bytes()).is(201);
+      String body =
+          "{\"query\": \"possibly sum(p.x for p in procs) % 101 == 16\", \"budget\":"
+              + " 10000000000000";
+      for (int i = 100; i < 100 + 256; i++) {
+        api.post("/v1/runs/hard/queries", body + i + "}").is(200);
+      }
+      assertThat(api.post("/v1/runs/hard/queries", body + "999}").is(503).header("Retry-After"))
+          .isNotNull();
+      api.post("/v1/runs/hard/queries", body + "100}").is(200);
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -104,13 +105,13 @@ final class Job {
 
   private synchronized void end(Verdict verdict, Throwable problem) {
     // An interrupt that we did not send means that the node is stopping.
-    cancelled |= Thread.interrupted() && !interrupted;
+    cancelled |= (Thread.interrupted() || problem instanceof CancellationException) && !interrupted;
     if (verdict != null) {
       verdicts.set(current, verdict);
       news = true;
     } else if (interrupted) {
       deferred = true;
-    } else {
+    } else if (!cancelled) {
       fail(suite.questions().get(current).name(), problem);
     }
     interrupted = false;

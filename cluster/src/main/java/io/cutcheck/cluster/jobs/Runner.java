@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Starts the jobs in this node's queue, each when the gate has room for it. */
 final class Runner {
@@ -83,20 +84,14 @@ final class Runner {
   /** Runs a reserved job on the trace that its upload has just read. Takes over the ticket. */
   void adopt(CheckId id, RunEntry run, Suite suite, Trace trace, Gate.Ticket ticket) {
     var job = new Job(id, run, suite, ticket, Priority.ACKNOWLEDGED);
-    Trace[] once = {trace};
+    var once = new AtomicReference<>(trace);
     chores.once(
         "job",
         () -> {
           ticket.awaitCore(Priority.ACKNOWLEDGED);
           // The memory is given back before the report is stored, so nothing may keep the trace.
-          finish(job, _ -> take(once));
+          finish(job, _ -> once.getAndSet(null));
         });
-  }
-
-  private static Trace take(Trace[] once) {
-    Trace trace = once[0];
-    once[0] = null;
-    return trace;
   }
 
   private void offer(Queued queued) {

@@ -43,12 +43,18 @@ final class Validator {
         return read(source, memory, Loader.cost(estimate));
       } catch (RejectedRun e) {
         // It may only have beaten the estimate. The verdict on it is the full limit's to give.
-        if (e.problems().stream().noneMatch(p -> p.code() == Problem.Code.TOO_LARGE)) {
+        if (e.problems().stream().noneMatch(this::mayBeForMemory)) {
           throw e;
         }
       }
     }
     return read(source, limits.memoryBytes(), Loader.cost(estimate));
+  }
+
+  /** A bomb takes seconds to reach the limit on bytes, and need not do so twice. */
+  private boolean mayBeForMemory(Problem problem) {
+    return problem.code() == Problem.Code.TOO_LARGE
+        && !problem.message().contains("decompressed bytes");
   }
 
   private Valid read(RunSource source, long memory, long cost)
