@@ -7,9 +7,12 @@ import io.cutcheck.generate.Recipe;
 import io.cutcheck.testkit.Eventually;
 import io.cutcheck.testkit.Machine;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -188,6 +191,37 @@ class JobFaultsTest {
           .isNotNull();
       api.post("/v1/runs/hard/queries", body + "100}").is(200);
     }
+  }
+
+  @Test
+  void aNodeThatIsStoppedInMidUploadDoesNotBlameTheClient() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      try (Socket quitter = startUpload(cluster, "short")) {
+        quitter.shutdownOutput();
+        assertThat(new String(quitter.getInputStream().readAllBytes())).startsWith("HTTP/1.1 400");
+      }
+      var uploads = new ArrayList<Socket>();
+      for (int i = 0; i < 50; i++) {
+        uploads.add(startUpload(cluster, "run-" + i));
+      }
+      Path scratch = cluster.node(0).data().resolve("tmp");
+      Eventually.holds(
+          "the uploads", () -> scratch.toFile().list((_, f) -> f.startsWith("spool")).length == 50);
+      cluster.node(0).stop();
+      for (Socket upload : uploads) {
+        try (upload) {
+          assertThat(new String(upload.getInputStream().readAllBytes()))
+              .matches("(?s)|HTTP/1.1 503.*");
+        }
+      }
+    }
+  }
+
+  private static Socket startUpload(TestCluster cluster, String run) throws IOException {
+    var socket = new Socket(cluster.url(0).getHost(), cluster.url(0).getPort());
+    String start = "PUT /v1/runs/" + run + " HTTP/1.1\r\nHost: x\r\nContent-Length: 999\r\n\r\nabc";
+    socket.getOutputStream().write(start.getBytes(StandardCharsets.UTF_8));
+    return socket;
   }
 
   private Sample endless(String name) throws IOException {

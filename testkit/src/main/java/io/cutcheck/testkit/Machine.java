@@ -74,6 +74,12 @@ public final class Machine implements AutoCloseable {
     }
   }
 
+  /** As a plain kill, which lets it shut down. Returns when the process is gone. */
+  public void stop() {
+    process.destroy();
+    Eventually.holds("the end of " + process, () -> !process.isAlive());
+  }
+
   public void pause() throws IOException, InterruptedException {
     signal("STOP");
   }

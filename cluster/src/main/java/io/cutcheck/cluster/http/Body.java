@@ -3,23 +3,28 @@ package io.cutcheck.cluster.http;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Server;
 
 /**
  * A request's body. A client that crawls is cut off, and a client's failure is a {@link Problem},
- * so that it is never taken for a failure of this node's disk.
+ * so that it is never taken for a failure of this node's disk. A stall may as well be this node's
+ * doing, by being paused or stopped, so its answer is one that clients retry.
  */
 final class Body extends InputStream {
   private static final Duration GRACE = Duration.ofSeconds(60);
   private static final long LEAST_BYTES_A_SECOND = 8 << 10;
 
   private final InputStream in;
+  private final Server server;
   private long startedAtNanos;
   private long count;
   private boolean started;
 
   Body(Request request) {
     in = Request.asInputStream(request);
+    server = request.getConnectionMetaData().getConnector().getServer();
   }
 
   boolean started() {
@@ -40,14 +45,15 @@ final class Body extends InputStream {
     }
     Duration allowed = GRACE.plusSeconds(count / LEAST_BYTES_A_SECOND);
     if (System.nanoTime() - startedAtNanos > allowed.toNanos()) {
-      throw new Problem(408, "the body comes too slowly");
+      throw new Problem(503, "the body came too slowly");
     }
     try {
       int read = in.read(buffer, from, length);
       count += Math.max(0, read);
       return read;
     } catch (IOException | RuntimeException e) {
-      throw new Problem(400, "the body broke off after " + count + " bytes");
+      boolean sentWrongly = e instanceof HttpException && server.isRunning();
+      throw new Problem(sentWrongly ? 400 : 503, "the body broke off after " + count + " bytes");
     }
   }
 
