@@ -46,7 +46,7 @@ final class Arrows {
 
   List<Window.Arrow> between(int from, int to) {
     Set<Integer> chosen = new LinkedHashSet<>();
-    focus.messages().stream().filter(this::isInFlight).limit(MOST_IN_FLIGHT).forEach(chosen::add);
+    chosen.addAll(focus.messages().keySet());
     IntPredicate joinsLanes = message -> openEnds(message) == 2;
     flying().filter(joinsLanes).limit(MOST_IN_FLIGHT).forEach(chosen::add);
     int[] shown = open.stream().flatMap(process -> eventsOf(process, from, to)).toArray();
@@ -100,7 +100,7 @@ final class Arrows {
         columns.of(send),
         receive == Messages.LOST ? null : columns.of(receive),
         isInFlight(message),
-        isInFlight(message) && focus.messages().contains(message),
+        isInFlight(message) ? focus.messages().get(message) : null,
         fields(message));
   }
 

@@ -22,6 +22,7 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,7 +41,6 @@ public final class Attachment {
 
   private static final int MOST_RUNS = 20;
   private static final int MOST_NAMES = 20;
-  private static final String NAME = "results";
   private static final ObjectMapper JSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
@@ -51,6 +51,7 @@ public final class Attachment {
   private final Tally tally;
   private final List<Kept> novel = new ArrayList<>();
   private final List<Kept> others = new ArrayList<>();
+  private final Map<String, Integer> names = new HashMap<>();
   private final Set<String> troubles = new HashSet<>();
   private final ObjectNode answers = JSON.createObjectNode();
   private long room = MOST_BYTES;
@@ -63,16 +64,19 @@ public final class Attachment {
 
   /** Without its logs a run gets no diagrams. */
   public void add(RunResult result, Optional<RunSource> logs) {
+    // Two folders may have one name, and a link must not lead to the other's report.
+    int uses = names.merge(result.run(), 1, Integer::sum);
+    String name = uses == 1 ? result.run() : result.run() + " (" + uses + ")";
     switch (result) {
       case Rejection rejection ->
-          tally.addWithout(
-              Digest.Kind.REJECTED, rejection.problems().getFirst().toString(), result.run());
-      case Report report -> {
+          tally.addWithout(Digest.Kind.REJECTED, rejection.problems().getFirst().toString(), name);
+      case Report whole -> {
+        List<Verdict> bare = whole.verdicts().stream().map(Attachment::withoutProof).toList();
+        Report report = whole.withRun(name).withVerdicts(bare);
         tally.add(report);
         List<Kept> kept = novel.size() < MOST_RUNS && isNovel(report) ? novel : others;
         if (kept.size() < MOST_RUNS) {
-          List<Verdict> bare = report.verdicts().stream().map(Attachment::withoutProof).toList();
-          kept.add(new Kept(report.withVerdicts(bare), logs));
+          kept.add(new Kept(report, logs));
         }
       }
     }
@@ -111,18 +115,22 @@ public final class Attachment {
 
   /** Reads again, one at a time, the runs that get diagrams. */
   public String html() throws IOException {
-    answers.putPOJO("digest", tally.digest(NAME, NAME));
+    answers.putPOJO("digest", tally.digest("Results", "suite"));
+    List<Kept> saved = new ArrayList<>();
     for (Kept kept : Stream.concat(novel.stream(), others.stream()).toList()) {
-      if (save("report/" + kept.report().run(), kept.report().toJson())) {
-        draw(kept);
+      if (room > MOST_BYTES / 2 && save("report/" + kept.report().run(), kept.report().toJson())) {
+        saved.add(kept);
       }
+    }
+    for (Kept kept : saved) {
+      draw(kept);
     }
     return Page.standingAlone(JSON.writeValueAsString(answers));
   }
 
   private void draw(Kept kept) throws IOException {
     List<Verdict> verdicts = kept.report().verdicts();
-    if (kept.logs().isEmpty() || verdicts.stream().noneMatch(Verdict::isUnexpected)) {
+    if (room <= 0 || kept.logs().isEmpty() || verdicts.stream().noneMatch(Verdict::isUnexpected)) {
       return;
     }
     try {
@@ -152,9 +160,6 @@ public final class Attachment {
 
   /** The first answer that does not fit is the last one tried. */
   private boolean save(String key, String json) {
-    if (room <= 0 || answers.has(key)) {
-      return false;
-    }
     room -= Page.embedded(json).getBytes(UTF_8).length;
     if (room >= 0) {
       answers.putRawValue(key, new RawValue(json));

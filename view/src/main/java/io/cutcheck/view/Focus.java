@@ -3,13 +3,16 @@ package io.cutcheck.view;
 import io.cutcheck.check.Reason;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Query;
+import io.cutcheck.trace.Field;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -17,9 +20,9 @@ import java.util.stream.IntStream;
 /** What a reader should see first: which processes, which variables and which messages. */
 final class Focus {
   /** A run with no more processes than this folds none. */
-  private static final int MOST_LANES = 10;
+  private static final int FEW_LANES = 6;
 
-  private static final int FEWEST_LANES = 5;
+  private static final int MOST_LANES = 10;
   private static final int MOST_VARIABLES = 3;
 
   private final Trace trace;
@@ -27,7 +30,7 @@ final class Focus {
   private final Set<Integer> named = new LinkedHashSet<>();
   private final Set<Integer> deciding = new LinkedHashSet<>();
   private final Set<Integer> events = new LinkedHashSet<>();
-  private final Set<Integer> messages = new LinkedHashSet<>();
+  private final Map<Integer, String> messages = new LinkedHashMap<>();
 
   Focus(Trace trace, Query query, Optional<Reason> reason) {
     this.trace = trace;
@@ -68,10 +71,26 @@ final class Focus {
     int send = trace.events().event(sender, message.sent().event());
     IntStream.range(trace.messages().firstSent(send), trace.messages().firstSent(send + 1))
         .filter(sent -> trace.messages().destination(sent) == to)
-        .forEach(messages::add);
+        .filter(sent -> !messages.containsKey(sent) && hasFields(sent, message.fields()))
+        .findFirst()
+        .ifPresent(sent -> messages.put(sent, message.fields()));
   }
 
-  /** The query's variables, those that change the most first. */
+  /** Tells apart the messages that one event sends to one process. */
+  private boolean hasFields(int message, String spelled) {
+    String listed = ", " + spelled + ", ";
+    for (Field field : trace.fields().values()) {
+      String name = ", " + field.name() + " = ";
+      if (listed.contains(name)
+          && !listed.contains(
+              name + Reason.spell(trace, field.valueOf(message), field.type()) + ", ")) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The query's variables, with those last that seem only to be set at the start. */
   List<Variable> variables() {
     int processes = trace.events().processCount();
     return variables.stream()
@@ -90,8 +109,8 @@ final class Focus {
     return events;
   }
 
-  /** The messages that the reason names, and any twins sent along with them. */
-  Set<Integer> messages() {
+  /** The messages that the reason names, each with the fields that the query reads. */
+  Map<Integer, String> messages() {
     return messages;
   }
 
@@ -106,7 +125,7 @@ final class Focus {
       }
     }
     int processes = trace.events().processCount();
-    int wanted = processes <= MOST_LANES ? processes : lanes.size() > 1 ? 0 : FEWEST_LANES;
+    int wanted = processes <= FEW_LANES ? processes : lanes.size() > 1 ? 0 : FEW_LANES;
     List<Variable> shown = variables();
     List<Integer> others = new ArrayList<>(IntStream.range(0, processes).boxed().toList());
     others.sort(Comparator.comparingInt(process -> -assignments(shown, process)));

@@ -22,9 +22,9 @@ record Markdown(Digest digest, String site) {
             digest.doubtful(),
             digest.passed(),
             digest.running()));
-    if (!digest.notices().isEmpty()) {
-      text.append("\n## Whole runs\n\n");
-      digest.notices().forEach(group -> text.append(item(group, "")));
+    if (digest.ungrouped() > 0) {
+      text.append(
+          "\nSome verdicts are counted but not yet grouped by reason; ask again for that.\n");
     }
     for (Digest.Row row : digest.queries()) {
       if (!row.groups().isEmpty()) {
@@ -32,6 +32,10 @@ record Markdown(Digest digest, String site) {
         text.append("Expected %s: %s.\n\n".formatted(row.expect(), counts(row)));
         row.groups().forEach(group -> text.append(item(group, "/" + encoded(row.name()))));
       }
+    }
+    if (!digest.notices().isEmpty()) {
+      text.append("\n## Whole runs\n\n");
+      digest.notices().forEach(group -> text.append(item(group, "")));
     }
     List<Digest.Row> quiet = digest.queries().stream().filter(r -> r.groups().isEmpty()).toList();
     if (!quiet.isEmpty()) {

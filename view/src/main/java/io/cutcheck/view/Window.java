@@ -60,14 +60,17 @@ public record Window(
   public record Event(
       int number, int column, long line, String label, String text, Map<String, String> set) {}
 
-  /** A message, between two columns. {@code received} is null if it is lost. */
+  /**
+   * A message, between two columns. {@code received} is null if it is lost. {@code deciding} is
+   * null unless the reason names it, and is then the fields that the query reads.
+   */
   public record Arrow(
       String from,
       String to,
       double sent,
       Double received,
       boolean inFlight,
-      boolean deciding,
+      String deciding,
       String fields) {}
 
   public record Mark(String process, int event, double column, String text) {}

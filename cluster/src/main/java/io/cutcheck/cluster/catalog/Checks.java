@@ -3,9 +3,11 @@ package io.cutcheck.cluster.catalog;
 import io.cutcheck.cluster.catalog.Znodes.Znode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -51,12 +53,14 @@ public final class Checks {
     return readAll(ids).stream().flatMap(Optional::stream).toList();
   }
 
-  /** The suites that an even sample of these runs was asked. */
+  /** The suites that an even sample of these runs was asked, the most asked first. */
   public List<String> suitesOfSome(List<String> runs) throws Unavailable {
     int step = Math.max(1, runs.size() / SAMPLE);
     var sample = IntStream.iterate(0, i -> i < runs.size(), i -> i + step).mapToObj(runs::get);
     List<String> names = znodes.children(sample.map(Layout::run).toList());
-    return names.stream().filter(Names::isValid).distinct().sorted().toList();
+    Map<String, Integer> counts = new TreeMap<>();
+    names.stream().filter(Names::isValid).forEach(name -> counts.merge(name, 1, Integer::sum));
+    return counts.keySet().stream().sorted(Comparator.comparing(counts::get).reversed()).toList();
   }
 
   public int count(String run) throws Unavailable {

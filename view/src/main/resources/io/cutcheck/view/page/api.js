@@ -29,7 +29,9 @@ export async function request(method, url, { body, signal } = {}) {
 export async function load(url, { key, signal } = {}) {
   if (!saved) return (await request('GET', url, { signal })).json();
   if (Object.hasOwn(saved, key)) return saved[key];
-  throw new Error('This saved page does not include that. "cutcheck view" shows all of a run.');
+  const message = 'This saved page has the diagrams and reports of only some failures, to stay small.'
+    + ' "cutcheck view" shows all of a run.';
+  throw Object.assign(new Error(message), { harmless: true });
 }
 
 /**

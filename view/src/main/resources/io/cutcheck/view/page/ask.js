@@ -31,7 +31,7 @@ export function queryBox({ run, batch, whole, query = '', signal }) {
   const answer = html('div.answer', { 'aria-live': 'polite' });
   const field = html('textarea', {
     id: 'query', rows: 1, spellcheck: 'false', 'aria-label': 'Query',
-    placeholder: 'possibly count(p.holds_lease for p in procs) >= 2',
+    placeholder: 'Ask something, as in: possibly count(p.holds_lease for p in procs) >= 2',
   }, query);
   let timer;
   let planning = Promise.resolve();

@@ -47,6 +47,7 @@ function overview(digest, expand) {
   const { runs, failed, passed, running } = digest;
   const troubled = digest.queries.filter((row) => row.groups.length);
   const quiet = digest.queries.filter((row) => !row.groups.length);
+  const fails = (row) => row.groups[0].kind === 'failed';
   const cards = (rows) => rows.map((row) => queryCard(row, digest, expand));
   const target = (run) => link('runs', run, 'checks', digest.suite);
   return [
@@ -57,10 +58,11 @@ function overview(digest, expand) {
       html('progress', { max: runs, value: runs - running, 'aria-label': 'Progress' }),
       `${number(runs - running)} of ${plural(runs, 'run')} finished`),
     (troubled.length > 0 || digest.notices.length > 0) && html('h2', 'Needs attention'),
+    cards(troubled.filter(fails)),
     digest.notices.length > 0 && html(`section.card.tally.${digest.notices[0].kind}`,
       html('h3', 'Whole runs'), html('ul.groups', digest.notices.map((group) =>
         groupRow(group, group.kind === 'unchecked' ? (run) => link('runs', run) : target, expand)))),
-    cards(troubled),
+    cards(troubled.filter((row) => !fails(row))),
     quiet.length > 0 && html('h2', running ? 'No trouble so far' : 'No trouble'),
     html('div.brief', cards(quiet)),
     html('div.heading', html('h2', 'Runs'), !saved && runFinder()),

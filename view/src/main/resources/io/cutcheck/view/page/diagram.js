@@ -1,19 +1,21 @@
 // The diagram's controls. It holds one window, a little wider than the view, and fetches another
 // when the view comes near its edge.
 import { saved } from './api.js';
-import { button, complaint, html, refill } from './dom.js';
-import { GUTTER, picture } from './picture.js';
+import { button, complaint, html, number, refill } from './dom.js';
+import { picture } from './picture.js';
+import { GUTTER } from './space.js';
 import { tooltips } from './tips.js';
 
 const LEAST_ZOOM = 6;
 const MOST_ZOOM = 160;
 const SETTLE_MILLIS = 120;
 
-const LEGENDS = {
-  witness: [['deciding', 'makes it true'], ['flying', 'in flight at the cut'], ['future', 'not yet happened']],
-  schedule: [['current', 'the state at this step of a schedule that avoids it; pan to step through']],
+const legend = ({ kind, in_flight: flying }) => ({
+  witness: [['deciding', 'makes it true'], ['flying', `in flight at the cut (${number(flying)})`],
+    ['lost', 'lost'], ['future', 'not yet happened']],
+  schedule: [['current', 'the state at one step of an avoiding schedule; pan to step through it']],
   run: [['plain', 'the run in causal order; this verdict has no witness to draw']],
-};
+})[kind].map(([look, words]) => html(`span.${look}`, words));
 
 const within = (value, least, most) => Math.max(least, Math.min(most, value));
 
@@ -120,6 +122,10 @@ export async function diagram(source, reason, options, signal) {
     const near = part.marks.map((mark) => Math.abs(mark.column)).filter((far) => far < 30);
     const span = Math.min(Math.max(12, ...near), Math.max(part.at - part.first, part.end - part.at));
     view.zoom = within(view.zoom || (view.width - GUTTER - 200) / (2 * span + 1), LEAST_ZOOM, 110);
+    // With no cut to put in the middle, half a screen of nothing would be a waste.
+    if (part.kind !== 'witness' && !wanted.at && view.at === part.at) {
+      view.at = Math.max(view.at, Math.floor(Math.min(reach() - 1, part.end / 2)));
+    }
     render();
     fetching = fetching.then(() => fetchWindow());
   });
@@ -133,8 +139,8 @@ export async function diagram(source, reason, options, signal) {
   });
   const element = html('section.card.diagram',
     html('div.row.tools',
-      html('span.legend', LEGENDS[part.kind].map(([look, words]) => html(`span.${look}`, words))),
-      !saved && [unfold, names], slider,
+      html('span.legend', legend(part)),
+      !saved && part.processes > 1 && [unfold, names], slider,
       button('−', () => zoomBy(1 / 1.3), { 'aria-label': 'Zoom out' }),
       button('+', () => zoomBy(1.3), { 'aria-label': 'Zoom in' }),
       part.kind === 'witness' && button('To the cut', () => move(0))),

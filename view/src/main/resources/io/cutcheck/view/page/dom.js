@@ -60,7 +60,8 @@ export const pointAt = (text, { position, end }) => [
   text.slice(end),
 ];
 
-export const complaint = (error) => html('p.note.failed', { role: 'alert' }, error.message);
+export const complaint = (error) =>
+  html(`p.note.${error.harmless ? '' : 'failed'}`, { role: 'alert' }, error.message);
 
 /** The clipboard exists only on https and loopback. Elsewhere the reader copies by hand. */
 export function copyButton(label, text) {

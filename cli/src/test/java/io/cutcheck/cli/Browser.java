@@ -1,0 +1,119 @@
+package io.cutcheck.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import io.cutcheck.testkit.Eventually;
+import java.io.File;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** The machine's own Chromium, which can reach nothing but loopback. */
+final class Browser implements AutoCloseable {
+  private final ChromeDriver driver;
+
+  /** Skips the test where there is none. */
+  Browser() {
+    ChromeOptions options = new ChromeOptions().setBinary(program("chromium"));
+    options.setAcceptInsecureCerts(true);
+    options.setCapability("goog:loggingPrefs", Map.of(LogType.BROWSER, "SEVERE"));
+    options.addArguments(
+        "--headless=new",
+        "--no-sandbox",
+        "--disable-dev-shm-usage",
+        "--no-proxy-server",
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        "--window-size=1280,1000");
+    var service = new ChromeDriverService.Builder().usingDriverExecutable(program("chromedriver"));
+    driver = new ChromeDriver(service.withTimeout(Eventually.PATIENCE).build(), options);
+    driver.manage().timeouts().implicitlyWait(Duration.ofMinutes(2));
+  }
+
+  private static File program(String name) {
+    Optional<File> found =
+        Stream.of(System.getenv("PATH").split(File.pathSeparator))
+            .map(folder -> new File(folder, name))
+            .filter(File::canExecute)
+            .findFirst();
+    if (found.isEmpty()) {
+      String message = "No " + name + ", so the browser tests are skipped; .ci/run installs it.";
+      System.err.println(message);
+      abort(message);
+    }
+    return found.get();
+  }
+
+  /** As a pasted link is opened: in a fresh page. */
+  void open(Object address) {
+    driver.get("about:blank");
+    driver.get(address.toString());
+  }
+
+  String address() {
+    return driver.getCurrentUrl();
+  }
+
+  /** Waits for it to appear. */
+  WebElement find(String selector) {
+    return driver.findElement(By.cssSelector(selector));
+  }
+
+  /** Of all that match now. */
+  List<String> texts(String selector) {
+    String script = "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)";
+    return ((List<?>) driver.executeScript(script, selector))
+        .stream().map(Object::toString).toList();
+  }
+
+  void awaitText(String selector, String part) {
+    Eventually.holds(
+        selector + " to say " + part,
+        () -> texts(selector).stream().anyMatch(text -> text.contains(part)));
+  }
+
+  void hover(String selector) {
+    new Actions(driver).moveToElement(find(selector)).perform();
+  }
+
+  void drag(String selector, int pixels) {
+    new Actions(driver).dragAndDropBy(find(selector), pixels, 0).perform();
+  }
+
+  void press(CharSequence... keys) {
+    new Actions(driver).sendKeys(keys).perform();
+  }
+
+  Object evaluate(String expression) {
+    return driver.executeScript("return " + expression);
+  }
+
+  /** Everything that this page has fetched, itself included, before any compression. */
+  long bytesFetched() {
+    String sum =
+        "reduce((sum, e) => sum + Math.max(e.transferSize ?? 0, e.decodedBodySize ?? 0), 0)";
+    return ((Number) evaluate("performance.getEntries()." + sum)).longValue();
+  }
+
+  /** No script has failed or broken the page's policy. Calls that were refused are no fault. */
+  void assertNoErrors() {
+    assertThat(driver.manage().logs().get(LogType.BROWSER).getAll())
+        .extracting(LogEntry::getMessage)
+        .allMatch(message -> message.contains("the server responded with a status of"));
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+}

@@ -1,0 +1,251 @@
+package io.cutcheck.cli;
+
+import static io.cutcheck.cli.Ran.cutcheck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.security.Role;
+import io.cutcheck.generate.Recipe;
+import io.cutcheck.query.Json;
+import io.cutcheck.testkit.Eventually;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+
+/** The page in real Chromium: from a node with tokens, from {@code view}, and from a file. */
+class BrowserTest {
+  private static final Path LEASES = Ran.REPOSITORY.resolve("examples/leases");
+  private static final Path SUITE = LEASES.resolve("suite.toml");
+  private static final String HOSTILE = "</script><img src=x onerror=\"window.owned=1\"><!--";
+
+  @TempDir private static Path folder;
+  private static Browser browser;
+  private static TestCluster cluster;
+  private static Path hostile;
+  private static Path broken;
+
+  @BeforeAll
+  static void start() throws Exception {
+    browser = new Browser();
+    cluster = TestCluster.secured(folder.resolve("cluster"), 1);
+    String quoted = Json.quote(HOSTILE);
+    String line = "{\"label\":%s,\"set\":{\"holds_lease\":true,%1$s:%1$s}}\n".formatted(quoted);
+    hostile = run("hostile", line, line);
+    broken = run("broken", "{\"recv\":[" + quoted + "]}\n", "{}\n");
+    submit("night", LEASES, hostile, broken);
+    signIn(Role.WRITE);
+  }
+
+  @AfterEach
+  void nothingWentWrongUnseen() {
+    browser.assertNoErrors();
+  }
+
+  @AfterAll
+  static void stop() {
+    if (browser != null) {
+      browser.close();
+    }
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void goesFromABatchToAWitnessAndGivesTheTerminalsReason() {
+    open("");
+    browser.find("a[href='#/batches/night']").click();
+    browser.awaitText(".groups li", "holds_lease on a, b");
+    assertThat(browser.texts(".tile")).contains("3runs", "2failed", "0passed");
+    assertThat(browser.texts(".tally h3").getFirst()).isEqualTo("two_leases");
+    assertThat(browser.texts(".groups .badge"))
+        .contains("⊘1 rejected", "!1 invalid", "▲1 warned", "✕2 failed");
+
+    browser.find("a[href$='leases/checks/suite/two_leases']").click();
+    browser.find(".cut.witness");
+    assertThat(browser.texts(".name.deciding text:not(.fold)")).containsExactly("a", "b");
+    assertThat(browser.texts(".band.deciding"))
+        .containsExactly("holds_lease = true", "holds_lease = true");
+    assertThat(cutcheck("check", LEASES, "--suite", SUITE).out())
+        .contains(browser.texts(".sentence"))
+        .contains(browser.texts(".fact"))
+        .contains(browser.texts("code.line"));
+  }
+
+  @Test
+  void aLinkKeepsTheLanesAndThePlace() {
+    open("runs/leases/checks/suite/two_leases");
+    browser.find(".name:not(.deciding) .fold").click();
+    browser.awaitText(".aside", "1 more process");
+    browser.press("d", Keys.ARROW_RIGHT);
+    Eventually.holds("the address to follow", () -> browser.address().contains("at=1"));
+    browser.open(browser.address());
+    browser.awaitText(".aside", "1 more process");
+    assertThat(browser.find("[type=range]").getDomProperty("value")).isEqualTo("1");
+    browser.press("u");
+    browser.awaitText("h3", "somebody_served");
+  }
+
+  @Test
+  void theQueryBoxPointsAtErrorsShowsThePlanAndAsks() {
+    open("runs/leases");
+    browser.find("#query");
+    browser.press("/", "possibly any(p.hold_lease for p in procs)");
+    browser.awaitText(".answer mark", "hold_lease");
+    browser.awaitText(".answer .note", "did you mean");
+
+    type("possibly count(m.kind == \"grant\" for m in inflight) == 2");
+    browser.awaitText(".plan", "Plan on leases");
+    browser.press(Keys.ENTER);
+    browser.find(".message.deciding");
+    assertThat(browser.texts(".message.deciding")).hasSize(2);
+    assertThat(browser.texts(".cargo")).contains("kind = \"grant\"");
+    assertThat(browser.address()).contains("/runs/leases/queries/");
+
+    type("definitely count(p.holds_lease for p in procs) == 2");
+    browser.press(Keys.ENTER);
+    browser.find(".cut.schedule");
+
+    browser.find(".ask button[title=night]").click();
+    browser.awaitText(".counts", "1 avoidable");
+    browser.awaitText(".counts", "1 held");
+  }
+
+  @Test
+  void aBatchFollowsNewRunsByItself() throws IOException {
+    submit("live", LEASES);
+    open("batches/live");
+    browser.awaitText(".tile", "1failed");
+    submit("live", hostile);
+    browser.awaitText(".tile", "2failed");
+  }
+
+  @Test
+  void hostileTextStaysText() {
+    open("batches/night");
+    browser.awaitText(".key", "</script><img src=x");
+    open("runs/hostile/checks/suite/two_leases");
+    assertLabelIsText();
+  }
+
+  @Test
+  void aSavedPageShowsTheWitnessAndFetchesNothing() {
+    Path file = folder.resolve("ticket.html");
+    Ran ran = cutcheck("check", hostile, broken, LEASES, "--suite", SUITE, "--html", file);
+    assertThat(ran.exit()).as(ran.err()).isEqualTo(1);
+    browser.open(file.toUri());
+    browser.awaitText(".groups .badge", "1 rejected");
+    browser.find("a[href$='hostile/checks/suite/two_leases']").click();
+    assertLabelIsText();
+    assertThat(browser.find(".band.deciding rect").getCssValue("fill"))
+        .isNotEqualTo("rgb(0, 0, 0)");
+    assertThat(browser.evaluate("performance.getEntriesByType('resource').length")).isEqualTo(0L);
+  }
+
+  @Test
+  void aReadingTokenSeesTheClusterAndCannotAskABatch() throws IOException {
+    try {
+      signIn(Role.READ);
+      open("cluster");
+      browser.awaitText(".tile", "1nodes ready");
+      open("batches/night");
+      type("possibly true");
+      browser.press(Keys.ENTER);
+      browser.awaitText(".answer", "this token does not allow that");
+    } finally {
+      signIn(Role.WRITE);
+    }
+  }
+
+  @Test
+  void viewShowsAFullSizeWitnessInUnderAMegabyte() throws Exception {
+    Sample big = Sample.of(folder, "big", Recipe.of(7, 512, 2_000_000));
+    String query =
+        "possibly any(p.committed >= 9 for p in procs) and sum(m.credits for m in inflight) > 0";
+    Process view =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-Xmx1500m",
+                "-Djava.io.tmpdir=" + Files.createDirectory(folder.resolve("view")),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "view",
+                big.tar().toString(),
+                "--query",
+                query)
+            .redirectError(folder.resolve("view.log").toFile())
+            .start();
+    try {
+      String address = view.inputReader().readLine();
+      assertThat(address).as(Files.readString(folder.resolve("view.log"))).endsWith("/#/runs/big");
+      browser.open(address + "/checks/suite/query");
+      browser.find(".cut.witness");
+      browser.awaitText(".heading", "512 processes, 2,000,000 events");
+      assertThat(browser.texts(".band.deciding")).isNotEmpty();
+      assertThat(browser.bytesFetched()).isBetween(20_000L, 1_000_000L);
+
+      browser.drag(".canvas", -200);
+      browser.press(Keys.END);
+      browser.find(".event.later");
+      assertThat(browser.texts(".cut")).isEmpty();
+    } finally {
+      view.destroy();
+      view.waitFor();
+    }
+    assertThat(folder.resolve("view")).isDirectoryNotContaining("glob:**cutcheck-view*");
+  }
+
+  private static void assertLabelIsText() {
+    browser.awaitText(".event .label", "</script><img src=x");
+    browser.hover(".event .dot");
+    browser.awaitText(".tip pre", HOSTILE);
+    assertThat(browser.texts("img")).isEmpty();
+    assertThat(browser.evaluate("window.owned")).isNull();
+  }
+
+  private static void type(String query) {
+    browser.find("#query").clear();
+    browser.find("#query").sendKeys(query);
+  }
+
+  private static void open(String place) {
+    browser.open(cluster.url(0) + "/#/" + place);
+  }
+
+  private static void signIn(Role role) throws IOException {
+    open("");
+    browser.evaluate("sessionStorage.clear()");
+    open("");
+    browser.find("#token").sendKeys(cluster.credentials().token(role), Keys.ENTER);
+    browser.awaitText("h1", "Batches");
+  }
+
+  private static Path run(String name, String a, String b) throws IOException {
+    Path run = Files.createDirectory(folder.resolve(name));
+    Files.writeString(run.resolve("a.jsonl"), a);
+    Files.writeString(run.resolve("b.jsonl"), b);
+    return run;
+  }
+
+  private static void submit(String batch, Path... runs) throws IOException {
+    List<Object> words =
+        List.of(
+            "submit",
+            "--wait",
+            "--server=" + cluster.servers(),
+            "--suite=" + SUITE,
+            "--batch=" + batch,
+            "--cacert=" + cluster.credentials().authorityFile(),
+            "--token-file=" + cluster.credentials().tokenFile(Role.WRITE));
+    Ran ran = cutcheck(Stream.concat(words.stream(), Stream.of(runs)).toArray());
+    assertThat(ran.exit()).as(ran.err()).isEqualTo(1);
+  }
+}

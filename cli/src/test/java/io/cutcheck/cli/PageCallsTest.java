@@ -1,0 +1,97 @@
+package io.cutcheck.cli;
+
+import static io.cutcheck.cli.Ran.cutcheck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** The calls behind the page, without a browser. Only one of the two nodes has each run. */
+@Execution(ExecutionMode.CONCURRENT)
+class PageCallsTest {
+  private static final Path LEASES = Ran.REPOSITORY.resolve("examples/leases");
+  private static final String DIAGRAM = "/v1/runs/leases/checks/suite/diagram";
+
+  @TempDir private static Path folder;
+  private static TestCluster cluster;
+  private static Api api;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = TestCluster.up(folder.resolve("cluster"), 2, "--copies", "1");
+    api = new Api(cluster.url(0));
+    Ran ran =
+        cutcheck(
+            "submit",
+            LEASES,
+            "--server=" + cluster.servers(),
+            "--suite=" + LEASES.resolve("suite.toml"),
+            "--batch=night",
+            "--wait",
+            "--html=" + folder.resolve("night.html"));
+    assertThat(ran.exit()).as(ran.err()).isEqualTo(1);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void everyNodeServesThePageAndTheSameDiagram() throws Exception {
+    Api other = new Api(cluster.url(1));
+    assertThat(other.get("/").is(200).header("Content-Security-Policy"))
+        .contains("default-src 'none'", "script-src 'self';")
+        .doesNotContain("unsafe");
+    JsonNode window = api.get(DIAGRAM + "?name=two_leases").is(200).json();
+    assertThat(window.get("lanes").findValuesAsText("process")).containsExactly("a", "b", "server");
+    assertThat(other.get(DIAGRAM + "?name=two_leases").is(200).json()).isEqualTo(window);
+  }
+
+  @Test
+  void badRequestsAreRefusedAndExtremeOnesBounded() throws Exception {
+    api.get("/page/Page.class").is(404);
+    api.get("/page/..%2FPage.class").is(400);
+    api.get(DIAGRAM + "?name=nothing").is(404);
+    api.get(DIAGRAM + "?lanes=a,nobody").is(400);
+    api.get(DIAGRAM + "?lanes=" + "a,".repeat(33)).is(400);
+    api.get(DIAGRAM + "?at=left").is(400);
+    api.get(DIAGRAM + "?at=-999999999&columns=999999999999").is(200);
+    api.get("/v1/runs/leases/queries/none/diagram").is(404);
+    api.get("/v1/batches/none/checks/suite/digest").is(404);
+    JsonNode problem =
+        api.post("/v1/runs/leases/plans", "{\"query\":\"possibly 1\"}").is(422).json();
+    assertThat(problem.at("/error/position").asInt()).isEqualTo(9);
+  }
+
+  @Test
+  void aHurriedDigestStillCountsEveryFailure() throws Exception {
+    String path = "/v1/batches/night/checks/suite/digest";
+    Api other = new Api(cluster.url(1));
+    JsonNode hurried = other.get(path + "?wait=0").is(200).json();
+    assertThat(hurried.get("failed").asInt()).isEqualTo(1);
+    assertThat(hurried.get("ungrouped").asInt()).isEqualTo(1);
+    assertThat(other.get(path).json().at("/queries/0/groups/0/key").asText())
+        .isEqualTo("holds_lease on a, b");
+    assertThat(other.get(path + "?wait=0").json().get("ungrouped").asInt()).isZero();
+  }
+
+  @Test
+  void theDigestCommandLinksToThePage() {
+    assertThat(cutcheck("digest", "night", "--server", cluster.url(0)).out())
+        .contains("**1 failed**", "`holds_lease on a, b`")
+        .contains("(" + cluster.url(0) + "/#/runs/leases/checks/suite/two_leases)");
+    assertThat(cutcheck("digest", "none", "--server", cluster.url(0)).exit()).isEqualTo(2);
+  }
+
+  @Test
+  void submitSavesAPageWithTheDiagram() {
+    assertThat(folder.resolve("night.html")).content().contains("\"diagram/leases/two_leases\"");
+  }
+}

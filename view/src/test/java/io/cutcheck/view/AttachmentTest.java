@@ -1,0 +1,50 @@
+package io.cutcheck.view;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.check.Checker;
+import io.cutcheck.query.Report;
+import io.cutcheck.query.Suite;
+import io.cutcheck.trace.Limits;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AttachmentTest {
+  @Test
+  void staysWithinItsSizeAndKeepsTheFailureThatIsNew() throws Exception {
+    Suite suite =
+        Suite.parse(
+            IntStream.range(0, 10)
+                .mapToObj("[q%d]\nquery = 'possibly any(p.x == 1 for p in procs)'\n"::formatted)
+                .collect(Collectors.joining()));
+    String noise = ("{\"label\":\"" + "<".repeat(300) + "\"}\n").repeat(100);
+    String log = noise + "{\"set\":{\"x\":1}}\n" + noise;
+    RunSource usual = RunSource.ofLogs("usual", Map.of("a.jsonl", log));
+    RunSource rare = RunSource.ofLogs("rare", Map.of("b.jsonl", log));
+    Attachment attachment = new Attachment(suite, Limits.DEFAULT);
+    Report report = report(usual, suite);
+    for (int run = 0; run < 5000; run++) {
+      attachment.add(report, Optional.of(usual));
+    }
+    attachment.add(report(rare, suite), Optional.of(rare));
+
+    String html = attachment.html();
+    assertThat(html.getBytes(UTF_8).length)
+        .isBetween(Attachment.MOST_BYTES / 2, Attachment.MOST_BYTES + 100_000);
+    assertThat(html.contains("<<")).as("a raw <").isFalse();
+    for (String part : new String[] {"\"failed\":5001", "diagram/rare/q0", "report/usual (2)"}) {
+      assertThat(html.contains(part)).as(part).isTrue();
+    }
+  }
+
+  private static Report report(RunSource run, Suite suite) throws Exception {
+    return new Checker(Traces.read(run)).report(run.name(), suite, CheckOptions.DEFAULT);
+  }
+}
