@@ -167,8 +167,8 @@ class BrowserTest {
   @Test
   void viewShowsAFullSizeWitnessInUnderAMegabyte() throws Exception {
     Sample big = Sample.of(folder, "big", Recipe.of(7, 512, 2_000_000));
-    String query =
-        "possibly any(p.committed >= 9 for p in procs) and sum(m.credits for m in inflight) > 0";
+    // Planted in the middle of the run, among messages of many processes.
+    String query = "possibly sum(m.credits for m in inflight) >= 10000";
     Process view =
         new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
@@ -189,7 +189,7 @@ class BrowserTest {
       browser.open(address + "/checks/suite/query");
       browser.find(".cut.witness");
       browser.awaitText(".heading", "512 processes, 2,000,000 events");
-      assertThat(browser.texts(".band.deciding")).isNotEmpty();
+      assertThat(browser.texts(".cargo")).isNotEmpty();
       assertThat(browser.bytesFetched()).isBetween(20_000L, 1_000_000L);
 
       browser.drag(".canvas", -200);

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -37,6 +38,7 @@ final class Focus {
     reason.ifPresent(
         found -> {
           found.values().forEach(value -> add(value.since()));
+          found.values().forEach(value -> variables.add(value.variable()));
           found.messages().forEach(this::add);
         });
     visit(query.predicate());
@@ -44,9 +46,7 @@ final class Focus {
 
   private void visit(Expr expr) {
     if (expr instanceof Expr.VariableOf read) {
-      if (trace.variables().containsKey(read.variable())) {
-        variables.add(read.variable());
-      }
+      variables.add(read.variable());
       if (read.process() instanceof Expr.ProcessRef.Named name
           && trace.processNamed(name.process()) >= 0) {
         named.add(trace.processNamed(name.process()));
@@ -90,12 +90,13 @@ final class Focus {
     return true;
   }
 
-  /** The query's variables, with those last that seem only to be set at the start. */
+  /** The query's variables, the deciding ones first, without those that no event assigns. */
   List<Variable> variables() {
     int processes = trace.events().processCount();
     return variables.stream()
         .map(trace.variables()::get)
-        .sorted(Comparator.comparing(variable -> variable.first(processes) <= processes))
+        .filter(Objects::nonNull)
+        .filter(one -> IntStream.range(0, one.first(processes)).anyMatch(at -> one.state(at) > 0))
         .limit(MOST_VARIABLES)
         .toList();
   }

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.jobs.Jobs;
 import io.cutcheck.cluster.jobs.Orders;
+import io.cutcheck.cluster.jobs.RecentDigests;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
@@ -23,10 +24,14 @@ import java.time.Duration;
 import java.util.List;
 
 /** The web page, and the calls that exist for people rather than for tools. */
-public record PageRoutes(Lookup lookup, Jobs jobs, URI self) {
+public record PageRoutes(Lookup lookup, Jobs jobs, RecentDigests recent, URI self) {
   private static final int USUAL_NAMES = 10;
   private static final int MOST_NAMES = 500;
   private static final Duration LONGEST_GROUPING = Duration.ofSeconds(15);
+
+  public PageRoutes(Lookup lookup, Jobs jobs, URI self) {
+    this(lookup, jobs, new RecentDigests(jobs.digests()), self);
+  }
 
   public void addTo(Routes routes) {
     // The files are the same for everybody. All that they show is fetched with a token.
@@ -111,6 +116,8 @@ public record PageRoutes(Lookup lookup, Jobs jobs, URI self) {
         call.parameter("wait").isPresent() && call.waitTime().compareTo(LONGEST_GROUPING) < 0;
     Duration patience = hurried ? call.waitTime() : LONGEST_GROUPING;
     String batch = lookup.batch(call).name();
-    return jobs.digests().of(batch, suite, lookup.suite(suite), names, patience);
+    return call.flag("recent")
+        ? recent.of(batch, suite, lookup.suite(suite), names)
+        : jobs.digests().of(batch, suite, lookup.suite(suite), names, patience);
   }
 }

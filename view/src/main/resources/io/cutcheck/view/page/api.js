@@ -35,25 +35,25 @@ export async function load(url, { key, signal } = {}) {
 }
 
 /**
- * Does a step again while it returns true, until the screen is left. A slow node is asked less
- * often. Only the first step can fail; after that the screen says that it is out of date.
+ * Does a step again and again, until the screen is left. The step returns the seconds to rest, or
+ * nothing to stop; a slow node gets longer rests. Only the first step can fail. After that the
+ * screen says that it is out of date.
  */
 export async function follow(signal, step) {
-  let rest = 0;
+  let rest;
   const timed = async () => {
     const start = performance.now();
-    const more = await step();
-    rest = Math.max(1000, 2 * (performance.now() - start));
-    return more;
+    const seconds = await step();
+    rest = seconds && Math.max(1000 * seconds, 3 * (performance.now() - start));
   };
   const again = async () => {
-    for (let more = true; more; ) {
+    while (rest) {
       await pause(rest);
       if (signal.aborted) return;
-      if (document.hidden) continue;
-      const failure = await timed().then((result) => void (more = result), (error) => error);
+      const failure = !document.hidden && (await timed().catch((error) => error));
       document.body.classList.toggle('stale', Boolean(failure) && !signal.aborted);
     }
   };
-  if ((await timed()) && !saved) again();
+  await timed();
+  if (!saved) again();
 }

@@ -10,7 +10,7 @@ export const isAsked = (suite) => suite.startsWith('asked-');
 
 async function askRun(run, query) {
   const body = JSON.stringify({ query });
-  const response = await request('POST', path('v1', 'runs', run, 'queries'), { body });
+  const response = await request('POST', `${path('v1', 'runs', run, 'queries')}?wait=1`, { body });
   return link('runs', run, 'queries', response.headers.get('Location').split('/').pop());
 }
 

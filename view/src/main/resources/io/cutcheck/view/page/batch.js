@@ -1,11 +1,11 @@
 // A batch against a suite: progress, then each query, with what needs attention first.
 import { follow, load, request, saved } from './api.js';
 import { isAsked, queryBox } from './ask.js';
-import { button, copyButton, html, link, number, path, plural, refill, tile } from './dom.js';
+import { button, copyButton, html, link, number, path, plural, refill, refresh, tile } from './dom.js';
 import { runChips, runFinder } from './home.js';
 import { badge, bar, gravity, kindOf } from './status.js';
 
-const FEW_NAMES = 8;
+const FEW_NAMES = 5;
 const MANY_NAMES = 500;
 
 export const firstSuite = (suites) => suites.find((suite) => !isAsked(suite)) ?? suites[0];
@@ -82,15 +82,11 @@ export async function batchScreen({ show, signal }, batch, wanted) {
   let last;
 
   async function update() {
-    const digest = await load(`${url}?wait=1&limit=${names}`, { key: 'digest', signal });
-    const expand = !saved && names === FEW_NAMES && (() => ((names = MANY_NAMES), update()));
-    if (last !== (last = JSON.stringify(digest))) {
-      const focused = body.contains(document.activeElement) && document.activeElement.href;
-      refill(body, overview(digest, expand));
-      [...body.querySelectorAll('a')].find((a) => a.href === focused)?.focus({ preventScroll: true });
-    }
-    // More runs may be uploaded at any time.
-    return true;
+    const digest = await load(`${url}?recent=true&limit=${names}`, { key: 'digest', signal });
+    const expand = !saved && names === FEW_NAMES && (() => ((names = MANY_NAMES), (last = null), update()));
+    if (last !== (last = JSON.stringify(digest))) refresh(body, overview(digest, expand));
+    // Even a finished batch may get more runs.
+    return digest.running || digest.ungrouped ? 1 : 5;
   }
 
   if (suite) {

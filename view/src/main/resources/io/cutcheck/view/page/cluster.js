@@ -1,6 +1,6 @@
 // The nodes, the copies, the queues and the searches that are running.
 import { follow, load } from './api.js';
-import { html, link, number, refill, table, tile } from './dom.js';
+import { html, link, number, refresh, table, tile } from './dom.js';
 import { runChips } from './home.js';
 import { badge } from './status.js';
 
@@ -31,8 +31,7 @@ export async function clusterScreen({ show, signal }) {
     const { nodes, departed, runs, jobs, alarms, replicas } = await load('/v1/cluster', { signal });
     const ready = nodes.filter((node) => node.ready).length;
     const searches = nodes.flatMap((node) => (node.searches ?? []).map((one) => searchRow(node, one)));
-    if (body.contains(document.activeElement)) return true;
-    refill(body,
+    refresh(body,
       alarms.map((alarm) => html('p.note.failed', `Alarm: ${alarm}`)),
       html('div.tiles', tile(ready, 'nodes ready', 'passed'),
         tile(nodes.length - ready + departed.length, 'gone or not ready', 'failed'),
@@ -47,7 +46,8 @@ export async function clusterScreen({ show, signal }) {
       html('h2', 'Nodes'),
       table(['Node', 'State', 'Role', 'Zone', 'Cores', 'Running', 'Queued', 'Copies', 'Stored', 'Free', ''],
         nodes.toSorted((a, b) => a.ready - b.ready).map(nodeRow)));
-    return true;
+    // Each look asks every node.
+    return Math.max(2, nodes.length / 50);
   });
   show([['cluster', link('cluster')]], html('h1', 'Cluster'), body);
 }

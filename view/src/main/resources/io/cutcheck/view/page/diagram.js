@@ -11,8 +11,8 @@ const MOST_ZOOM = 160;
 const SETTLE_MILLIS = 120;
 
 const legend = ({ kind, in_flight: flying }) => ({
-  witness: [['deciding', 'makes it true'], ['flying', `in flight at the cut (${number(flying)})`],
-    ['lost', 'lost'], ['future', 'not yet happened']],
+  witness: [['deciding', 'makes it true'], ['future', 'not yet happened'],
+    ...(flying ? [['flying', `in flight at the cut (${number(flying)})`], ['lost', 'lost']] : [])],
   schedule: [['current', 'the state at one step of an avoiding schedule; pan to step through it']],
   run: [['plain', 'the run in causal order; this verdict has no witness to draw']],
 })[kind].map(([look, words]) => html(`span.${look}`, words));

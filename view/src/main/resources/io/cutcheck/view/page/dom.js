@@ -33,6 +33,13 @@ export function refill(element, ...parts) {
   return furnish(element, [], parts);
 }
 
+/** Refills a live part of the page, and leaves the keyboard on the link that it was on. */
+export function refresh(element, ...parts) {
+  const focused = element.contains(document.activeElement) && document.activeElement.href;
+  refill(element, parts);
+  [...element.querySelectorAll('a')].find((a) => a.href === focused)?.focus({ preventScroll: true });
+}
+
 export const button = (text, onclick, more = {}) =>
   html('button', { type: 'button', onclick }, more, text);
 

@@ -70,8 +70,9 @@ export function picture(part, view, reason, fold) {
   const { x, rows, width } = space;
   const folded = part.processes - part.lanes.length;
   const height = space.bottom + (folded ? 32 : 6);
-  const decides = (lane, variable) =>
-    reason?.values.some((one) => one.process === lane.process && one.variable === variable);
+  const decides = (lane, variable) => (reason
+    ? reason.values.some((one) => one.process === lane.process && one.variable === variable)
+    : lane.deciding);
   const arrows = (deciding) => part.messages
     .filter((message) => (message.deciding !== null) === deciding)
     .map((message) => arrow(message, space));

@@ -2,7 +2,7 @@
 import { follow, load, saved } from './api.js';
 import { queryBox } from './ask.js';
 import { firstSuite, suiteTabs } from './batch.js';
-import { html, link, path, plural, refill } from './dom.js';
+import { html, link, path, plural, refresh } from './dom.js';
 import { gravity, kindOf, verdictBadge, warningNotes } from './status.js';
 
 export const loadReport = (run, suite, signal) =>
@@ -47,9 +47,9 @@ export async function runScreen({ show, signal }, run, wanted) {
         .sort((a, b) => gravity(kindOf(a)) - gravity(kindOf(b)))
         .map((verdict) => verdictCard(verdict, link('runs', run, 'checks', suite, verdict.name)));
       if (last !== (last = JSON.stringify(verdicts))) {
-        refill(body, warningNotes(warnings), cards(false), html('div.brief', cards(true)));
+        refresh(body, warningNotes(warnings), cards(false), html('div.brief', cards(true)));
       }
-      return verdicts.some((verdict) => verdict.status === 'running');
+      return verdicts.some((verdict) => verdict.status === 'running') && 1;
     });
   }
   show(about.crumbs(suite), html('div.heading', html('h1', run), html('span.quiet', about.size)),

@@ -22,11 +22,13 @@ export function geometry(part, { at, zoom, width }) {
   const offset = (column) => column * zoom + gap * Math.max(-1, Math.min(1, 2 * column + 1));
   const middle = (GUTTER + width) / 2;
   const rows = new Map();
-  let bottom = TOP;
+  // Few lanes get more room, for the messages between them.
+  const above = Math.max(ABOVE_LINE, Math.min(64, 190 / part.lanes.length));
+  let bottom = TOP + ABOVE_LINE - above;
   for (const lane of part.lanes) {
     const variables = part.variables.filter((name) => Object.hasOwn(lane.values, name));
-    const height = ABOVE_LINE + 16 + BAND * variables.length;
-    rows.set(lane.process, { top: bottom, line: bottom + ABOVE_LINE, height, variables });
+    const height = above + 16 + BAND * variables.length;
+    rows.set(lane.process, { line: bottom + above, variables });
     bottom += height;
   }
   const x = (column) => middle + offset(column) - offset(at - 0.5);

@@ -69,6 +69,7 @@ export async function verdictScreen({ show, signal, options }, run, { suite, nam
     const running = verdict.status === 'running';
     const figure = html('div', !running && html('p.card.waiting', 'Reading the run…'));
     const evidence = html('div', verdict.reason && facts(verdict.reason));
+    body.classList.toggle('expected', verdict.status === verdict.expect);
     refill(body,
       html('div.heading', html('h1', key ? 'Your query' : name), verdictBadge(verdict),
         html('span.quiet', `${run}: ${about.size}${verdict.method ? `; method: ${verdict.method}` : ''}`),
@@ -78,7 +79,7 @@ export async function verdictScreen({ show, signal, options }, run, { suite, nam
         sentences(verdict).map((sentence) => html('p.sentence', sentence))),
       warningNotes(report.warnings), warningNotes(verdict.warnings), figure, evidence);
     if (!running) draw(figure, evidence);
-    return running;
+    return running && 1;
   });
   show([...about.crumbs(suite), [name ?? 'query', location.hash]], body,
     queryBox({ run, batch: about.batch, query: verdict.query, signal }));
