@@ -1,5 +1,9 @@
 package io.cutcheck.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutcheck.query.Rejection;
+import io.cutcheck.query.RunResult;
 import io.cutcheck.cluster.Node;
 import io.cutcheck.cluster.NodeSettings;
 import io.cutcheck.cluster.catalog.Names;
@@ -100,8 +104,9 @@ final class ViewCommand implements Callable<Integer> {
       String suite = toml.isPresent() ? SUITE : null;
       for (Map.Entry<String, Path> run : named.entrySet()) {
         Upload upload = client.upload(run.getKey(), run.getValue(), suite, BATCH);
-        if (upload instanceof Upload.Rejected) {
-          err.println(run.getKey() + ": the logs are rejected; \"cutcheck check\" says why");
+        if (upload instanceof Upload.Rejected rejected
+            && RunResult.parse(rejected.report().toString().getBytes(UTF_8)) instanceof Rejection why) {
+          why.problems().forEach(problem -> err.println(Text.printable(run.getKey() + ": " + problem)));
         } else if (stored++ == 0) {
           String place = named.size() == 1 ? "runs/" + run.getKey() : "batches/" + BATCH;
           spec.commandLine().getOut().println(url.resolve("/#/" + place));

@@ -6,7 +6,7 @@ export const saved = savedText && JSON.parse(savedText);
 const RETRIES = 5;
 
 /** The token lasts as long as the tab, and is never part of a link. */
-export const setToken = (token) => sessionStorage.setItem('token', token);
+export const setToken = (token) => sessionStorage.setItem('token', token.replace(/[^!-~]/g, ''));
 
 export const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
 

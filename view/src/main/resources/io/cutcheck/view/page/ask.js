@@ -1,5 +1,5 @@
 // The query box. While the reader types it has a run plan the query, which also finds its errors.
-import { request, saved } from './api.js';
+import { request, saved, setToken } from './api.js';
 import { button, complaint, html, link, path, pointAt, refill } from './dom.js';
 import { warningNotes } from './status.js';
 
@@ -37,7 +37,8 @@ export function queryBox({ run, batch, whole, query = '', signal }) {
   let planning = Promise.resolve();
 
   const refuse = (text, error) => refill(answer, complaint(error),
-    error.error && html('pre.query', pointAt(text, error.error)));
+    error.error && html('pre.query', pointAt(text, error.error)),
+    error.status === 403 && button('Use another token', () => (setToken(''), location.reload())));
 
   async function plan() {
     const text = field.value;

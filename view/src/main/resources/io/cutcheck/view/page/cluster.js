@@ -36,7 +36,7 @@ export async function clusterScreen({ show, signal }) {
       html('div.tiles', tile(ready, 'nodes ready', 'passed'),
         tile(nodes.length - ready + departed.length, 'gone or not ready', 'failed'),
         tile(runs, 'stored runs'),
-        tile(replicas.under_replicated, `short of ${replicas.wanted} copies`, 'warned'),
+        tile(replicas.under_replicated, `runs short of copies (${replicas.wanted} wanted)`, 'warned'),
         tile(jobs, 'checks queued or running', 'running')),
       departed.length > 0 && html('p.note.warned', `Gone: ${departed.join(', ')}`),
       replicas.examples.length > 0 && html('p.note.warned', 'Short of copies: ',

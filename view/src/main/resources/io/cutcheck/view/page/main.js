@@ -20,7 +20,7 @@ function openScreen(context, [place, name, kind, check, query]) {
 }
 
 function tokenForm() {
-  const enter = () => (setToken(token.value.trim()), route());
+  const enter = () => (setToken(token.value), route());
   const token = html('input', {
     id: 'token', type: 'password', 'aria-label': 'Token', autofocus: '',
     onkeydown: ({ key }) => key === 'Enter' && enter(),
