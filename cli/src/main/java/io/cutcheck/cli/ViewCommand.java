@@ -2,14 +2,14 @@ package io.cutcheck.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cutcheck.query.Rejection;
-import io.cutcheck.query.RunResult;
 import io.cutcheck.cluster.Node;
 import io.cutcheck.cluster.NodeSettings;
 import io.cutcheck.cluster.catalog.Names;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.Upload;
 import io.cutcheck.cluster.local.Ports;
+import io.cutcheck.query.Rejection;
+import io.cutcheck.query.RunResult;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -105,8 +105,10 @@ final class ViewCommand implements Callable<Integer> {
       for (Map.Entry<String, Path> run : named.entrySet()) {
         Upload upload = client.upload(run.getKey(), run.getValue(), suite, BATCH);
         if (upload instanceof Upload.Rejected rejected
-            && RunResult.parse(rejected.report().toString().getBytes(UTF_8)) instanceof Rejection why) {
-          why.problems().forEach(problem -> err.println(Text.printable(run.getKey() + ": " + problem)));
+            && RunResult.parse(rejected.report().toString().getBytes(UTF_8))
+                instanceof Rejection why) {
+          why.problems()
+              .forEach(problem -> err.println(Text.printable(run.getKey() + ": " + problem)));
         } else if (stored++ == 0) {
           String place = named.size() == 1 ? "runs/" + run.getKey() : "batches/" + BATCH;
           spec.commandLine().getOut().println(url.resolve("/#/" + place));

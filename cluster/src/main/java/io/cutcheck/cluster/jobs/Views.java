@@ -2,6 +2,7 @@ package io.cutcheck.cluster.jobs;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
 import io.cutcheck.cluster.catalog.Blob;
 import io.cutcheck.cluster.catalog.RunEntry;
@@ -51,10 +52,16 @@ public final class Views {
         });
   }
 
-  /** A schedule is large and is not stored, so it is found again. */
+  /**
+   * A schedule is large and is not stored, so it is found again. Merely opening a page must not
+   * start a long search ahead of everything else, so past the usual budget the run is drawn plain.
+   */
   private Diagram draw(Trace trace, Question question, Verdict verdict) {
-    boolean avoidable = verdict.status() == Status.AVOIDABLE;
-    return new Diagram(trace, avoidable ? engine.prove(new Checker(trace), question) : verdict);
+    if (verdict.status() != Status.AVOIDABLE) {
+      return new Diagram(trace, verdict);
+    }
+    long budget = Math.min(question.budget().orElse(Long.MAX_VALUE), CheckOptions.DEFAULT_BUDGET);
+    return new Diagram(trace, engine.prove(new Checker(trace), question.withBudget(budget)));
   }
 
   /** See {@link Checker#explain}. */

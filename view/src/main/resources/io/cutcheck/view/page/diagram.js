@@ -14,7 +14,7 @@ const legend = ({ kind, in_flight: flying }) => ({
   witness: [['deciding', 'makes it true'], ['future', 'not yet happened'],
     ...(flying ? [['flying', `in flight at the cut (${number(flying)})`], ['lost', 'lost']] : [])],
   schedule: [['current', 'the state at one step of an avoiding schedule; pan to step through it']],
-  run: [['plain', 'the run in causal order; this verdict has no witness to draw']],
+  run: [['plain', 'the run in causal order; there is no witness or schedule to draw']],
 })[kind].map(([look, words]) => html(`span.${look}`, words));
 
 const within = (value, least, most) => Math.max(least, Math.min(most, value));
