@@ -10,8 +10,8 @@ import io.cutcheck.detect.search.levels.Levels;
 import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.program.Tracks;
 import io.cutcheck.detect.search.program.ValueSets;
+import io.cutcheck.detect.search.walk.Beam;
 import io.cutcheck.detect.search.walk.Hunt;
-import io.cutcheck.detect.search.walk.Retreats;
 import io.cutcheck.detect.search.walk.Sweeps;
 import io.cutcheck.query.Schedule;
 import java.util.Locale;
@@ -32,6 +32,8 @@ public final class Search {
           + " could make it true, by way of %,d cuts";
   private static final long LEAST_SUGGESTION = 1_000_000;
   private static final long LEAST_MOVES_TO_WALK = 128;
+  private static final long HUNT_EFFORT = 8;
+  private static final long BEAM_EFFORT = 128;
   private static final long MAX_STEPS_FOR_WALKING = 500_000_000;
 
   private Search() {}
@@ -46,7 +48,7 @@ public final class Search {
     BoxSearch search =
         new BoxSearch(program.space(), () -> new Seeker(program, tracks), program::fingerprint);
     try (Crew crew = workers.hire(search)) {
-      long walking = stepsForWalking(whole, budget);
+      long walking = stepsForWalking(whole, HUNT_EFFORT, budget);
       Optional<int[]> hunted = walking == 0 ? Optional.empty() : Hunt.witness(whole, walking);
       if (hunted.isPresent()) {
         return new Decision.Held(METHOD, hunted.get());
@@ -67,11 +69,11 @@ public final class Search {
   public static Decision definitely(Order order, Formula formula, long budget, Workers workers) {
     Program whole = Program.compile(order, formula);
     Program program = whole.projected();
-    long walking = stepsForWalking(whole, budget);
+    long walking = stepsForWalking(whole, BEAM_EFFORT, budget);
     Levels levels = new Levels(program, budget - walking);
     try (Crew crew = workers.hire(levels)) {
       Optional<Supplier<Schedule>> walked =
-          walking == 0 ? Optional.empty() : Retreats.avoid(program, walking);
+          walking == 0 ? Optional.empty() : Beam.avoid(program, walking);
       if (walked.isPresent()) {
         return new Decision.Avoidable(METHOD, walked.get());
       }
@@ -94,17 +96,17 @@ public final class Search {
    * The share of the budget for walks that may find an answer but can't cover the space. The less
    * hope there is of covering it, the more they get.
    */
-  private static long stepsForWalking(Program program, long budget) {
+  private static long stepsForWalking(Program program, long effort, long budget) {
     long moves = program.relevantMoves();
     long lanes = program.lanesWithEffects().length;
-    long wanted = moves < LEAST_MOVES_TO_WALK ? 0 : 8 * moves * lanes * lanes;
+    long wanted = moves < LEAST_MOVES_TO_WALK ? 0 : effort * moves * lanes * lanes;
     return Math.min(Math.min(wanted, MAX_STEPS_FOR_WALKING), budget / 2);
   }
 
   /** Suggests twice what the share promises, but from 4 to 100 times the budget. */
   private static Decision incomplete(double share, String rest, long budget) {
     long suggestion = (long) (budget * Math.clamp(Math.ceil(2 / share), 4, 100));
-    String amount = share < 0.001 ? "less than 0.1%" : text("about %.1f%%", 100 * share);
+    String amount = share < 0.001 ? "less than 0.1%" : text("about %.1f%%", Math.min(99.9, 100 * share));
     return new Decision.Incomplete(
         METHOD, amount + " " + rest, Math.max(LEAST_SUGGESTION, suggestion));
   }

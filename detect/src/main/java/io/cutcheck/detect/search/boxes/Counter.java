@@ -20,6 +20,8 @@ public final class Counter implements Judge {
   private static final long STEPS_PER_TRY = 1 << 17;
   private static final int STEPS_PER_PART = 48;
   private static final int MAX_DEPTH = 256;
+  private static final int WORDS_PER_ENTRY = 32;
+  private static final int MAX_KNOWN_WORDS = 1 << 21;
 
   private final Space space;
   private final Edges needs;
@@ -28,6 +30,7 @@ public final class Counter implements Judge {
   private final int[] degrees;
   private final Map<IntArrayList, BigInteger> known = new HashMap<>();
   private BigInteger cuts = BigInteger.ZERO;
+  private int knownWords;
   private long steps;
   private long stepLimit;
 
@@ -108,6 +111,10 @@ public final class Counter implements Judge {
         return null;
       }
       count = count.add(half);
+    }
+    if ((knownWords += key.size() + WORDS_PER_ENTRY) > MAX_KNOWN_WORDS) {
+      known.clear();
+      knownWords = 0;
     }
     known.put(key, count);
     return count;

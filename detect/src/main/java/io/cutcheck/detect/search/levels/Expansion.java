@@ -83,14 +83,7 @@ final class Expansion {
   }
 
   private void goTo(Walker walker, long[] rows, int row) {
-    for (int lane = 0; lane < layout.lanes(); lane++) {
-      int position = layout.position(rows, row, lane);
-      if (position != walker.position(lane)) {
-        walker.place(lane, position);
-      }
-    }
-    walker.forget();
-    walker.isTrue();
+    walker.jumpTo(lane -> layout.position(rows, row, lane));
   }
 
   /** The first row of each cut. */

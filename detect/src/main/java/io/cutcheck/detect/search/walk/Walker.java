@@ -4,6 +4,7 @@ import io.cutcheck.detect.search.program.Distance;
 import io.cutcheck.detect.search.program.Evaluator;
 import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.space.Cursor;
+import java.util.function.IntUnaryOperator;
 
 /** A cut that moves, from the least one, and the formula's value there. */
 public final class Walker {
@@ -33,6 +34,18 @@ public final class Walker {
   public void place(int lane, int position) {
     cursor.place(lane, position);
     follow(lane);
+  }
+
+  /** Goes to any cut, for good, and settles the formula there. */
+  public void jumpTo(IntUnaryOperator positionOfLane) {
+    for (int lane = 0; lane < evaluated.length; lane++) {
+      int position = positionOfLane.applyAsInt(lane);
+      if (position != position(lane)) {
+        place(lane, position);
+      }
+    }
+    forget();
+    isTrue();
   }
 
   public int mark() {
