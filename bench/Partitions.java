@@ -27,7 +27,7 @@ final class Partitions {
       Trace trace = Traces.read(RunSource.ofFiles("hot", run.logs()));
       Order order = Order.of(trace);
       String query = run.claims().getFirst().query();
-      Formula formula = Binder.bind(Queries.parse(query).predicate(), new Formulas(trace));
+      Formula formula = new Binder(trace).bind(Queries.parse(query).predicate(), new Formulas());
       Search.possibly(order, formula, 500_000_000, workers);
       long start = System.nanoTime();
       Search.possibly(order, formula, Long.MAX_VALUE, workers);

@@ -1,49 +1,61 @@
 #!/usr/bin/env bash
-# One hard search on a run whose hot region has 90% of the cuts: on one node, then on 16, each
-# pinned to a core of its own, from upload to verdict. Needs Linux and 17 free cores.
+# One hard search on a run whose hot region has 90% of the cuts: on one node and on 16, each pinned
+# to a core of its own, from upload to verdict, for three seeds. To save time the three single nodes
+# run side by side, on cores far apart. Needs Linux and 16 free cores.
 #
-#   bench/spread.sh [CUTS [SEED]]
+#   bench/spread.sh [CUTS]
 set -euo pipefail
 cutcheck=$(dirname "$0")/../cutcheck
-cuts=${1:-20000000000}
+cuts=${1:-50000000000}
+seeds=($RANDOM $RANDOM $RANDOM)
 work=$(mktemp -d)
-trap 'for c in "$work"/c*; do "$cutcheck" cluster down --dir "$c" &>/dev/null || true; done; rm -rf "$work"' EXIT
+trap 'for c in "$work"/cluster-*; do "$cutcheck" cluster down --dir "$c" &>/dev/null || true; done; rm -rf "$work"' EXIT
 
-"$cutcheck" generate --shape hot --processes 8 --events 2000 --cuts "$cuts" --seed "${2:-$RANDOM}" \
-  --out "$work/run" >/dev/null 2>&1
-suite() { { grep -A1 '^\[exact_sum' "$work/run/suite.toml"; echo "budget = $2"; } >"$work/$1.toml"; }
-suite whole 1_000_000_000_000_000
-cp -r "$work/run" "$work/warm-up"
+for seed in warm-up "${seeds[@]}"; do
+  "$cutcheck" generate --shape hot --processes 8 --events 2000 --cuts "$cuts" \
+    --seed "${seed/warm-up/0}" --out "$work/$seed" &>/dev/null
+  tar -cf "$work/$seed.tar" -C "$work" "$seed"
+done
 
-# Prints the seconds, and leaves the report in $work/N.json.
-measure() {
-  local nodes=$1 folder=$work/c$1 core=0 pid url start
-  JAVA_OPTS="-XX:ActiveProcessorCount=1" "$cutcheck" cluster up --nodes "$nodes" --dir "$folder" \
-    --port $((21000 + 100 * nodes)) -- --cores 1 >/dev/null 2>&1
-  for pid in $(python3 -c 'import json,sys; [print(n["pid"]) for n in json.load(sys.stdin)["nodes"]]' <"$folder/cluster.json"); do
+# up PORT NODES FIRST_CORE. A node runs for days, so a first search lets its compiler work.
+up() {
+  local core=$3 pid
+  JAVA_OPTS=-XX:ActiveProcessorCount=1 "$cutcheck" cluster up --nodes "$2" --port "$1" \
+    --dir "$work/cluster-$1" -- --cores 1 &>/dev/null
+  for pid in $(grep -oP '"pid" *: *\K[0-9]+' "$work/cluster-$1/cluster.json"); do
     taskset -acp $((core++)) "$pid" >/dev/null
   done
-  url=http://127.0.0.1:$((21000 + 100 * nodes))
-  # A node runs for days, so let the compiler do its work first.
-  suite warm-up $((nodes * 1000000000))
-  "$cutcheck" submit "$work/warm-up" --server "$url" --suite "$work/warm-up.toml" --wait &>/dev/null || true
-  curl -sf -T "$work/whole.toml" "$url/v1/suites/whole" >/dev/null
-  tar -cf "$work/run.tar" -C "$work" run
-  start=$(date +%s.%N)
-  curl -sf -T "$work/run.tar" "$url/v1/runs/run?suite=whole" >/dev/null
-  while curl -sf "$url/v1/runs/run/checks/whole?wait=30" -o "$work/$nodes.json" &&
-    grep -q '"running"' "$work/$nodes.json"; do :; done
-  python3 -c "print(f'{$(date +%s.%N) - $start:.2f}')"
-  "$cutcheck" cluster down --dir "$folder" &>/dev/null
+  search "$1" warm-up $(($2 * 2000000000)) "$work/warm-up-$1"
 }
 
-one=$(measure 1)
-many=$(measure 16)
-python3 - "$work" "$one" "$many" <<'END'
+# search PORT SEED BUDGET OUT leaves the report in OUT.json and the seconds in OUT.seconds.
+search() {
+  local url=http://127.0.0.1:$1/v1 start
+  { grep -A1 '^\[exact_sum' "$work/$2/suite.toml"; echo "budget = $3"; } >"$4.toml"
+  curl -sf -T "$4.toml" "$url/suites/$2" >/dev/null
+  start=$EPOCHREALTIME
+  curl -sf -T "$work/$2.tar" "$url/runs/$2?suite=$2" >/dev/null
+  while curl -sf "$url/runs/$2/checks/$2?wait=30" -o "$4.json" && grep -q '"running"' "$4.json"; do :; done
+  awk "BEGIN { print $EPOCHREALTIME - $start }" >"$4.seconds"
+}
+
+for index in 0 1 2; do
+  port=$((21000 + 100 * index))
+  up $port 1 $((6 * index))
+  search $port "${seeds[index]}" $((100 * cuts)) "$work/one-${seeds[index]}" &
+done
+wait
+up 21600 16 0
+for seed in "${seeds[@]}"; do
+  search 21600 "$seed" $((100 * cuts)) "$work/many-$seed"
+done
+
+python3 - "$work" "${seeds[@]}" <<'END'
 import json, sys
-work, one, many = sys.argv[1], float(sys.argv[2]), float(sys.argv[3])
-verdicts = [json.load(open(f"{work}/{nodes}.json"))["verdicts"][0] | {"stats": None} for nodes in (1, 16)]
-assert verdicts[0] == verdicts[1] and verdicts[0]["status"] == "never_held", verdicts
-print(verdicts[0]["coverage"])
-print(f"1 node {one} s, 16 nodes {many} s, speed-up {one / many:.2f}")
+for seed in sys.argv[2:]:
+    files = [f"{sys.argv[1]}/{size}-{seed}" for size in ("one", "many")]
+    verdicts = [json.load(open(f"{file}.json"))["verdicts"][0] | {"stats": None} for file in files]
+    assert verdicts[0] == verdicts[1] and verdicts[0]["status"] == "never_held", verdicts
+    one, many = (float(open(f"{file}.seconds").read()) for file in files)
+    print(f"seed {seed}: 1 node {one:.1f} s, 16 nodes {many:.2f} s, speed-up {one / many:.1f}")
 END

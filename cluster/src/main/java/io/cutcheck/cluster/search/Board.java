@@ -60,12 +60,47 @@ final class Board {
 
   /** Waits for a unit that is due. Empty once the search is over. */
   Optional<Entry> take() throws InterruptedException {
-    return take(null);
+    lock.lock();
+    try {
+      Optional<Entry> due = poll();
+      while (due.isEmpty() && !closed) {
+        posted.await(LOOK_AGAIN_MILLIS, TimeUnit.MILLISECONDS);
+        due = poll();
+      }
+      return due;
+    } finally {
+      lock.unlock();
+    }
   }
 
-  /** The same, but empty as soon as the wanted unit has its outcome. */
-  Optional<Entry> takeUnlessFinished(Entry wanted) throws InterruptedException {
-    return take(wanted);
+  Optional<Entry> poll() {
+    lock.lock();
+    try {
+      long now = System.nanoTime();
+      long patience = Math.max(LEAST_PATIENCE_NANOS, PATIENCE_IN_USUAL_TIMES * usualNanos);
+      for (Entry entry : open) {
+        if (entry.takers == 0 || now - entry.takenAtNanos > patience * entry.takers) {
+          entry.takers++;
+          entry.takenAtNanos = now;
+          return Optional.of(entry);
+        }
+      }
+      return Optional.empty();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns when the unit has its outcome, or earlier. */
+  void awaitBriefly(Entry wanted) throws InterruptedException {
+    lock.lock();
+    try {
+      if (wanted.outcome == null) {
+        finished.await(LOOK_AGAIN_MILLIS, TimeUnit.MILLISECONDS);
+      }
+    } finally {
+      lock.unlock();
+    }
   }
 
   void finish(Entry entry, byte[] outcome) {
@@ -97,27 +132,6 @@ final class Board {
           open.clear();
           posted.signalAll();
         });
-  }
-
-  private Optional<Entry> take(Entry wanted) throws InterruptedException {
-    lock.lockInterruptibly();
-    try {
-      while (!closed && (wanted == null || wanted.outcome == null)) {
-        long now = System.nanoTime();
-        long patience = Math.max(LEAST_PATIENCE_NANOS, PATIENCE_IN_USUAL_TIMES * usualNanos);
-        for (Entry entry : open) {
-          if (entry.takers == 0 || now - entry.takenAtNanos > patience * entry.takers) {
-            entry.takers++;
-            entry.takenAtNanos = now;
-            return Optional.of(entry);
-          }
-        }
-        (wanted == null ? posted : finished).await(LOOK_AGAIN_MILLIS, TimeUnit.MILLISECONDS);
-      }
-      return Optional.empty();
-    } finally {
-      lock.unlock();
-    }
   }
 
   private void locked(Runnable change) {

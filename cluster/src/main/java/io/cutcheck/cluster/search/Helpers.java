@@ -24,7 +24,7 @@ final class Helpers {
   private static final int UNITS_A_CORE = 2;
 
   private static final int MOST_UNITS_A_HELPER = 64;
-  private static final Duration ASK_AGAIN = Duration.ofMillis(100);
+  private static final Duration ASK_AGAIN = Duration.ofMillis(50);
   private static final Duration REST_AFTER_REFUSAL = Duration.ofSeconds(2);
   private static final Duration SILENCE = Duration.ofSeconds(30);
 

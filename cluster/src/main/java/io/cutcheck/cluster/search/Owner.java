@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  * about as long as they would need to get ready.
  */
 final class Owner implements Crew {
-  private static final long ROUND_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long ROUND_NANOS = Duration.ofMillis(50).toNanos();
   private static final long LEAST_NANOS_ALONE = Duration.ofMillis(200).toNanos();
   private static final long NANOS_ALONE_AN_EVENT = 1000;
 
@@ -41,7 +41,8 @@ final class Owner implements Crew {
   private long roundAtNanos = startedAtNanos;
   private long shownAtNanos = startedAtNanos;
   private boolean submitted;
-  private boolean spread;
+  private int threads;
+  private volatile Throwable failure;
 
   Owner(
       Task task,
@@ -68,11 +69,19 @@ final class Owner implements Crew {
     Board.Entry entry = board.post(unit);
     return () -> {
       try {
-        for (Optional<Board.Entry> other; (other = board.takeUnlessFinished(entry)).isPresent(); ) {
-          run(other.get());
+        while (entry.outcome().isEmpty() && !Thread.currentThread().isInterrupted()) {
+          Optional<Board.Entry> other = threads < cores ? board.poll() : Optional.empty();
+          if (other.isPresent()) {
+            run(other.get());
+          } else {
+            board.awaitBriefly(entry);
+          }
           spreadWhenDue();
+          if (failure != null) {
+            throw new IllegalStateException("a unit of a search failed: " + failure, failure);
+          }
         }
-        return entry.outcome().orElseThrow();
+        return entry.outcome().orElseThrow(Owner::cancelled);
       } catch (InterruptedException e) {
         throw cancelled();
       }
@@ -134,11 +143,9 @@ final class Owner implements Crew {
       return;
     }
     roundAtNanos = now;
-    if (submitted && !spread) {
-      spread = true;
-      for (int core = 1; core < cores; core++) {
-        chores.once("a search's thread", () -> new Worker().call(Priority.LONG, this::runAll));
-      }
+    // With helpers to keep busy, the job's thread must be free to book outcomes at once.
+    for (; submitted && threads < cores - (helpers.working() > 0 ? 0 : 1); threads++) {
+      chores.once("a search's thread", () -> new Worker().call(Priority.LONG, this::runAll));
     }
     long alone = LEAST_NANOS_ALONE + NANOS_ALONE_AN_EVENT * assignment.run().record().events();
     if (submitted && now - startedAtNanos >= alone) {
@@ -147,8 +154,12 @@ final class Owner implements Crew {
   }
 
   private Void runAll() throws InterruptedException {
-    for (Optional<Board.Entry> entry; (entry = board.take()).isPresent(); ) {
-      run(entry.get());
+    try {
+      for (Optional<Board.Entry> entry; (entry = board.take()).isPresent(); ) {
+        run(entry.get());
+      }
+    } catch (RuntimeException | Error e) {
+      failure = e;
     }
     return null;
   }

@@ -106,7 +106,8 @@ public final class Search {
   /** Suggests twice what the share promises, but from 4 to 100 times the budget. */
   private static Decision incomplete(double share, String rest, long budget) {
     long suggestion = (long) (budget * Math.clamp(Math.ceil(2 / share), 4, 100));
-    String amount = share < 0.001 ? "less than 0.1%" : text("about %.1f%%", Math.min(99.9, 100 * share));
+    String amount =
+        share < 0.001 ? "less than 0.1%" : text("about %.1f%%", Math.min(99.9, 100 * share));
     return new Decision.Incomplete(
         METHOD, amount + " " + rest, Math.max(LEAST_SUGGESTION, suggestion));
   }

@@ -15,8 +15,9 @@ import java.util.function.Supplier;
 
 /**
  * Looks for a schedule that avoids a formula, where plain {@link Steering} has got stuck. It goes
- * level by level, but keeps only the few cuts that are furthest from true. When all of them run into
- * dead ends, it goes back some way and keeps more. Cuts are dropped, so failure proves nothing.
+ * level by level, but keeps only the few cuts that are furthest from true. When all of them run
+ * into dead ends, it goes back some way and keeps more. Cuts are dropped, so failure proves
+ * nothing.
  */
 public final class Beam {
   private static final int STEPS_PER_SUCCESSOR = 32;
