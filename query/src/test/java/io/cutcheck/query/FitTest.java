@@ -98,6 +98,7 @@ class FitTest {
   @ValueSource(
       strings = {
         "proc(\"c1\").least < 9223372036854775807",
+        "any((p.x * p.x + 1) % 4611686018427387904 * 4 > 0 for p in procs)",
         "proc(\"c1\").least // 2 + proc(\"c1\").least % 5 < 0",
         "min(proc(\"c1\").least, 0) == -9223372036854775808",
         "proc(\"c1\").least * 0 == 0",

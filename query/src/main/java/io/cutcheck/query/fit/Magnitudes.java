@@ -70,7 +70,22 @@ final class Magnitudes {
       case ADD, SUBTRACT -> add(left, right, term);
       case MULTIPLY -> multiply(left, right, term);
       case DIVIDE -> Long.divideUnsigned(left + right - 1, right);
-      case REMAINDER -> right - 1;
+      case REMAINDER ->
+          neverNegative(term.left(), scope) && Long.compareUnsigned(left, right) < 0 ? left : right - 1;
+    };
+  }
+
+  private boolean neverNegative(Expr expr, Binding scope) {
+    return switch (expr) {
+      case Expr.IntegerLiteral literal -> literal.value() >= 0;
+      case Expr.VariableOf read ->
+          ranges.ofVariable(read.variable(), Binding.process(read.process(), scope, names.trace())).low() >= 0;
+      case Expr.FieldOf read ->
+          ranges.ofField(read.field(), scope.find(read.message()).subject).low() >= 0;
+      case Expr.Arithmetic term when term.operator() != Expr.Operator.SUBTRACT ->
+          term.operator() == Expr.Operator.REMAINDER
+              || neverNegative(term.left(), scope) && neverNegative(term.right(), scope);
+      default -> false;
     };
   }
 
