@@ -7,13 +7,18 @@ import io.cutcheck.detect.formula.Terms;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Weighted groups of one run's messages as terms. The groups, and the last large term, are kept
  * from one query to the next: a suite asks several things of the same sum.
  */
 final class Flights {
-  record Weighed(MessageGroup group, long weight) {}
+  record Weighed(MessageGroup group, long weight) {
+    boolean sameAs(Weighed other) {
+      return weight == other.weight && Arrays.equals(group.messages(), other.group.messages());
+    }
+  }
 
   private static final int LARGE = 1 << 16;
 
@@ -53,11 +58,17 @@ final class Flights {
     if (size < LARGE) {
       return build(weighty, size);
     }
-    if (!weighty.equals(lastGroups)) {
+    if (!areLast(weighty)) {
       last = build(weighty, size);
       lastGroups = weighty;
     }
     return last.alias();
+  }
+
+  /** Small groups are made afresh, so they are told apart by their messages. */
+  private boolean areLast(List<Weighed> groups) {
+    return groups.size() == lastGroups.size()
+        && IntStream.range(0, groups.size()).allMatch(i -> groups.get(i).sameAs(lastGroups.get(i)));
   }
 
   private static Flight build(List<Weighed> groups, int size) {

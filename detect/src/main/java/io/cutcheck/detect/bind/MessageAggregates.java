@@ -19,6 +19,7 @@ import java.util.function.Supplier;
  */
 final class MessageAggregates {
   private static final int WORK_PER_GROUP = 40;
+  private static final int WORDS_PER_OUTCOME = 48;
 
   /** A conjunct {@code attribute == value} that every message that matters must meet. */
   private record Demand(Attribute attribute, Supplier<Term> value) {}
@@ -41,13 +42,14 @@ final class MessageAggregates {
           group -> {
             Formula outcome = translator.verdictOn(all, filter.get(), body);
             if (!(outcome instanceof Formula.Truth(boolean value) && value == all)) {
-              byOutcome.computeIfAbsent(keyOf(outcome), _ -> new Alike<>(outcome)).add(group);
+              byOutcome.computeIfAbsent(keyOf(outcome), _ -> charged(outcome)).add(group);
             }
           });
       List<Formula> parts = new ArrayList<>();
       for (Alike<Formula> alike : byOutcome.values()) {
         parts.add(translator.verdictOn(all, anyOf(alike), () -> alike.outcome));
       }
+      release(byOutcome.size());
       return translator.formulas.join(all, parts);
     };
   }
@@ -75,12 +77,24 @@ final class MessageAggregates {
             } else {
               Object key = List.of(keyOf(selected), keyOf(value));
               Term.Option outcome = new Term.Option(selected, value);
-              byOutcome.computeIfAbsent(key, _ -> new Alike<>(outcome)).add(group);
+              byOutcome.computeIfAbsent(key, _ -> charged(outcome)).add(group);
             }
           });
       List<Alike<Term.Option>> varying = List.copyOf(byOutcome.values());
-      return extreme ? extreme(aggregate.fold() == Expr.Fold.MAX, varying) : sum(fixed, varying);
+      Term whole =
+          extreme ? extreme(aggregate.fold() == Expr.Fold.MAX, varying) : sum(fixed, varying);
+      release(varying.size());
+      return whole;
     };
+  }
+
+  private <T> Alike<T> charged(T outcome) {
+    translator.formulas.allowance().keep(WORDS_PER_OUTCOME);
+    return new Alike<>(outcome);
+  }
+
+  private void release(int outcomes) {
+    translator.formulas.allowance().release((long) WORDS_PER_OUTCOME * outcomes);
   }
 
   private Term extreme(boolean greatest, List<Alike<Term.Option>> outcomes) {
@@ -150,20 +164,7 @@ final class MessageAggregates {
 
     Members(Expr.Aggregate aggregate) {
       slot = translator.scope.enter(((Expr.Domain.InFlight) aggregate.domain()).name());
-      aggregate.filter().ifPresent(this::findDemands);
-      if (aggregate.fold() == Expr.Fold.ANY || aggregate.fold() == Expr.Fold.COUNT) {
-        findDemands(aggregate.body());
-      }
-    }
-
-    private void findDemands(Expr condition) {
-      if (condition instanceof Expr.And and) {
-        and.operands().forEach(this::findDemands);
-      } else if (condition instanceof Expr.Comparison(Relation relation, Expr left, Expr right, _)
-          && relation == Relation.EQUAL) {
-        findDemand(left, right);
-        findDemand(right, left);
-      }
+      Equality.demandedBy(aggregate).forEach(found -> findDemand(found.side(), found.other()));
     }
 
     private void findDemand(Expr side, Expr other) {

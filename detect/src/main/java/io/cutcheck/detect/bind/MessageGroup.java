@@ -1,9 +1,9 @@
 package io.cutcheck.detect.bind;
 
 import io.cutcheck.trace.Trace;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -15,8 +15,6 @@ import java.util.function.Consumer;
  * it reads, so an aggregate is bound once for each such group, not once for each message.
  */
 final class MessageGroup {
-  private record Split(Long2IntOpenHashMap placeOfValue, List<MessageGroup> groups) {}
-
   private record Pick(long value, MessageGroup group) {}
 
   /** What all groups of one run have in common. */
@@ -29,7 +27,10 @@ final class MessageGroup {
     }
   }
 
-  private static final int INTS_PER_GROUP = 24;
+  /** Smaller groups are made again whenever they are wanted: there may be millions of them. */
+  private static final int LEAST_KEPT = 64;
+
+  private static final int INTS_PER_PART = 8;
   private static final long MOST_INTS_KEPT = 8L << 20;
 
   private final Family family;
@@ -40,7 +41,6 @@ final class MessageGroup {
   private MessageGroup(Family family, int[] messages) {
     this.family = family;
     this.messages = messages;
-    family.intsKept += INTS_PER_GROUP + messages.length;
   }
 
   static MessageGroup allOf(Trace trace) {
@@ -63,6 +63,9 @@ final class MessageGroup {
 
   /** Picking out one value is quicker than sorting all, which pays only if more are asked for. */
   MessageGroup where(Attribute attribute, long value) {
+    if (messages.length < LEAST_KEPT) {
+      return new MessageGroup(family, attribute.select(family.trace, messages, value));
+    }
     if (picked == null) {
       picked = new HashMap<>(2);
     }
@@ -72,13 +75,14 @@ final class MessageGroup {
           new Pick(
               value, new MessageGroup(family, attribute.select(family.trace, messages, value)));
       picked.put(attribute, first);
+      family.intsKept += first.group.messages.length;
     }
     if (first != null && first.value == value) {
       return first.group;
     }
     Split split = split(attribute);
     int place = split.placeOfValue.get(value);
-    return place < 0 ? new MessageGroup(family, new int[0]) : split.groups.get(place);
+    return place < 0 ? new MessageGroup(family, new int[0]) : split.part(place);
   }
 
   /** Visits the parts of this group that agree on all these attributes. None of them is empty. */
@@ -87,47 +91,64 @@ final class MessageGroup {
       visitor.accept(this);
     } else if (messages.length > 0) {
       List<Attribute> others = attributes.subList(1, attributes.size());
-      split(attributes.getFirst()).groups.forEach(part -> part.forEachPart(others, visitor));
+      Split split = split(attributes.getFirst());
+      for (int place = 0; place < split.placeOfValue.size(); place++) {
+        split.part(place).forEachPart(others, visitor);
+      }
     }
   }
 
   private Split split(Attribute attribute) {
+    if (messages.length < LEAST_KEPT) {
+      return new Split(attribute);
+    }
     if (splits == null) {
       splits = new HashMap<>(2);
     }
-    return splits.computeIfAbsent(attribute, this::divide);
+    return splits.computeIfAbsent(attribute, Split::new);
   }
 
-  private Split divide(Attribute attribute) {
-    long[] values = attribute.valuesOf(family.trace, messages);
-    Long2IntOpenHashMap placeOfValue = new Long2IntOpenHashMap(4);
-    placeOfValue.defaultReturnValue(-1);
-    IntArrayList sizes = new IntArrayList();
-    for (int i = 0; i < values.length; i++) {
-      int place = placeOfValue.get(values[i]);
-      if (place < 0) {
-        place = sizes.size();
-        placeOfValue.put(values[i], place);
-        sizes.add(0);
+  /** This group's messages by the value of one attribute, each part in one stretch of an array. */
+  private final class Split {
+    final Long2IntOpenHashMap placeOfValue = new Long2IntOpenHashMap(4);
+    private final int[] starts;
+    private final int[] sorted = new int[messages.length];
+    private final Int2ObjectMap<MessageGroup> kept = new Int2ObjectOpenHashMap<>(0);
+
+    Split(Attribute attribute) {
+      long[] values = attribute.valuesOf(family.trace, messages);
+      placeOfValue.defaultReturnValue(-1);
+      for (int i = 0; i < values.length; i++) {
+        int known = placeOfValue.putIfAbsent(values[i], placeOfValue.size());
+        values[i] = known < 0 ? placeOfValue.size() - 1 : known;
       }
-      sizes.elements()[place]++;
-      values[i] = place;
+      starts = new int[placeOfValue.size() + 1];
+      for (long place : values) {
+        starts[(int) place]++;
+      }
+      for (int place = 1; place < starts.length; place++) {
+        starts[place] += starts[place - 1];
+      }
+      for (int i = values.length - 1; i >= 0; i--) {
+        sorted[--starts[(int) values[i]]] = messages[i];
+      }
+      Pick pick = picked == null ? null : picked.get(attribute);
+      if (pick != null && pick.group.messages.length >= LEAST_KEPT) {
+        kept.put(placeOfValue.get(pick.value), pick.group); // one object, however it is reached
+      }
+      if (messages.length >= LEAST_KEPT) {
+        family.intsKept += 2L * messages.length + (long) INTS_PER_PART * starts.length;
+      }
     }
-    int[][] parts = new int[sizes.size()][];
-    Arrays.setAll(parts, place -> new int[sizes.getInt(place)]);
-    int[] unfilled = sizes.elements();
-    for (int i = values.length - 1; i >= 0; i--) {
-      int place = (int) values[i];
-      parts[place][--unfilled[place]] = messages[i];
+
+    MessageGroup part(int place) {
+      return starts[place + 1] - starts[place] < LEAST_KEPT
+          ? copyOf(place)
+          : kept.computeIfAbsent(place, this::copyOf);
     }
-    List<MessageGroup> groups = new ArrayList<>(parts.length);
-    for (int[] part : parts) {
-      groups.add(new MessageGroup(family, part));
+
+    private MessageGroup copyOf(int place) {
+      return new MessageGroup(family, Arrays.copyOfRange(sorted, starts[place], starts[place + 1]));
     }
-    Pick pick = picked == null ? null : picked.get(attribute);
-    if (pick != null && placeOfValue.containsKey(pick.value)) {
-      groups.set(placeOfValue.get(pick.value), pick.group); // one object, however it is reached
-    }
-    return new Split(placeOfValue, groups);
   }
 }

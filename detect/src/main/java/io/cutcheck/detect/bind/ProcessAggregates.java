@@ -6,6 +6,7 @@ import io.cutcheck.detect.formula.Terms;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Glob;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -23,7 +24,7 @@ final class ProcessAggregates {
 
   Supplier<Formula> formula(Expr.Aggregate aggregate) {
     boolean all = aggregate.fold() == Expr.Fold.ALL;
-    Members members = new Members(aggregate.domain());
+    Members members = new Members(aggregate);
     Supplier<Formula> filter = translator.filter(aggregate);
     Supplier<Formula> body = translator.formula(aggregate.body());
     members.leave();
@@ -40,7 +41,7 @@ final class ProcessAggregates {
   }
 
   Supplier<Term> term(Expr.Aggregate aggregate) {
-    Members members = new Members(aggregate.domain());
+    Members members = new Members(aggregate);
     Supplier<Formula> filter = translator.filter(aggregate);
     Supplier<Term> body = translator.term(aggregate.body());
     members.leave();
@@ -72,7 +73,11 @@ final class ProcessAggregates {
     private final Scope.Slot first;
     private final Scope.Slot second;
 
-    Members(Expr.Domain domain) {
+    /** The one name that a process must have in order to matter, if it is demanded. */
+    private final Supplier<Term> wanted;
+
+    Members(Expr.Aggregate aggregate) {
+      Expr.Domain domain = aggregate.domain();
       Glob glob;
       if (domain instanceof Expr.Domain.Pairs pairs) {
         glob = pairs.glob();
@@ -87,6 +92,27 @@ final class ProcessAggregates {
       List<String> names = translator.trace.processNames();
       processes =
           IntStream.range(0, names.size()).filter(p -> glob.matches(names.get(p))).toArray();
+      wanted =
+          Equality.demandedBy(aggregate).stream()
+              .filter(equality -> second == null && namesMember(equality))
+              .findFirst()
+              .map(equality -> translator.term(equality.other()))
+              .orElse(null);
+    }
+
+    private boolean namesMember(Equality equality) {
+      return equality.side() instanceof Expr.NameOf(Expr.ProcessRef.Bound(String name), _)
+          && name.equals(first.name)
+          && equality.other() instanceof Expr.EnvelopeOf;
+    }
+
+    /** A query reaches a message's sender or receiver only by looking for it among them all. */
+    private int[] candidates() {
+      if (wanted != null && wanted.get() instanceof Term.Constant(long code)) {
+        int process = translator.values.processNamed(code);
+        return Arrays.binarySearch(processes, process) < 0 ? new int[0] : new int[] {process};
+      }
+      return processes;
     }
 
     void leave() {
@@ -98,7 +124,7 @@ final class ProcessAggregates {
 
     /** The visitor says whether the member added anything. */
     void forEach(BooleanSupplier visitor) {
-      for (int process : processes) {
+      for (int process : candidates()) {
         first.bind(process);
         translator
             .formulas

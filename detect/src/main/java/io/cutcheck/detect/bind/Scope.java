@@ -1,5 +1,6 @@
 package io.cutcheck.detect.bind;
 
+import io.cutcheck.detect.formula.Allowance;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -38,7 +39,14 @@ final class Scope {
     }
   }
 
+  private static final int WORDS_PER_RESULT = 4;
+
   private final List<Slot> slots = new ArrayList<>();
+  private final Allowance allowance;
+
+  Scope(Allowance allowance) {
+    this.allowance = allowance;
+  }
 
   Slot enter(String name) {
     slots.add(new Slot(name));
@@ -73,11 +81,17 @@ final class Scope {
       return plain;
     }
     Slot key = read.isEmpty() ? new Slot("") : read.getFirst();
-    Int2ObjectMap<T> results = new Int2ObjectOpenHashMap<>();
+    boolean outermost = key == slots.getFirst(); // never comes back to a member that it has left
+    Int2ObjectMap<T> results = new Int2ObjectOpenHashMap<>(1);
     return () -> {
       T result = results.get(key.value());
       if (result == null) {
         result = plain.get();
+        if (outermost) {
+          results.clear();
+        } else {
+          allowance.keep(WORDS_PER_RESULT);
+        }
         results.put(key.value, result);
       }
       return result;

@@ -23,7 +23,7 @@ final class Translator {
   final Terms terms;
   final RunValues values;
   final Flights flights;
-  final Scope scope = new Scope();
+  final Scope scope;
   private final ProcessAggregates processAggregates = new ProcessAggregates(this);
   private final MessageAggregates messageAggregates = new MessageAggregates(this);
 
@@ -32,6 +32,7 @@ final class Translator {
     this.trace = trace;
     this.formulas = formulas;
     this.terms = formulas.terms();
+    this.scope = new Scope(formulas.allowance());
     this.values = new RunValues(trace);
   }
 
@@ -52,6 +53,9 @@ final class Translator {
       }
       case Expr.And and -> junction(true, and.operands());
       case Expr.Or or -> junction(false, or.operands());
+      case Expr.Comparison comparison
+          when Extremes.rewritten(comparison).orElse(null) instanceof Expr plain ->
+          translateFormula(plain);
       case Expr.Comparison comparison -> {
         Supplier<Term> left = term(comparison.left());
         Supplier<Term> right = term(comparison.right());

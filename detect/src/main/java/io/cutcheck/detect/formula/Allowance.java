@@ -19,6 +19,11 @@ public final class Allowance {
     }
   }
 
+  /** Takes back a charge for words that are no longer in use. */
+  public void release(long count) {
+    words -= count;
+  }
+
   /** Charges for so many small operations. */
   public void work(long count) {
     work += count;

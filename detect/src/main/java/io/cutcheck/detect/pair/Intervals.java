@@ -3,7 +3,9 @@ package io.cutcheck.detect.pair;
 import io.cutcheck.detect.formula.Flight;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.order.Implications;
 import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -92,6 +94,32 @@ public final class Intervals {
 
   private int rankOf(int event, int ifNone) {
     return event == NO_EVENT ? ifNone : ranks[event];
+  }
+
+  /** Bounds on all cuts in any of the intervals. */
+  public Implications hull() {
+    Timeline timeline = order.timeline();
+    int first = timeline.lastTick();
+    int last = 0;
+    for (int interval = 0; interval < size(); interval++) {
+      first =
+          Math.min(
+              first, startRank(interval) == Order.BEFORE ? 0 : timeline.since(start(interval)));
+      last =
+          Math.max(
+              last,
+              endRank(interval) == Order.AFTER
+                  ? timeline.lastTick()
+                  : timeline.until(end(interval)));
+    }
+    Implications hull = new Implications(order.events());
+    int[] least = timeline.leastFrom(first);
+    int[] greatest = timeline.greatestUpTo(last);
+    for (int process = 0; process < least.length; process++) {
+      hull.atLeast(process, least[process]);
+      hull.atMost(process, greatest[process]);
+    }
+    return hull;
   }
 
   /** The least cut in the interval that starts first. */

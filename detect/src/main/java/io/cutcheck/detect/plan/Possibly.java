@@ -29,6 +29,7 @@ import java.util.function.Supplier;
 final class Possibly {
   private static final int MOST_PARTS_TRIED_ALONE = 8;
   private static final int MOST_SPLIT_CASES = 4096;
+  private static final int LEAST_CASES_FOR_HULL = 3;
   private static final int PASSES_PER_SLICE = 10;
 
   private final Order order;
@@ -173,9 +174,36 @@ final class Possibly {
               new Open(
                   order, formula, "it joins several conditions that are not regular with \"and\""));
     }
+    if (withinHull(formula, parts, place) instanceof Finding finding) {
+      return finding;
+    }
     List<Supplier<Finding>> attempts = new ArrayList<>();
     Cases.split(parts, place, bench.formulas).forEach(choice -> attempts.add(() -> find(choice)));
     return anyOf(attempts, formula);
+  }
+
+  /**
+   * Before a wide disjunction is split, tries the other parts on the stretch of the run in which it
+   * can be true: "once any process has..." then costs one slice, not one for each. May be null.
+   */
+  private Finding withinHull(Formula whole, List<Formula> parts, int place) {
+    List<Formula> choices = Formulas.disjuncts(parts.get(place));
+    if (choices.size() < LEAST_CASES_FOR_HULL || !isUnionOfIntervals(parts.get(place))) {
+      return null;
+    }
+    Intervals intervals = new Intervals(order);
+    choices.forEach(intervals::add);
+    bench.spend(PASSES_PER_SLICE);
+    Optional<Order> hull = order.slice(intervals.hull());
+    if (hull.isEmpty()) {
+      return Finding.refuted(Method.LOCAL);
+    }
+    List<Formula> others = new ArrayList<>(parts);
+    others.remove(place);
+    return hull.get().openCount() == order.openCount()
+        ? null
+        : settles(
+            new Possibly(hull.get(), bench).find(bench.formulas.all(others)).onSlice(), whole);
   }
 
   /** A part that is never true refutes the whole, and a part's witness may do for the whole. */

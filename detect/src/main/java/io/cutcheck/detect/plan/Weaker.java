@@ -1,5 +1,6 @@
 package io.cutcheck.detect.plan;
 
+import io.cutcheck.detect.formula.Flight;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.Formulas;
 import io.cutcheck.detect.formula.Linears;
@@ -7,6 +8,7 @@ import io.cutcheck.detect.formula.Range;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.formula.Terms;
+import io.cutcheck.detect.pair.Intervals;
 import io.cutcheck.query.Relation;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -20,11 +22,13 @@ import java.util.Map;
  */
 final class Weaker {
   enum Way {
-    /** Each counted condition is cut down to its local part. */
+    /** Each counted condition is cut down to a local part, or to the messages that it asks for. */
     LOCAL_PARTS,
     /** Where the linear addends can't reach the bound alone, one of the others must help. */
     SOME_ADDEND
   }
+
+  private static final double GREATEST_MAGNITUDE = 0x1p58;
 
   private final Way way;
   private final Workbench bench;
@@ -87,13 +91,31 @@ final class Weaker {
       } else if (addend.term()
               instanceof Term.Choice(Formula condition, Term.Constant then, Term.Constant otherwise)
           && sign * addend.factor() * (then.value() - otherwise.value()) > 0
-          && Formulas.conjuncts(condition).getFirst() instanceof Formula.Local local) {
-        addends.add(new Addend(addend.factor(), terms.choice(local, then, otherwise)));
+          && atLeastOneIf(condition) instanceof Term count) {
+        addends.add(new Addend(addend.factor() * (then.value() - otherwise.value()), count));
+        addends.add(new Addend(addend.factor(), otherwise));
       } else {
         return null;
       }
     }
-    return bench.normaliser.reaches(sign, terms.sum(sum.constant(), addends), bound);
+    double magnitude =
+        addends.stream()
+            .mapToDouble(a -> Math.abs((double) a.factor()) * terms.rangeOf(a.term()).magnitude())
+            .sum();
+    return magnitude < GREATEST_MAGNITUDE
+            && Math.abs(bound) + Math.abs(sum.constant()) < GREATEST_MAGNITUDE
+        ? bench.normaliser.reaches(sign, terms.sum(sum.constant(), addends), bound)
+        : null;
+  }
+
+  /** A linear term that is never negative, and at least 1 where the condition holds; or null. */
+  private static Term atLeastOneIf(Formula condition) {
+    for (Formula part : Formulas.conjuncts(condition)) {
+      if (Intervals.canHold(part)) {
+        return part instanceof Formula.Local local ? local.holds() : Flight.someIn(part);
+      }
+    }
+    return null;
   }
 
   private Formula someAddend(int sign, Term.Sum sum, long bound) {

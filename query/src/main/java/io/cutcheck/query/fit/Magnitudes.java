@@ -71,7 +71,9 @@ final class Magnitudes {
       case MULTIPLY -> multiply(left, right, term);
       case DIVIDE -> Long.divideUnsigned(left + right - 1, right);
       case REMAINDER ->
-          neverNegative(term.left(), scope) && Long.compareUnsigned(left, right) < 0 ? left : right - 1;
+          neverNegative(term.left(), scope) && Long.compareUnsigned(left, right) < 0
+              ? left
+              : right - 1;
     };
   }
 
@@ -79,7 +81,11 @@ final class Magnitudes {
     return switch (expr) {
       case Expr.IntegerLiteral literal -> literal.value() >= 0;
       case Expr.VariableOf read ->
-          ranges.ofVariable(read.variable(), Binding.process(read.process(), scope, names.trace())).low() >= 0;
+          ranges
+                  .ofVariable(
+                      read.variable(), Binding.process(read.process(), scope, names.trace()))
+                  .low()
+              >= 0;
       case Expr.FieldOf read ->
           ranges.ofField(read.field(), scope.find(read.message()).subject).low() >= 0;
       case Expr.Arithmetic term when term.operator() != Expr.Operator.SUBTRACT ->
