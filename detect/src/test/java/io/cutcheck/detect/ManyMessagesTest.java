@@ -19,6 +19,14 @@ import org.junit.jupiter.api.Test;
 class ManyMessagesTest {
   private static final List<String> PREDICATES =
       List.of(
+          "any(count(src(m) == name(p) or name(p) == dst(m) for m in inflight) == 4 * %d for p in"
+              + " procs)",
+          "count(m.k == 1 for m in inflight if m.v == 3 or m.k == 1 or m.v == 3) > 9 * %d",
+          "sum(m.v if m.k == 2 and not dst(m) != \"n1\" else 0 for m in inflight) > 9 * %d",
+          "any(p.x == 2 and all(dst(m) != name(p) or m.v > %d for m in inflight) for p in procs)",
+          "proc(\"n0\").x == 1 and all(m.k != 0 and m.v != %d for m in inflight)",
+          "any(p.x == 1 and any(m.v < p.x + %d for m in inflight) for p in procs)",
+          "any(any(m.v == n.v + %d and m.k != n.k for n in inflight) for m in inflight)",
           "max(m.v for m in inflight if m.k == 1) > %d",
           "max(m.v - 9 for m in inflight if m.k == 2) <= %d",
           "%d < min(m.v for m in inflight if not lost(m))",
@@ -68,6 +76,14 @@ class ManyMessagesTest {
     String text = "possibly max(m.id for m in inflight) > 700000";
     assertThat(detector.decide(Queries.parse(text), 1, Workers.inline()))
         .isInstanceOf(Decision.NeverHeld.class);
+  }
+
+  @Test
+  void membersThatComeToTheSameMessagesShareThem() {
+    Detector detector = new Detector(bursts(new Random(1), 400, 4000, 60));
+    String text = "possibly any(p.x > 0 and any(m.k < p.x for m in inflight) for p in procs)";
+    assertThat(detector.decide(Queries.parse(text), 1, Workers.inline()))
+        .isInstanceOf(Decision.Held.class);
   }
 
   /** Each event receives all that waits for its process, and sends a burst. */

@@ -16,7 +16,10 @@ public final class Binder {
   }
 
   public Formula bind(Expr predicate, Formulas formulas) {
-    flights.trim();
-    return new Translator(trace, formulas, flights).formula(predicate).get();
+    try {
+      return new Translator(trace, formulas, flights).formula(predicate).get();
+    } finally {
+      flights.trim();
+    }
   }
 }

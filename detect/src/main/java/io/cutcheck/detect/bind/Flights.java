@@ -6,8 +6,9 @@ import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Terms;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
 
 /**
  * Weighted groups of one run's messages as terms. The groups, and the last large term, are kept
@@ -15,14 +16,28 @@ import java.util.stream.IntStream;
  */
 final class Flights {
   record Weighed(MessageGroup group, long weight) {
-    boolean sameAs(Weighed other) {
-      return weight == other.weight && Arrays.equals(group.messages(), other.group.messages());
+    // Small groups are made afresh, so they are told apart by their messages.
+    @Override
+    public boolean equals(Object object) {
+      return object instanceof Weighed other
+          && weight == other.weight
+          && Arrays.equals(group.messages(), other.group.messages());
+    }
+
+    @Override
+    public int hashCode() {
+      return (group.messages()[0] * 31 + group.messages().length) * 31 + Long.hashCode(weight);
     }
   }
 
   private static final int LARGE = 1 << 16;
+  private static final int MESSAGES_PER_SHARED_GROUP = 32;
 
   private final Trace trace;
+
+  /** An inner aggregate often comes to the same messages for many of the outer one's members. */
+  private final Map<List<Weighed>, Term> ofThisQuery = new HashMap<>();
+
   private MessageGroup all;
   private List<Weighed> lastGroups = List.of();
   private Flight last;
@@ -38,8 +53,9 @@ final class Flights {
     return all;
   }
 
-  /** Call this between queries. */
+  /** Call this after each query. */
   void trim() {
+    ofThisQuery.clear();
     if (all != null && all.isOvergrown()) {
       all = null;
       lastGroups = List.of();
@@ -54,21 +70,21 @@ final class Flights {
     if (size == 0) {
       return Terms.ZERO;
     }
+    return size / weighty.size() < MESSAGES_PER_SHARED_GROUP
+        ? make(weighty, size, allowance)
+        : ofThisQuery.computeIfAbsent(weighty, _ -> make(weighty, size, allowance));
+  }
+
+  private Term make(List<Weighed> weighty, int size, Allowance allowance) {
     allowance.keep(12 + size * 3L / 2);
     if (size < LARGE) {
       return build(weighty, size);
     }
-    if (!areLast(weighty)) {
+    if (!weighty.equals(lastGroups)) {
       last = build(weighty, size);
       lastGroups = weighty;
     }
     return last.alias();
-  }
-
-  /** Small groups are made afresh, so they are told apart by their messages. */
-  private boolean areLast(List<Weighed> groups) {
-    return groups.size() == lastGroups.size()
-        && IntStream.range(0, groups.size()).allMatch(i -> groups.get(i).sameAs(lastGroups.get(i)));
   }
 
   private static Flight build(List<Weighed> groups, int size) {

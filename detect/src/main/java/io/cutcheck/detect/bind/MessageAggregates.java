@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -18,11 +17,7 @@ import java.util.function.Supplier;
  * share one term, so a body that reads only the message leaves a single weighted one.
  */
 final class MessageAggregates {
-  private static final int WORK_PER_GROUP = 40;
   private static final int WORDS_PER_OUTCOME = 48;
-
-  /** A conjunct {@code attribute == value} that every message that matters must meet. */
-  private record Demand(Attribute attribute, Supplier<Term> value) {}
 
   private final Translator translator;
 
@@ -32,7 +27,7 @@ final class MessageAggregates {
 
   Supplier<Formula> formula(Expr.Aggregate aggregate) {
     boolean all = aggregate.fold() == Expr.Fold.ALL;
-    Members members = new Members(aggregate);
+    MessageMembers members = new MessageMembers(translator, aggregate);
     Supplier<Formula> filter = translator.filter(aggregate);
     Supplier<Formula> body = translator.formula(aggregate.body());
     translator.scope.leave();
@@ -56,7 +51,7 @@ final class MessageAggregates {
 
   Supplier<Term> term(Expr.Aggregate aggregate) {
     boolean extreme = aggregate.fold() == Expr.Fold.MIN || aggregate.fold() == Expr.Fold.MAX;
-    Members members = new Members(aggregate);
+    MessageMembers members = new MessageMembers(translator, aggregate);
     Supplier<Formula> filter = translator.filter(aggregate);
     Supplier<Term> body = translator.term(aggregate.body());
     translator.scope.leave();
@@ -154,60 +149,6 @@ final class MessageAggregates {
 
     void add(MessageGroup group) {
       groups.add(new Weighed(group, 1));
-    }
-  }
-
-  /** The messages that can matter to an aggregate. Making this puts its name in scope. */
-  private final class Members {
-    private final Scope.Slot slot;
-    private final List<Demand> demands = new ArrayList<>();
-
-    Members(Expr.Aggregate aggregate) {
-      slot = translator.scope.enter(((Expr.Domain.InFlight) aggregate.domain()).name());
-      Equality.demandedBy(aggregate).forEach(found -> findDemand(found.side(), found.other()));
-    }
-
-    private void findDemand(Expr side, Expr other) {
-      Attribute attribute =
-          switch (side) {
-            case Expr.FieldOf of when of.message().equals(slot.name) ->
-                new Attribute(of.field(), null);
-            case Expr.EnvelopeOf of when of.message().equals(slot.name) ->
-                new Attribute(null, of.part());
-            default -> null;
-          };
-      boolean plain =
-          switch (other) {
-            case Expr.IntegerLiteral _, Expr.StringLiteral _, Expr.NameOf _, Expr.VariableOf _ ->
-                true;
-            case Expr.FieldOf of -> !of.message().equals(slot.name);
-            case Expr.EnvelopeOf of -> !of.message().equals(slot.name);
-            default -> false;
-          };
-      if (attribute != null && plain) {
-        demands.add(new Demand(attribute, translator.term(other)));
-      }
-    }
-
-    /** Visits each group that the body can't tell apart, with the name standing for one of it. */
-    void forEach(Consumer<MessageGroup> visitor) {
-      MessageGroup candidates = translator.flights.all();
-      List<Attribute> open = new ArrayList<>(slot.attributesRead);
-      for (Demand demand : demands) {
-        if (demand.value.get() instanceof Term.Constant(long code)) {
-          long value =
-              demand.attribute.namesProcess() ? translator.values.processNamed(code) : code;
-          candidates = candidates.where(demand.attribute, value);
-          open.remove(demand.attribute);
-        }
-      }
-      candidates.forEachPart(
-          open,
-          group -> {
-            translator.formulas.allowance().work(WORK_PER_GROUP);
-            slot.bind(group.messages()[0]);
-            visitor.accept(group);
-          });
     }
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Writes out aggregates over processes and over pairs of them. */
 final class ProcessAggregates {
@@ -94,6 +95,8 @@ final class ProcessAggregates {
           IntStream.range(0, names.size()).filter(p -> glob.matches(names.get(p))).toArray();
       wanted =
           Equality.demandedBy(aggregate).stream()
+              .filter(choices -> choices.size() == 1)
+              .flatMap(choices -> Stream.of(choices.getFirst(), choices.getFirst().exchanged()))
               .filter(equality -> second == null && namesMember(equality))
               .findFirst()
               .map(equality -> translator.term(equality.other()))

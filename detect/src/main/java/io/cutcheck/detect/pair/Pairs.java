@@ -51,14 +51,16 @@ public final class Pairs {
     for (TwoSided twoSided : cases) {
       switch (twoSided) {
         case TwoSided.Plain(Formula first, Formula second) ->
-            thresholds.link(sidesOf(first, thresholds), sidesOf(second, thresholds), false);
+            thresholds.link(halfOf(first, thresholds), halfOf(second, thresholds), false);
         case TwoSided.Related related -> add(related, thresholds, relations);
       }
     }
     Result result = new Sweep(thresholds).run(limits);
-    return result instanceof Found || relations.valuesNeverMatch()
-        ? result
-        : new Sweep(relations).run(limits);
+    if (result instanceof Found || relations.valuesNeverMatch()) {
+      return result;
+    }
+    Result related = new Sweep(relations).run(limits);
+    return related == Absent.BY_SWEEP ? result : related; // either sweep may have given up
   }
 
   /** If no two guards ever hold at once, it doesn't matter what else the cases ask. */
@@ -96,7 +98,7 @@ public final class Pairs {
     return Chain.cutInTwo(intervals).isEmpty();
   }
 
-  private static int[] sidesOf(Formula guard, Thresholds thresholds) {
+  private static Thresholds.Half halfOf(Formula guard, Thresholds thresholds) {
     return guard instanceof Formula.Local(Steps holds)
         ? thresholds.states(holds, null, true)
         : thresholds.messages(Flight.someIn(guard));

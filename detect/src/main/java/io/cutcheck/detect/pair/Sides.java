@@ -44,8 +44,8 @@ final class Sides {
     return close(process);
   }
 
-  /** Adds a side for each process that the messages go to, and returns their numbers. */
-  int[] addMessages(Flight flight) {
+  /** Adds a side for each process that the messages go to. */
+  void addMessages(Flight flight) {
     Messages messages = intervals.order.trace().messages();
     Int2ObjectMap<IntArrayList> byDestination = new Int2ObjectRBTreeMap<>();
     for (int entry = 0; entry < flight.size(); entry++) {
@@ -54,12 +54,10 @@ final class Sides {
           .computeIfAbsent(messages.destination(message), _ -> new IntArrayList())
           .add(message);
     }
-    IntArrayList added = new IntArrayList();
     for (Int2ObjectMap.Entry<IntArrayList> inbox : byDestination.int2ObjectEntrySet()) {
       inbox.getValue().forEach(intervals::addMessage);
-      added.add(close(inbox.getIntKey()));
+      close(inbox.getIntKey());
     }
-    return added.toIntArray();
   }
 
   private int close(int process) {

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -36,75 +37,90 @@ final class Thresholds implements Matcher {
     }
   }
 
+  /** One half of a case: sides with consecutive numbers. Messages have one for each receiver. */
+  static final class Half {
+    private final int from;
+    private final int to;
+
+    /** For each partner, its first side and then twice its last, plus 1 if the link is strict. */
+    private final IntArrayList links = new IntArrayList();
+
+    private long partnerSides;
+    private long best = Long.MIN_VALUE;
+    private long bestOfPartners = Long.MIN_VALUE;
+
+    private Half(int from, int to) {
+      this.from = from;
+      this.to = to;
+    }
+
+    private void linkTo(Half partner, boolean strictly) {
+      links.add(partner.from);
+      links.add(2 * (partner.to - 1) + (strictly ? 1 : 0));
+      partnerSides += partner.to - partner.from;
+      bestOfPartners = Math.max(bestOfPartners, partner.best);
+    }
+  }
+
+  private static final long MOST_WORK = 20_000_000_000L;
+
   private final Sides sides;
-  private final Map<Key, int[]> stateSides = new HashMap<>();
-  private final Map<Flight, int[]> messageSides = new IdentityHashMap<>();
-  private final List<IntArrayList> links = new ArrayList<>(); // 2 * partner + (1 if strict)
+  private final Map<Key, Half> stateHalves = new HashMap<>();
+  private final Map<Flight, Half> messageHalves = new IdentityHashMap<>();
+  private final List<Half> halfOfSide = new ArrayList<>();
   private final LongArrayList scores = new LongArrayList();
-  private final LongArrayList bestOfSide = new LongArrayList();
-  private final LongArrayList bestOfPartners = new LongArrayList();
 
   private int[] bottoms;
   private int[] tops;
   private int[] stackedIntervals;
-
   private long[] stackedScores;
+  private long work;
 
   Thresholds(Order order) {
     this.sides = new Sides(order);
   }
 
-  /** The side for a guard and a value of one process. Either may be null. */
-  int[] states(Steps guard, Steps value, boolean high) {
+  /** The half for a guard and a value of one process. Either may be null. */
+  Half states(Steps guard, Steps value, boolean high) {
     Key key = new Key(guard, value, high);
-    int[] known = stateSides.get(key);
+    Half known = stateHalves.get(key);
     if (known == null) {
       int process = (guard != null ? guard : value).process();
-      known =
-          new int[] {sides.addStates(process, guard, value == null ? List.of() : List.of(value))};
-      score(known[0], value, high);
-      stateSides.put(key, known);
+      sides.addStates(process, guard, value == null ? List.of() : List.of(value));
+      known = newest(value, high);
+      stateHalves.put(key, known);
     }
     return known;
   }
 
-  int[] messages(Flight flight) {
-    return messageSides.computeIfAbsent(
+  Half messages(Flight flight) {
+    return messageHalves.computeIfAbsent(
         flight,
         _ -> {
-          int[] added = sides.addMessages(flight);
-          Arrays.stream(added).forEach(side -> score(side, null, true));
-          return added;
+          sides.addMessages(flight);
+          return newest(null, true);
         });
   }
 
-  private void score(int side, Steps value, boolean high) {
-    long best = Long.MIN_VALUE;
-    for (int interval = sides.first(side), step = 0; interval < sides.first(side + 1); interval++) {
+  /** Scores the sides that were just added. */
+  private Half newest(Steps value, boolean high) {
+    Half half = new Half(halfOfSide.size(), sides.count());
+    halfOfSide.addAll(Collections.nCopies(half.to - half.from, half));
+    int end = sides.first(half.to);
+    for (int interval = sides.first(half.from), step = 0; interval < end; interval++) {
       while (value != null && value.end(step) <= sides.state(interval)) {
         step++;
       }
       long score = value == null ? 0 : high ? value.value(step) : ~value.value(step);
       scores.add(score);
-      best = Math.max(best, score);
+      half.best = Math.max(half.best, score);
     }
-    links.add(new IntArrayList());
-    bestOfSide.add(best);
-    bestOfPartners.add(Long.MIN_VALUE);
+    return half;
   }
 
-  void link(int[] some, int[] others, boolean strict) {
-    for (int side : some) {
-      for (int other : others) {
-        linkOneWay(side, other, strict);
-        linkOneWay(other, side, strict);
-      }
-    }
-  }
-
-  private void linkOneWay(int side, int partner, boolean strict) {
-    links.get(side).add(2 * partner + (strict ? 1 : 0));
-    bestOfPartners.set(side, Math.max(bestOfPartners.getLong(side), bestOfSide.getLong(partner)));
+  void link(Half one, Half other, boolean strict) {
+    one.linkTo(other, strict);
+    other.linkTo(one, strict);
   }
 
   @Override
@@ -125,20 +141,24 @@ final class Thresholds implements Matcher {
   public int meet(int interval, Past past) {
     int side = sides.sideOf(interval);
     long score = scores.getLong(interval);
-    if (bestOfPartners.getLong(side) < ~score) {
+    Half half = halfOfSide.get(side);
+    if (half.bestOfPartners < ~score) {
       return NO_MATCH;
     }
     if (past.covers(sides.process(side))) {
       push(side, interval, score); // first, as one message can be both halves of a case
     }
-    int[] linked = links.get(side).elements();
-    for (int i = links.get(side).size() - 1; i >= 0; i--) {
-      int latest = latestScoring(linked[i] >> 1, ~score, (linked[i] & 1) != 0);
-      if (latest != NO_MATCH && !past.hasEnded(latest)) {
-        return latest;
+    int[] links = half.links.elements();
+    for (int i = half.links.size() - 1; i > 0; i -= 2) {
+      for (int other = links[i] >> 1; other >= links[i - 1]; other--) {
+        int latest = latestScoring(other, ~score, (links[i] & 1) != 0);
+        if (latest != NO_MATCH && !past.hasEnded(latest)) {
+          return latest;
+        }
       }
     }
-    return NO_MATCH;
+    work += half.partnerSides;
+    return work > MOST_WORK ? GAVE_UP : NO_MATCH;
   }
 
   /** Of the side's intervals that score this much, or if strict more, the one that ends last. */

@@ -30,6 +30,10 @@ final class Possibly {
   private static final int MOST_PARTS_TRIED_ALONE = 8;
   private static final int MOST_SPLIT_CASES = 4096;
   private static final int LEAST_CASES_FOR_HULL = 3;
+
+  /** On cases that stay open. With two such, only a witness could still spare the search. */
+  private static final int MOST_PASSES_WASTED = 400;
+
   private static final int PASSES_PER_SLICE = 10;
 
   private final Order order;
@@ -92,16 +96,24 @@ final class Possibly {
   private Finding anyOf(List<Supplier<Finding>> attempts, Formula whole) {
     Set<Method> methods = EnumSet.noneOf(Method.class);
     Open open = null;
+    int wasted = 0;
     for (Supplier<Finding> attempt : attempts) {
       if (bench.isSpent()) {
         return new Open(order, whole, "it has too many separate cases");
       }
+      if (wasted > MOST_PASSES_WASTED) {
+        return new Open(order, whole, open.obstacle());
+      }
+      int before = bench.spent();
       switch (attempt.get()) {
         case Witness witness -> {
           return witness;
         }
         case Refuted refuted -> methods.addAll(refuted.methods());
-        case Open next -> open = open == null ? next : new Open(order, whole, open.obstacle());
+        case Open next -> {
+          wasted += open == null ? 0 : bench.spent() - before;
+          open = open == null ? next : new Open(order, whole, open.obstacle());
+        }
       }
     }
     return open != null

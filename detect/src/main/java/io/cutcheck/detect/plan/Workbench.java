@@ -40,6 +40,10 @@ final class Workbench {
     passes += count;
   }
 
+  int spent() {
+    return passes;
+  }
+
   /** Once this is so, no more cases are taken up; they are left to the search. */
   boolean isSpent() {
     return passes > MOST_PASSES;
