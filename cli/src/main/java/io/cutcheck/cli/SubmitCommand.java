@@ -106,7 +106,7 @@ final class SubmitCommand implements Callable<Integer> {
       cluster = client;
       String stem = suiteFile.getFileName().toString().replaceFirst("\\.toml$", "");
       suite = cluster.putSuiteNamedAfter(stem, Files.readString(suiteFile));
-      err.println("cutcheck: the suite is stored as " + suite);
+      err.println("cutcheck: the suite is stored under the name \"" + suite + "\"");
       uploaders = pool(parallel > 0 ? parallel : usualParallel());
       var items = new ArrayDeque<Item>();
       for (Path path : runs) {

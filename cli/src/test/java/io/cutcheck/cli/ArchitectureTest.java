@@ -2,6 +2,7 @@ package io.cutcheck.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -47,6 +48,13 @@ class ArchitectureTest {
         .whereLayer("cli")
         .mayNotBeAccessedByAnyLayer()
         .check(PRODUCT);
+  }
+
+  /** A package may use the types of the one above it, but never a neighbour that uses it. */
+  @Test
+  void neighbouringPackagesFormNoCycle() {
+    slices().matching("io.cutcheck.(*).(*)..").should().beFreeOfCycles().check(PRODUCT);
+    slices().matching("io.cutcheck.detect.search.(*)..").should().beFreeOfCycles().check(PRODUCT);
   }
 
   @Test

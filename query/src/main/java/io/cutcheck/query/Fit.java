@@ -1,10 +1,6 @@
 package io.cutcheck.query;
 
-import io.cutcheck.query.fit.Fitter;
-import io.cutcheck.trace.Trace;
-import io.cutcheck.trace.ValueType;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -12,9 +8,4 @@ import java.util.Optional;
  * well typed, names only what exists or is declared unset, and the magnitudes of each of its
  * arithmetic terms add up to at most 2^63-1, so sums may be regrouped freely.
  */
-public record Fit(Optional<QueryError> error, List<String> warnings) {
-  /** Fits one query. For several, share a {@link Fitter}. */
-  public static Fit of(Query query, Trace trace, Map<String, ValueType> unset) {
-    return new Fitter(trace).fit(query, unset);
-  }
-}
+public record Fit(Optional<QueryError> error, List<String> warnings) {}

@@ -2,6 +2,7 @@ package io.cutcheck.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
@@ -49,7 +50,7 @@ class FitTest {
   }
 
   private static Fit fit(String predicate) {
-    return Fit.of(Queries.parse("possibly " + predicate), TRACE, UNSET);
+    return new Fitter(TRACE).fit(Queries.parse("possibly " + predicate), UNSET);
   }
 
   @ParameterizedTest
@@ -164,7 +165,7 @@ class FitTest {
   @Test
   void whatIsNotDeclaredUnsetMustExist() {
     Query query = Queries.parse("possibly any(p.crashed for p in procs)");
-    assertThat(Fit.of(query, TRACE, Map.of()).error()).isPresent();
+    assertThat(new Fitter(TRACE).fit(query, Map.of()).error()).isPresent();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.DictionaryEntries;
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.trace.ValueType;
 import java.util.Map;
 
@@ -25,7 +26,8 @@ class QueryFuzzTest {
     String text = new String(input, UTF_8);
     try {
       Query query = Queries.parse(text);
-      Fit.of(query, FitTest.TRACE, Map.of("unset", ValueType.STRING))
+      new Fitter(FitTest.TRACE)
+          .fit(query, Map.of("unset", ValueType.STRING))
           .error()
           .ifPresent(error -> assertPointsInto(text, error));
     } catch (QueryError error) {

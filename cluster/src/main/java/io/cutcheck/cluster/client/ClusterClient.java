@@ -162,12 +162,6 @@ public final class ClusterClient implements AutoCloseable {
     return json(servers.send("PUT", batchPath(batch, suite), noBody()));
   }
 
-  /** For each query of the suite, the batch's runs by status. */
-  public ObjectNode batchSummary(String batch, String suite)
-      throws IOException, InterruptedException {
-    return get(batchPath(batch, suite));
-  }
-
   /** The suites that the batch's runs were checked against. */
   public List<String> suitesOf(String batch) throws IOException, InterruptedException {
     JsonNode suites = get("/v1/batches/" + escape(batch)).path("suites");

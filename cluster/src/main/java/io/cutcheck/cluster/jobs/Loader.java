@@ -64,22 +64,13 @@ public final class Loader {
   /** Does heavy work on a run's trace for someone who is waiting, ahead of batch work. */
   public <T> T withTrace(RunEntry run, Work<Trace, T> work)
       throws IOException, InterruptedException {
-    return admitted(memoryToCheck(run.record()), _ -> work.on(load(run, true)));
-  }
-
-  /** The same for light work on its raw logs, which are to be read with {@link #ADMITTED}. */
-  public <T> T withLogs(RunEntry run, Work<RunSource, T> work)
-      throws IOException, InterruptedException {
-    return admitted(2 * BASE_BYTES, _ -> read(run, work));
-  }
-
-  private <T> T admitted(long memory, Work<Void, T> work) throws IOException, InterruptedException {
     if (gate.load().waiting() >= MOST_WAITING * gate.cores()) {
       throw new Unavailable("this node has too much to do");
     }
-    Gate.Ticket ticket = gate.enter(Priority.INTERACTIVE, memory, 0, LONGEST_WAIT);
+    Gate.Ticket ticket =
+        gate.enter(Priority.INTERACTIVE, memoryToCheck(run.record()), 0, LONGEST_WAIT);
     try (ticket) {
-      return new Worker().call(Priority.INTERACTIVE, () -> work.on(null));
+      return new Worker().call(Priority.INTERACTIVE, () -> work.on(load(run, true)));
     }
   }
 
