@@ -1,0 +1,25 @@
+# The journal
+
+One file for each key decision: the problem, the options and their numbers, what was chosen, and what failed. An entry
+is true of the day when it was written. "The design" is the sketch, with its trials, from which the work began, and a
+"yardstick run" is the worst case that it set: 512 processes, 2 million events, 32 queries. A design that lost has left the tree, and its entry
+names the commit that still has it.
+
+| on | entry | in short |
+| --- | --- | --- |
+| the whole | [modules](modules.md) | why there are `check`, `view` and `testkit` |
+| | [baseline](baseline.md) | the first version that did the whole job, against which later ones are timed |
+| reading | [reading-logs](reading-logs.md) | learn the shapes of a run's lines, and read them without looking at keys |
+| | [query-front-end](query-front-end.md) | a parser by hand, and how a query is fitted to a run |
+| deciding | [planning](planning.md) | go by a query's meaning, not its spelling |
+| | [pairs-and-clocks](pairs-and-clocks.md) | two intervals at once: walks first, clocks last |
+| | [sums](sums.md) | bound first, and solve flows only where the bound allows |
+| | [definitely](definitely.md) | conjunctions with no clocks, and a schedule in linear time |
+| trusting | [proofs](proofs.md) | what a proof holds, and whether to check every one |
+| | [planted-truth](planted-truth.md) | knowing a generated run's verdicts without checking it |
+| the cluster | [zookeeper](zookeeper.md) | one ensemble for all agreement, and how far it goes |
+| | [old-disks](old-disks.md) | a keeper never trusts its own disk |
+| | [replication](replication.md) | copying files, and removing them safely |
+| | [stored-form](stored-form.md) | runs are stored as they were uploaded |
+| speed | [start-up-and-memory](start-up-and-memory.md) | the JVM's settings, and the launcher |
+| showing | [page](page.md) | a picture that survives two million events |
