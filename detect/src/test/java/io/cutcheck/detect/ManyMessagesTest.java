@@ -86,6 +86,16 @@ class ManyMessagesTest {
         .isInstanceOf(Decision.Held.class);
   }
 
+  @Test
+  void aFormulaTooLargeToCompileIsIncomplete() {
+    Detector detector = new Detector(bursts(new Random(1), 100, 2000, 60));
+    String text =
+        "possibly sum(count(src(m) != name(p) for m in inflight) % 3 for p in procs) == 199";
+    assertThat(detector.decide(Queries.parse(text), 1, Workers.inline()))
+        .isInstanceOfSatisfying(
+            Decision.Incomplete.class, it -> assertThat(it.coverage()).contains("too large"));
+  }
+
   /** Each event receives all that waits for its process, and sends a burst. */
   private static Trace bursts(Random dice, int processes, int events, int burst) {
     List<StringBuilder> logs = new ArrayList<>();

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Takes a query as far as the fast methods go. A plan depends on the run and the query alone: what
@@ -33,39 +34,47 @@ public final class Planner {
   }
 
   public synchronized Plan plan(Query query) {
-    return plan(query, new Workbench(trace, sums, false));
+    try {
+      return attempt(query, new Workbench(trace, sums, false)).get();
+    } catch (Allowance.Exceeded _) {
+      return new Plan.TooLarge(); // to bind, or to compile for the schedules that precede a search
+    }
   }
 
-  private Plan plan(Query query, Workbench bench) {
-    Formula bound;
-    try {
-      bound = binder.bind(query.predicate(), bench.formulas);
-    } catch (Allowance.Exceeded _) {
-      return new Plan.TooLarge();
-    }
+  /** What comes back may still try schedules. By then the workbench's memory is free for them. */
+  private Supplier<Plan> attempt(Query query, Workbench bench) {
+    Formula bound = binder.bind(query.predicate(), bench.formulas);
     try {
       return query.modality() == Modality.POSSIBLY
           ? possibly(query, bound, bench)
-          : definitely(bound, bench);
+          : done(definitely(bound, bench));
     } catch (Allowance.Exceeded _) {
-      return leftOver(query.modality(), order, bound, "it has too many separate cases");
+      return () -> leftOver(query.modality(), order, bound, "it has too many separate cases");
     }
   }
 
-  private Plan possibly(Query query, Formula bound, Workbench bench) {
+  private static Supplier<Plan> done(Plan plan) {
+    return () -> plan;
+  }
+
+  private Supplier<Plan> possibly(Query query, Formula bound, Workbench bench) {
     return switch (new Possibly(order, bench).findFromTheTop(bench.normaliser.normalise(bound))) {
       case Finding.Witness witness ->
-          new Plan.Decided(new Decision.Held(Method.names(witness.methods()), witness.cut()));
+          done(new Plan.Decided(new Decision.Held(Method.names(witness.methods()), witness.cut())));
       case Finding.Refuted refuted ->
-          new Plan.Decided(
-              new Decision.NeverHeld(
-                  Method.names(refuted.methods()),
-                  Method.coverage(refuted.methods()),
-                  () -> refuted.methods().contains(Method.SUM) ? flowsOf(query) : Proof.UNAIDED));
+          done(
+              new Plan.Decided(
+                  new Decision.NeverHeld(
+                      Method.names(refuted.methods()),
+                      Method.coverage(refuted.methods()),
+                      () ->
+                          refuted.methods().contains(Method.SUM)
+                              ? flowsOf(query)
+                              : Proof.UNAIDED)));
       case Finding.Open(Order within, Formula left, String obstacle) -> {
         // Normalising can square a formula's size, and a search pays for size at every cut.
-        boolean grew = Size.of(left) > 2 * Size.of(bound);
-        yield leftOver(Modality.POSSIBLY, within, grew ? bound : left, obstacle);
+        Formula smaller = Size.of(left) > 2 * Size.of(bound) ? bound : left;
+        yield () -> leftOver(Modality.POSSIBLY, within, smaller, obstacle);
       }
     };
   }
@@ -101,7 +110,7 @@ public final class Planner {
   /** Plans the query again, and this time keeps the flows. */
   public synchronized Proof flowsOf(Query query) {
     Workbench bench = new Workbench(trace, sums, true);
-    plan(query, bench);
+    attempt(query, bench);
     return Proof.byFlows(bench.flows);
   }
 }

@@ -23,6 +23,9 @@ final class Compiler {
   /** A leaf that is used more often than this is shared, so that its effects are not copied. */
   private static final int MAX_COPIES = 4;
 
+  /** Once there are so many effects, every leaf is shared. */
+  private static final int MAX_EFFECTS_TO_COPY = 4 << 20;
+
   private final Order order;
   private final Nodes.Builder nodes = new Nodes.Builder();
   private final Inputs inputs;
@@ -144,6 +147,7 @@ final class Compiler {
 
     void add(long factor, Object part) {
       if ((part instanceof Steps || part instanceof Flight)
+          && inputs.effectCount() < MAX_EFFECTS_TO_COPY
           && copies.merge((Term) part, 1, Integer::sum) <= MAX_COPIES) {
         leaves.add(new Addend(factor, (Term) part));
       } else {

@@ -56,6 +56,10 @@ public final class Effects {
       amounts.add(amount);
     }
 
+    int size() {
+      return events.size();
+    }
+
     Effects build(int eventCount) {
       int[] first = new int[eventCount + 1];
       events.forEach(event -> first[event]++);

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search.program;
 
+import io.cutcheck.detect.formula.Allowance;
 import io.cutcheck.detect.formula.Flight;
 import io.cutcheck.detect.formula.Steps;
 import io.cutcheck.detect.formula.Term.Addend;
@@ -10,6 +11,9 @@ import java.util.List;
 
 /** Turns a sum of steps and flights into an input: a value at the least cut, and effects. */
 final class Inputs {
+  private static final int WORDS_PER_EFFECT = 3;
+
+  private final Allowance allowance = new Allowance();
   private final Events events;
   private final Messages messages;
   private final int[] least;
@@ -39,6 +43,10 @@ final class Inputs {
     return nodes.input(initial, range);
   }
 
+  int effectCount() {
+    return effects.size();
+  }
+
   Effects effects() {
     return effects.build(events.count());
   }
@@ -52,7 +60,7 @@ final class Inputs {
     while (++step < steps.size() && steps.start(step) <= greatest[process]) {
       long value = steps.value(step);
       int event = events.event(process, steps.start(step));
-      effects.add(event, nodes.next(), factor * (value - steps.value(step - 1)));
+      effect(event, factor * (value - steps.value(step - 1)));
       low = Math.min(low, value);
       high = Math.max(high, value);
     }
@@ -77,7 +85,12 @@ final class Inputs {
     if (events.isIn(event, least)) {
       initial += amount;
     } else if (events.isIn(event, greatest)) {
-      effects.add(event, nodes.next(), amount);
+      effect(event, amount);
     }
+  }
+
+  private void effect(int event, long amount) {
+    allowance.keep(WORDS_PER_EFFECT);
+    effects.add(event, nodes.next(), amount);
   }
 }

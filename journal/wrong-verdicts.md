@@ -1,0 +1,61 @@
+# Hunting for wrong verdicts
+
+A wrong `held` is stopped by the independent checker. A wrong `never_held` is not, unless the user asks for
+`--certify`, so detection was read line by line by someone who had not written it, and then attacked where the
+existing random tests are blind. Those use tiny runs and values below 100.
+
+## Wrong verdicts found
+
+**One message can be both halves of a case.** Found earlier, by brute force. A two-sided case whose halves are the
+same set of messages was refuted because no *two* of them were ever in flight together, although one message satisfies
+both halves. Commit: "one message can be both halves of a two-sided case".
+
+**An option that is never chosen can still overflow.** Predicted from reading, then found by `HugeValuesTest` within
+1,500 runs. The normaliser turns `max(a, b) >= c` into `a - c >= 0 or b - c >= 0`, once it has checked that both sides
+are far within 64 bits. It judged `max(a, b)` by its range, which is small if `a` is the least long and never wins.
+Then `a - c` wrapped and the comparison folded to the wrong constant. This is not exotic: "no deadline" is often
+logged as the greatest long, under a `min`. Two changes: the check now looks at every option and branch, and a
+comparison that fails it is taken apart without subtracting, so it still gets the pair method. Afterwards 40,000 runs
+of 40 queries agreed with brute force.
+
+Identity-hash order decided the order in which guards were merged, and so, slightly, what the allowance was charged.
+No differing report was seen, but a query at the edge of the allowance could have had one. The sets are now ordered.
+
+`x % 1000000000000000000 * 100` was `invalid` for a small `x` that is never negative. It fits now.
+
+## Out of memory in 768 MiB
+
+| query | cause | change |
+| --- | --- | --- |
+| nested message aggregates over a field with 900,000 different values | an object, a map and a cache for each group of one message, none of it counted | groups under 64 messages are made on demand; outcomes and remembered results are charged |
+| a product for each pair of 512 processes | the spent workbench was still held while the formula was compiled, and compiling had no limit | it is let go first; effects are charged, and not copied past 4 million |
+| many sets of messages, paired (from reading; not reproduced) | 512 x 512 links for each case, and no limit on the sweep's work | sets are linked as wholes; the sweep can give up |
+
+## Plausible queries that had no fast method
+
+About 130 new queries were asked of full-size runs. These got general rules (one run each, on a busy machine):
+
+| query, in short | before | after |
+| --- | --- | --- |
+| a sum `==` K `and any(p.term > 5 ...)`: leaving out the warm-up | 142 s, a slice for each process | 1.9 s, one slice on the stretch that the disjunction spans |
+| `count(src(m) == name(p) or dst(m) == name(p) ...)` for each `p` | `incomplete` | 1.5 s |
+| a message against its receiver's state, the message outermost | `incomplete` at 4,096 processes | the receiver is looked up |
+| the same large set of messages for each of 512 processes | `incomplete` | 0.2 to 0.7 s |
+| `max(m.ts for m in inflight) > K`, 900,000 values | 14 s | 0.7 s |
+| `count(any(... for m in inflight) for p in procs) >= 2` | search | 0.3 s |
+
+## What held up
+
+- 120,000 verdicts on runs of 60 to 1,500 events and 2,000 on runs of 20,000 to 200,000, with thresholds moved to the
+  edge by bisection. Each was asked of a fresh detector with two threads and of a used one with none, and was certified.
+  Plain search, which finished for 95%, never disagreed.
+- The deepest and longest queries that the parser admits: no stack overflow, and each ended within 16 s.
+- Wrong guesses: lifting a quotient can't overflow, since its edge lies within the dividend's range; the search's
+  wrapping arithmetic is sound; 40 nested slices fit in the heap (though they take 90 s).
+
+## Still open
+
+- Aggregates are written out, so some end as `incomplete` whatever the budget: `pairs` with a body that reads both
+  values at 4,096 processes, three nested process names at 512, and the spread (`max - min`) or a self-join of a message
+  field with about a million different values. Scoring messages in the pair sweep, as states are, would fix the spread.
+- Non-linear terms over all pairs of 512 processes spend 20 to 30 s in planning and trial schedules before the search.
