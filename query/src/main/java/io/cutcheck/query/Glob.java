@@ -25,6 +25,9 @@ public record Glob(String pattern) {
         return false;
       }
     }
-    return pattern.chars().skip(at).allMatch(c -> c == '*');
+    while (at < pattern.length() && pattern.charAt(at) == '*') {
+      at++;
+    }
+    return at == pattern.length();
   }
 }

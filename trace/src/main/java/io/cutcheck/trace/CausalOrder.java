@@ -24,7 +24,7 @@ final class CausalOrder {
   /** By event, from 1; 0 until it is known. */
   private final int[] times;
 
-  /** By receipt slot, the send event. Looked up ahead, where cache misses can overlap. */
+  /** By receipt slot, the send event. */
   private final int[] senders;
 
   // By process.
@@ -43,7 +43,7 @@ final class CausalOrder {
     this.messages = messages;
     int processes = events.processCount();
     times = new int[events.count()];
-    senders = senders(messages, messages.firstReceipt(events.count()));
+    senders = messages.sendsReceived();
     nextEvent = new int[processes];
     nextSlot = new int[processes];
     clocks = new int[processes];
@@ -55,15 +55,10 @@ final class CausalOrder {
     }
   }
 
-  private static int[] senders(Messages messages, int slots) {
-    int[] senders = new int[slots];
-    for (int slot = 0; slot < slots; slot++) {
-      senders[slot] = messages.sendEvent(messages.received(slot));
-    }
-    return senders;
-  }
+  /** The event at each rank, and the rank of each event. */
+  record Sorted(int[] events, int[] ranks) {}
 
-  int[] sort(List<String> processNames, Places places) throws RejectedRun {
+  Sorted sort(List<String> processNames, Places places) throws RejectedRun {
     int latest = 0;
     for (int process = 0; process < events.processCount(); process++) {
       if (nextEvent[process] < events.first(process + 1)) {
@@ -133,12 +128,15 @@ final class CausalOrder {
     return counts;
   }
 
-  private int[] place(int[] ranks) {
+  /** Each event's time is needed no more once it is placed, and makes way for its rank. */
+  private Sorted place(int[] nextRanks) {
     int[] order = new int[times.length];
     for (int event = 0; event < times.length; event++) {
-      order[ranks[times[event]]++] = event;
+      int rank = nextRanks[times[event]]++;
+      order[rank] = event;
+      times[event] = rank;
     }
-    return order;
+    return new Sorted(order, times);
   }
 
   private Problem cycle(int closing, List<String> processNames, Places places) {

@@ -8,14 +8,25 @@ import java.util.Arrays;
  * done, so a cut is one state a process, as an {@code int[]}.
  */
 public final class Events {
+  private static final int BLOCK_BITS = 8;
+  private static final int MIXED = -1;
+
   private final int[] first;
   private final char[] processes;
+
+  /** The process of each block of events that has only one. This table stays in the cache. */
+  private final int[] blocks;
 
   Events(int[] first) {
     this.first = first;
     this.processes = new char[first[first.length - 1]];
+    this.blocks = new int[(processes.length >> BLOCK_BITS) + 1];
+    Arrays.fill(blocks, MIXED);
     for (int process = 0; process < processCount(); process++) {
       Arrays.fill(processes, first[process], first[process + 1], (char) process);
+      int end = first[process + 1] >> BLOCK_BITS;
+      int start = Math.ceilDiv(first[process], 1 << BLOCK_BITS);
+      Arrays.fill(blocks, Math.min(start, end), end, process);
     }
   }
 
@@ -37,12 +48,13 @@ public final class Events {
   }
 
   public int processOf(int event) {
-    return processes[event];
+    int process = blocks[event >> BLOCK_BITS];
+    return process != MIXED ? process : processes[event];
   }
 
   /** The event's number in its log, from 1, which is also the state that it leads to. */
   public int numberOf(int event) {
-    return event - first[processes[event]] + 1;
+    return event - first[processOf(event)] + 1;
   }
 
   /** The event with this number in the process's log. */
@@ -51,7 +63,8 @@ public final class Events {
   }
 
   public boolean isIn(int event, int[] cut) {
-    return numberOf(event) <= cut[processes[event]];
+    int process = processOf(event);
+    return event - first[process] < cut[process];
   }
 
   /** The cut in which every event is done. */

@@ -15,6 +15,7 @@ public final class Messages {
   private final char[] destinations;
   private final int[] firstReceipt;
   private final int[] receipts;
+  private final int[] sendsReceived;
 
   Messages(
       int eventCount, int[] sendEvents, int[] receiveEvents, char[] destinations, int[] receipts) {
@@ -24,6 +25,15 @@ public final class Messages {
     this.destinations = destinations;
     this.firstReceipt = firstOfEach(receiveEvents, eventCount);
     this.receipts = receipts;
+    this.sendsReceived = lookUp(receipts, sendEvents);
+  }
+
+  private static int[] lookUp(int[] keys, int[] table) {
+    int[] found = new int[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      found[i] = table[keys[i]];
+    }
+    return found;
   }
 
   /** For each event, how many of the given events are before it. */
@@ -65,6 +75,11 @@ public final class Messages {
   /** {@link #firstReceipt} of every event, and of the one after the last. Shared: only read it. */
   public int[] firstReceipts() {
     return firstReceipt;
+  }
+
+  /** By receipt slot, the event that sent the message. Shared: only read it. */
+  public int[] sendsReceived() {
+    return sendsReceived;
   }
 
   /** The message in a receipt slot. */

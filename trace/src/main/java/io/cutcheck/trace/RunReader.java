@@ -37,7 +37,7 @@ final class RunReader {
     Events events = draft.events();
     Places places = draft.places.build(logs.stream().map(RunFiles.Log::file).toList());
     Messages messages = new Linker(draft, events, places).link();
-    int[] order = new CausalOrder(events, messages).sort(processNames, places);
+    CausalOrder.Sorted order = new CausalOrder(events, messages).sort(processNames, places);
 
     var variables = new TreeMap<String, Variable>();
     for (Column column : draft.variables.all()) {

@@ -9,7 +9,7 @@ public final class Trace {
   private final List<String> processNames;
   private final Events events;
   private final Messages messages;
-  private final int[] order;
+  private final CausalOrder.Sorted order;
   private final SortedMap<String, Variable> variables;
   private final SortedMap<String, Field> fields;
   private final Strings strings;
@@ -21,7 +21,7 @@ public final class Trace {
       List<String> processNames,
       Events events,
       Messages messages,
-      int[] order,
+      CausalOrder.Sorted order,
       SortedMap<String, Variable> variables,
       SortedMap<String, Field> fields,
       Strings strings,
@@ -60,12 +60,17 @@ public final class Trace {
 
   /** The event at this rank of the canonical topological order: by Lamport time, then process. */
   public int eventAt(int rank) {
-    return order[rank];
+    return order.events()[rank];
   }
 
   /** {@link #eventAt} every rank. Shared: only read it. */
   public int[] order() {
-    return order;
+    return order.events();
+  }
+
+  /** Each event's rank in the {@link #order}. Shared: only read it. */
+  public int[] ranks() {
+    return order.ranks();
   }
 
   public SortedMap<String, Variable> variables() {
@@ -100,7 +105,7 @@ public final class Trace {
 
   /** The heap that the trace takes, nearly; the same on every machine. */
   public long memoryBytes() {
-    long bytes = 14L * events.count() + 14L * messages.count() + 64L * processNames.size();
+    long bytes = 18L * events.count() + 18L * messages.count() + 64L * processNames.size();
     for (Variable variable : variables.values()) {
       bytes +=
           200

@@ -10,14 +10,33 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 record Attribute(String field, Expr.Envelope part) {
   /** The values for these messages, which ascend. A sender or receiver is given as its index. */
   long[] valuesOf(Trace trace, int[] messages) {
-    long[] values = new long[messages.length];
     Field column = field == null ? null : trace.fields().get(field);
     if (column == null || messages.length < column.size() / 32) {
-      for (int i = 0; i < values.length; i++) {
-        values[i] = valueOf(trace, messages[i]);
-      }
-      return values;
+      return oneByOne(trace, messages);
     }
+    return messages.length == trace.messages().count()
+        ? spread(column, messages.length)
+        : merged(column, messages);
+  }
+
+  private long[] oneByOne(Trace trace, int[] messages) {
+    long[] values = new long[messages.length];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = valueOf(trace, messages[i]);
+    }
+    return values;
+  }
+
+  private static long[] spread(Field column, int messageCount) {
+    long[] values = new long[messageCount];
+    for (int entry = 0; entry < column.size(); entry++) {
+      values[column.message(entry)] = column.value(entry);
+    }
+    return values;
+  }
+
+  private static long[] merged(Field column, int[] messages) {
+    long[] values = new long[messages.length];
     for (int i = 0, entry = 0; i < messages.length && entry < column.size(); ) {
       int carrier = column.message(entry);
       int message = messages[i];
@@ -30,11 +49,38 @@ record Attribute(String field, Expr.Envelope part) {
 
   /** Those of the messages that have this value. */
   int[] select(Trace trace, int[] messages, long value) {
+    Field column = field == null ? null : trace.fields().get(field);
+    if (column == null) {
+      return selectOneByOne(trace, messages, value);
+    }
+    if (messages.length == trace.messages().count() && value != 0) {
+      return carriers(column, value);
+    }
     long[] values = valuesOf(trace, messages);
     IntArrayList selected = new IntArrayList();
     for (int i = 0; i < messages.length; i++) {
       if (values[i] == value) {
         selected.add(messages[i]);
+      }
+    }
+    return selected.toIntArray();
+  }
+
+  private int[] selectOneByOne(Trace trace, int[] messages, long value) {
+    IntArrayList selected = new IntArrayList();
+    for (int message : messages) {
+      if (valueOf(trace, message) == value) {
+        selected.add(message);
+      }
+    }
+    return selected.toIntArray();
+  }
+
+  private static int[] carriers(Field column, long value) {
+    IntArrayList selected = new IntArrayList();
+    for (int entry = 0; entry < column.size(); entry++) {
+      if (column.value(entry) == value) {
+        selected.add(column.message(entry));
       }
     }
     return selected.toIntArray();

@@ -116,28 +116,42 @@ final class MessageGroup {
     private final Int2ObjectMap<MessageGroup> kept = new Int2ObjectOpenHashMap<>(0);
 
     Split(Attribute attribute) {
-      long[] values = attribute.valuesOf(family.trace, messages);
       placeOfValue.defaultReturnValue(-1);
-      for (int i = 0; i < values.length; i++) {
-        int known = placeOfValue.putIfAbsent(values[i], placeOfValue.size());
-        values[i] = known < 0 ? placeOfValue.size() - 1 : known;
-      }
-      starts = new int[placeOfValue.size() + 1];
-      for (long place : values) {
-        starts[(int) place]++;
-      }
-      for (int place = 1; place < starts.length; place++) {
-        starts[place] += starts[place - 1];
-      }
-      for (int i = values.length - 1; i >= 0; i--) {
-        sorted[--starts[(int) values[i]]] = messages[i];
-      }
+      long[] places = toPlaces(attribute.valuesOf(family.trace, messages));
+      starts = endsOf(places);
+      sortBy(places);
       Pick pick = picked == null ? null : picked.get(attribute);
       if (pick != null && pick.group.messages.length >= LEAST_KEPT) {
         kept.put(placeOfValue.get(pick.value), pick.group); // one object, however it is reached
       }
       if (messages.length >= LEAST_KEPT) {
         family.intsKept += 2L * messages.length + (long) INTS_PER_PART * starts.length;
+      }
+    }
+
+    private long[] toPlaces(long[] values) {
+      for (int i = 0; i < values.length; i++) {
+        int known = placeOfValue.putIfAbsent(values[i], placeOfValue.size());
+        values[i] = known < 0 ? placeOfValue.size() - 1 : known;
+      }
+      return values;
+    }
+
+    private int[] endsOf(long[] places) {
+      int[] ends = new int[placeOfValue.size() + 1];
+      for (long place : places) {
+        ends[(int) place]++;
+      }
+      for (int place = 1; place < ends.length; place++) {
+        ends[place] += ends[place - 1];
+      }
+      return ends;
+    }
+
+    /** Each part is filled from its end, which turns the ends into starts. */
+    private void sortBy(long[] places) {
+      for (int i = places.length - 1; i >= 0; i--) {
+        sorted[--starts[(int) places[i]]] = messages[i];
       }
     }
 

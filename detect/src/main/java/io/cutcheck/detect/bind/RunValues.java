@@ -16,6 +16,7 @@ final class RunValues {
   private final Trace trace;
   private final Map<String, Term[]> variables = new HashMap<>();
   private final Map<String, Long> otherStrings = new HashMap<>();
+  private final Steps.Builder builder = new Steps.Builder();
   private final Term.Constant[] names;
   private final Long2IntMap processOfName = new Long2IntOpenHashMap();
 
@@ -58,13 +59,17 @@ final class RunValues {
     }
     Term[] known = variables.computeIfAbsent(name, _ -> new Term[names.length]);
     if (known[process] == null) {
-      int end = variable.first(process + 1);
-      Steps.Builder steps = new Steps.Builder(process, end - variable.first(process));
-      for (int assignment = variable.first(process); assignment < end; assignment++) {
-        steps.set(variable.state(assignment), variable.value(assignment));
-      }
-      known[process] = Terms.of(steps.build());
+      known[process] = Terms.of(stepsOf(variable, process));
     }
     return known[process];
+  }
+
+  private Steps stepsOf(Variable variable, int process) {
+    int end = variable.first(process + 1);
+    builder.start(process, end - variable.first(process));
+    for (int assignment = variable.first(process); assignment < end; assignment++) {
+      builder.set(variable.state(assignment), variable.value(assignment));
+    }
+    return builder.build();
   }
 }

@@ -112,7 +112,7 @@ public final class Formulas {
         flat.add(part);
       }
     }
-    if (mergeLocals(all, flat)) {
+    if (mayShareProcess(flat) && mergeLocals(all, flat)) {
       return truth(!all);
     }
     if (flat.size() <= 1) {
@@ -124,9 +124,6 @@ public final class Formulas {
 
   /** Leaves one local part for each process; true if one of them then decides the whole. */
   private boolean mergeLocals(boolean all, List<Formula> parts) {
-    if (parts.size() == 2 && Locals.processOf(parts.get(0)) != Locals.processOf(parts.get(1))) {
-      return false; // the body of most aggregates over pairs, so worth a short cut
-    }
     Int2IntMap placeOfProcess = new Int2IntOpenHashMap(4);
     int kept = 0;
     for (Formula part : parts) {
@@ -146,6 +143,23 @@ public final class Formulas {
     parts.subList(kept, parts.size()).clear();
     // Locals are never constant, so merging them can give only the deciding constant.
     return parts.stream().anyMatch(Truth.class::isInstance);
+  }
+
+  /** In most aggregates and their bodies, it is plain that no two local parts do. */
+  private static boolean mayShareProcess(List<Formula> parts) {
+    if (parts.size() == 2 && Locals.processOf(parts.get(0)) != Locals.processOf(parts.get(1))) {
+      return false;
+    }
+    int last = -1;
+    for (Formula part : parts) {
+      if (part instanceof Local(Steps holds)) {
+        if (holds.process() <= last) {
+          return true;
+        }
+        last = holds.process();
+      }
+    }
+    return false;
   }
 
   private Formula negated(Formula whole, List<Formula> parts, boolean all) {

@@ -21,10 +21,7 @@ public record Linear(List<Steps> parts, long bound, boolean exact) {
   public long[] weights(Events events) {
     long[] weights = new long[events.count()];
     for (Steps part : parts) {
-      int beforeFirst = events.first(part.process()) - 1;
-      for (int step = 1; step < part.size(); step++) {
-        weights[beforeFirst + part.start(step)] = part.value(step) - part.value(step - 1);
-      }
+      part.addChanges(1, weights, events.first(part.process()));
     }
     return weights;
   }

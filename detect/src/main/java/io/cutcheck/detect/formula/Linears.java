@@ -45,10 +45,10 @@ public final class Linears {
     }
     long bound = right instanceof Term.Constant(long value) ? value : 0;
     Term sum = right instanceof Term.Constant ? left : terms.minus(left, right);
-    if (!Terms.addends(sum).stream().allMatch(Linears::isLinear)) {
+    Collected whole = collect(sum);
+    if (whole == null) {
       return Optional.empty();
     }
-    Collected whole = collect(sum);
     List<Steps> parts = whole.parts;
     bound -= whole.constant;
     if (relation == Relation.LESS || relation == Relation.AT_MOST) {
@@ -59,13 +59,20 @@ public final class Linears {
     return Optional.of(new Linear(parts, strict ? bound + 1 : bound, relation == Relation.EQUAL));
   }
 
+  /** Null if the sum is not linear. */
   private Collected collect(Term sum) {
     List<Addend> addends = Terms.addends(sum);
-    if (addends.stream().allMatch(addend -> addend.term() instanceof Steps)) {
-      List<Steps> parts = addends.stream().map(addend -> (Steps) addend.term()).toList();
-      return new Collected(parts, Terms.constantOf(sum));
+    List<Steps> parts = new ArrayList<>(addends.size());
+    for (Addend addend : addends) {
+      if (addend.term() instanceof Steps steps) {
+        parts.add(steps);
+      } else if (!isLinear(addend)) {
+        return null;
+      }
     }
-    return collected.computeIfAbsent(sum, this::spread);
+    return parts.size() == addends.size()
+        ? new Collected(parts, Terms.constantOf(sum))
+        : collected.computeIfAbsent(sum, this::spread);
   }
 
   private Collected spread(Term sum) {
@@ -88,13 +95,35 @@ public final class Linears {
   private List<Steps> dense(Term sum) {
     Events events = trace.events();
     long[] weights = new long[events.count()];
-    forEachChange(sum, (event, amount) -> weights[event] += amount);
+    for (Addend addend : Terms.addends(sum)) {
+      if (addend.term() instanceof Flight flight && flight.parts.isEmpty()) {
+        addChanges(flight, addend.factor(), weights);
+        continue;
+      }
+      for (Steps part :
+          addend.term() instanceof Flight flight ? flight.parts : List.of((Steps) addend.term())) {
+        part.addChanges(addend.factor(), weights, events.first(part.process()));
+      }
+    }
+    Steps.Builder builder = new Steps.Builder();
     List<Steps> parts = new ArrayList<>();
     for (int process = 0; process < events.processCount(); process++) {
       parts.add(
-          Steps.accumulating(process, weights, events.first(process), events.first(process + 1)));
+          Steps.accumulating(
+              process, weights, events.first(process), events.first(process + 1), builder));
     }
     return parts;
+  }
+
+  private void addChanges(Flight flight, long factor, long[] weights) {
+    Messages messages = trace.messages();
+    for (int entry = 0; entry < flight.size(); entry++) {
+      int message = flight.message(entry);
+      weights[messages.sendEvent(message)] += factor * flight.weight(entry);
+      if (messages.receiveEvent(message) != Messages.LOST) {
+        weights[messages.receiveEvent(message)] -= factor * flight.weight(entry);
+      }
+    }
   }
 
   private List<Steps> sparse(Term sum) {
@@ -109,7 +138,7 @@ public final class Linears {
       while (to < changing.length && events.processOf(changing[to]) == process) {
         to++;
       }
-      Steps.Builder part = new Steps.Builder(process, to - from);
+      Steps.Builder part = new Steps.Builder().start(process, to - from);
       long total = 0;
       for (int i = from; i < to; i++) {
         total += weights.get(changing[i]);

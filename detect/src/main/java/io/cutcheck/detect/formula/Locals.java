@@ -33,6 +33,7 @@ final class Locals {
   }
 
   private final Map<Key, Term> results = new HashMap<>();
+  private final Steps.Builder builder = new Steps.Builder();
   private final Allowance allowance;
 
   Locals(Allowance allowance) {
@@ -74,8 +75,8 @@ final class Locals {
     if (result == null) {
       Steps combined =
           key.right == null
-              ? steps.with(key.constant, operation)
-              : steps.with(key.right, operation);
+              ? steps.with(key.constant, operation, builder)
+              : steps.with(key.right, operation, builder);
       allowance.work(steps.size() + (key.right == null ? 0 : key.right.size()));
       allowance.keep(24 + combined.size());
       result = Terms.of(combined);

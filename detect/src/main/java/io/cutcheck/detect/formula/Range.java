@@ -14,7 +14,9 @@ public record Range(long least, long greatest) {
   }
 
   public Range times(long factor) {
-    return of(least * factor).join(of(greatest * factor));
+    long one = least * factor;
+    long other = greatest * factor;
+    return new Range(Math.min(one, other), Math.max(one, other));
   }
 
   Range join(Range other) {

@@ -28,21 +28,21 @@ public final class Steps implements Term {
   }
 
   /** The running total of a stretch of changes, one for each event of the process. */
-  static Steps accumulating(int process, long[] changes, int from, int to) {
-    int size = 1;
-    for (int event = from; event < to; event++) {
-      size += changes[event] != 0 ? 1 : 0;
-    }
-    int[] starts = new int[size];
-    long[] values = new long[size];
+  static Steps accumulating(int process, long[] changes, int from, int to, Builder result) {
+    result.start(process, to - from);
     long total = 0;
-    for (int event = from, step = 1; step < size; event++) {
+    for (int event = from; event < to; event++) {
       total += changes[event];
-      starts[step] = event - from + 1;
-      values[step] = total;
-      step += changes[event] != 0 ? 1 : 0;
+      result.set(event - from + 1, total);
     }
-    return new Steps(process, starts, values);
+    return result.build();
+  }
+
+  /** Adds each step's height, times the factor, to the event that makes it. */
+  void addChanges(long factor, long[] changes, int firstEvent) {
+    for (int step = 1; step < starts.length; step++) {
+      changes[firstEvent - 1 + starts[step]] += factor * (values[step] - values[step - 1]);
+    }
   }
 
   public int process() {
@@ -109,16 +109,16 @@ public final class Steps implements Term {
     return step == values.length;
   }
 
-  Steps with(long right, LongBinaryOperator operator) {
-    Builder result = new Builder(process, size());
+  Steps with(long right, LongBinaryOperator operator, Builder result) {
+    result.start(process, size());
     for (int step = 0; step < values.length; step++) {
       result.set(starts[step], operator.applyAsLong(values[step], right));
     }
     return result.build();
   }
 
-  Steps with(Steps right, LongBinaryOperator operator) {
-    Builder result = new Builder(process, size() + right.size());
+  Steps with(Steps right, LongBinaryOperator operator, Builder result) {
+    result.start(process, size() + right.size());
     for (int mine = 0, theirs = 0, state = 0; state != Integer.MAX_VALUE; ) {
       result.set(state, operator.applyAsLong(values[mine], right.values[theirs]));
       int myEnd = end(mine);
@@ -135,27 +135,39 @@ public final class Steps implements Term {
     return step + 1 < starts.length ? starts[step + 1] : Integer.MAX_VALUE;
   }
 
-  /** Collects values in ascending order of state. Before the first of them the value is 0. */
+  /**
+   * Collects values in ascending order of state. Before the first of them the value is 0. One
+   * builder can make many, each in the same room.
+   */
   public static final class Builder {
-    private final int process;
-    private final int[] starts;
-    private final long[] values;
+    private int process;
+    private int[] starts = {};
+    private long[] values = {};
     private int last;
+    private long current;
 
-    public Builder(int process, int mostChanges) {
-      this.process = process;
-      this.starts = new int[mostChanges + 1];
-      this.values = new long[mostChanges + 1];
+    /** Forgets all, and makes room for so many states. */
+    public Builder start(int ofProcess, int mostStates) {
+      if (starts.length <= mostStates) {
+        starts = new int[mostStates + 1];
+        values = new long[mostStates + 1];
+      }
+      process = ofProcess;
+      last = 0;
+      values[0] = current = 0;
+      return this;
     }
 
     /** Call this at most once for a state. */
     public void set(int state, long value) {
       if (state == 0) {
         values[0] = value;
-      } else if (value != values[last]) {
-        starts[++last] = state;
-        values[last] = value;
+      } else {
+        starts[last + 1] = state;
+        values[last + 1] = value;
+        last += Long.signum(value ^ current) & 1; // no branch to mispredict
       }
+      current = value;
     }
 
     public Steps build() {

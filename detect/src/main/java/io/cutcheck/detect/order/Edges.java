@@ -19,12 +19,7 @@ public final class Edges {
 
   /** From each receive to its send. */
   static Edges toSends(Messages messages) {
-    int[] first = messages.firstReceipts();
-    int[] sends = new int[first[first.length - 1]];
-    for (int slot = 0; slot < sends.length; slot++) {
-      sends[slot] = messages.sendEvent(messages.received(slot));
-    }
-    return new Edges(first, sends);
+    return new Edges(messages.firstReceipts(), messages.sendsReceived());
   }
 
   /** From each send to its receive. Messages are numbered by send, so nothing need be sorted. */
@@ -39,10 +34,34 @@ public final class Edges {
         first[messages.sendEvent(message) + 1]++;
       }
     }
-    for (int event = 1; event < first.length; event++) {
-      first[event] += first[event - 1];
+    return new Edges(runningTotals(first), receives);
+  }
+
+  /** From each of the first so many sources to the target in the same place. */
+  static Edges between(int events, int[] sources, int[] targets, int count) {
+    int[] ends = runningTotals(tally(sources, count, events + 1));
+    int[] sorted = new int[count];
+    for (int edge = count - 1; edge >= 0; edge--) {
+      sorted[--ends[sources[edge]]] = targets[edge];
     }
-    return new Edges(first, receives);
+    return new Edges(ends, sorted);
+  }
+
+  private static int[] tally(int[] events, int count, int length) {
+    int[] times = new int[length];
+    for (int i = 0; i < count; i++) {
+      times[events[i]]++;
+    }
+    return times;
+  }
+
+  private static int[] runningTotals(int[] numbers) {
+    int total = 0;
+    for (int i = 0; i < numbers.length; i++) {
+      total += numbers[i];
+      numbers[i] = total;
+    }
+    return numbers;
   }
 
   public int count() {
@@ -59,13 +78,7 @@ public final class Edges {
 
   public Edges reversed() {
     int events = first.length - 1;
-    int[] ends = new int[events + 1];
-    for (int edge = 0; edge < count(); edge++) {
-      ends[targets[edge]]++;
-    }
-    for (int event = 0; event < events; event++) {
-      ends[event + 1] += ends[event];
-    }
+    int[] ends = runningTotals(tally(targets, count(), events + 1));
     int[] sources = new int[count()];
     for (int event = events - 1; event >= 0; event--) {
       for (int edge = first[event + 1] - 1; edge >= first[event]; edge--) {

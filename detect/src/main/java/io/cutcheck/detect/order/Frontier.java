@@ -18,6 +18,7 @@ public final class Frontier {
   private final int[] wanted;
   private final int[] limit;
   private final int[] queue;
+  private Edges added;
   private int head;
   private int waiting;
   private boolean stuck;
@@ -63,7 +64,8 @@ public final class Frontier {
 
   /** Moves just past the event: rising, so that it is in; falling, so that it is out. */
   public void pass(int event) {
-    moveTo(events.processOf(event), events.numberOf(event) - (rising ? 0 : 1));
+    int process = events.processOf(event);
+    moveTo(process, event - events.first(process) + (rising ? 1 : 0));
   }
 
   /** Follows the edges of one process that has moved, and returns it. */
@@ -77,7 +79,10 @@ public final class Frontier {
     int from = events.first(process) + Math.min(settled[process], wanted[process]);
     int to = events.first(process) + Math.max(settled[process], wanted[process]);
     settled[process] = wanted[process];
-    follow(edges.first(from), edges.first(to));
+    follow(edges, from, to);
+    if (added != null) {
+      follow(added, from, to);
+    }
     return process;
   }
 
@@ -93,21 +98,22 @@ public final class Frontier {
     return wanted.clone();
   }
 
-  /** Follows the edges of the events that lie behind the start, for edges that are new there. */
-  void followBehind() {
+  /** Obeys a second set of edges, those of the events that lie behind the start included. */
+  void alsoFollow(Edges more) {
+    added = more;
     for (int process = 0; process < settled.length; process++) {
       int at = events.first(process) + settled[process];
       if (rising) {
-        follow(edges.first(events.first(process)), edges.first(at));
+        follow(added, events.first(process), at);
       } else {
-        follow(edges.first(at), edges.first(events.first(process + 1)));
+        follow(added, at, events.first(process + 1));
       }
     }
   }
 
-  private void follow(int firstEdge, int endEdge) {
-    for (int edge = firstEdge; edge < endEdge; edge++) {
-      pass(edges.target(edge));
+  private void follow(Edges these, int fromEvent, int toEvent) {
+    for (int edge = these.first(fromEvent), end = these.first(toEvent); edge < end; edge++) {
+      pass(these.target(edge));
     }
   }
 }

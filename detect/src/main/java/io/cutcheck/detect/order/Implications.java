@@ -39,6 +39,13 @@ public final class Implications {
     return !sources.isEmpty();
   }
 
+  /** These edges alone, or else turned round. */
+  Edges edges(boolean forward) {
+    IntArrayList from = forward ? sources : targets;
+    IntArrayList to = forward ? targets : sources;
+    return Edges.between(events.count(), from.elements(), to.elements(), from.size());
+  }
+
   /** The given edges and these, together. */
   Edges joinedWith(Edges others) {
     int[] first = new int[events.count() + 1];

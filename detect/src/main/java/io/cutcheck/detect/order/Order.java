@@ -36,6 +36,7 @@ public final class Order {
     this.sweep = sweep;
     this.joinsNext = new BitSet();
     this.tiedToSuccessor = new BitSet();
+    this.ranks = trace.ranks();
   }
 
   private Order(Order parent, Edges needs, int[] least, int[] greatest) {
@@ -56,26 +57,18 @@ public final class Order {
 
   /** The slice: those of these cuts that also obey the implications, if there is one. */
   public Optional<Order> slice(Implications implications) {
-    Edges joined = implications.joinedWith(needs);
-    Frontier low = frontier(joined, true, implications);
+    Frontier low = frontier(true, implications);
     if (!low.settle()) {
       return Optional.empty();
     }
-    Frontier high = frontier(joined.reversed(), false, implications);
+    Frontier high = frontier(false, implications);
     high.settle();
-    return Optional.of(new Order(this, joined, low.cut(), high.cut()));
+    return Optional.of(new Order(this, implications.joinedWith(needs), low.cut(), high.cut()));
   }
 
   /** A frontier that rises from the least cut, or falls from the greatest, obeying these too. */
   public Frontier frontier(boolean rising, Implications implications) {
-    if (!implications.hasEdges()) {
-      return frontier(rising ? needs : neededBy(), rising, implications);
-    }
-    Edges joined = implications.joinedWith(needs);
-    return frontier(rising ? joined : joined.reversed(), rising, implications);
-  }
-
-  private Frontier frontier(Edges edges, boolean rising, Implications implications) {
+    Edges edges = rising ? needs : neededBy();
     int[] low = new int[least.length];
     int[] high = new int[least.length];
     Arrays.setAll(low, process -> Math.max(least[process], implications.least[process]));
@@ -89,7 +82,7 @@ public final class Order {
       frontier.moveTo(process, rising ? low[process] : high[process]);
     }
     if (implications.hasEdges()) {
-      frontier.followBehind();
+      frontier.alsoFollow(implications.edges(rising));
     }
     return frontier;
   }

@@ -9,7 +9,6 @@ import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -139,10 +138,9 @@ public final class Intervals {
   /** The intervals in the order of their starts. */
   int[] byStart() {
     long[] keys = new long[size()];
-    Arrays.setAll(keys, interval -> (long) startRank(interval) << 32 | interval);
-    Arrays.sort(keys);
-    int[] sorted = new int[keys.length];
-    Arrays.setAll(sorted, place -> (int) keys[place]);
-    return sorted;
+    for (int interval = 0; interval < keys.length; interval++) {
+      keys[interval] = (long) (startRank(interval) - Order.BEFORE) << Integer.SIZE | interval;
+    }
+    return RadixSort.lowHalvesByHigh(keys, order.openCount());
   }
 }

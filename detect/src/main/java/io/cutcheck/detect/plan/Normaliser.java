@@ -162,15 +162,24 @@ final class Normaliser {
     long need = sign * bound - range.least();
     long slack = range.greatest() - sign * bound;
     if (addends.size() > 1 || addends.getFirst().term() instanceof Flight) {
-      if (addends.stream().allMatch(addend -> leapsBy(need, sign, addend))) {
+      if (allLeapBy(need, sign, addends)) {
         return formulas.any(each(addends, addend -> offWorst(sign, addend)));
       }
-      if (addends.stream().allMatch(addend -> leapsBy(slack + 1, -sign, addend))) {
+      if (allLeapBy(slack + 1, -sign, addends)) {
         return formulas.all(each(addends, addend -> atBest(sign, addend)));
       }
     }
     Addend lifted = liftable(term);
     return lifted == null ? plain : lift(sign, term, bound, lifted);
+  }
+
+  private boolean allLeapBy(long amount, int sign, List<Addend> addends) {
+    for (Addend addend : addends) {
+      if (!leapsBy(amount, sign, addend)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Whether the signed addend, whenever it is above its least value, is so by this much. */
@@ -216,9 +225,13 @@ final class Normaliser {
   /** An addend to take out next, if taking all such out leaves linear sums and not too many. */
   private static Addend liftable(Term term) {
     List<Addend> addends = Terms.addends(term);
-    List<Addend> nonlinear = addends.stream().filter(addend -> !Linears.isLinear(addend)).toList();
+    List<Addend> nonlinear = new ArrayList<>(0);
     double size = addends.size();
-    for (Addend addend : nonlinear) {
+    for (Addend addend : addends) {
+      if (Linears.isLinear(addend)) {
+        continue;
+      }
+      nonlinear.add(addend);
       size *=
           switch (addend.term()) {
             case Term.Extreme extreme -> extreme.options().size();

@@ -43,16 +43,20 @@ final class Ranges {
     Range[] byProcess = new Range[trace.processNames().size()];
     Range overall = Range.of(variable.valueAt(0, 0));
     for (int process = 0; process < byProcess.length; process++) {
-      long low = variable.valueAt(process, 0);
-      long high = low;
-      for (int at = variable.first(process), end = variable.first(process + 1); at < end; at++) {
-        low = Math.min(low, variable.value(at));
-        high = Math.max(high, variable.value(at));
-      }
-      byProcess[process] = new Range(low, high);
+      byProcess[process] = scan(variable, process);
       overall = overall.union(byProcess[process]);
     }
     return new Column(overall, byProcess);
+  }
+
+  private static Range scan(Variable variable, int process) {
+    long low = variable.valueAt(process, 0);
+    long high = low;
+    for (int at = variable.first(process), end = variable.first(process + 1); at < end; at++) {
+      low = Math.min(low, variable.value(at));
+      high = Math.max(high, variable.value(at));
+    }
+    return new Range(low, high);
   }
 
   private Range scan(Field field) {

@@ -14,6 +14,8 @@ import java.util.Map;
 
 /** The strings that a variable, a field or a process's name ever has, in one query's scopes. */
 final class StringValues {
+  private static final int EARLY_MESSAGES = 4096;
+
   private final Names names;
   private final Trace trace;
 
@@ -39,7 +41,8 @@ final class StringValues {
       case Expr.EnvelopeOf read -> isEndOfAMessage(read.part(), trace.processNamed(value));
       default -> {
         int code = trace.strings().codeOf(value);
-        yield names.readsAbsent(expr) || (code >= 0 && codes(expr, scope).get(code));
+        yield names.readsAbsent(expr)
+            || (code >= 0 && (isEarly(expr, code) || codes(expr, scope).get(code)));
       }
     };
   }
@@ -49,6 +52,19 @@ final class StringValues {
     return expr instanceof Expr.VariableOf || expr instanceof Expr.FieldOf
         ? codes(expr, scope).stream().limit(1000).mapToObj(trace.strings()::get).toList()
         : List.of();
+  }
+
+  /** A common value of a field shows long before all messages have been scanned. */
+  private boolean isEarly(Expr expr, int code) {
+    if (expr instanceof Expr.FieldOf read) {
+      Field field = trace.fields().get(read.field());
+      for (int entry = 0; entry < Math.min(field.size(), EARLY_MESSAGES); entry++) {
+        if (field.value(entry) == code) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean isEndOfAMessage(Expr.Envelope end, int process) {
