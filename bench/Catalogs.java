@@ -39,7 +39,7 @@ import java.util.stream.IntStream;
  * processes, each held to one core and the heap of a 4 GiB machine. The nodes are real sessions
  * with the real records and watches, all in this process, and neither store nor check anything.
  *
- * <p>{@code java -Xmx8g -cp cli/target/cutcheck.jar [-Dnodes=1000] [-Druns=280000] [-Dkeepers=5]
+ * <p>{@code java -Xmx8g -cp $JAR [-Dnodes=1000] [-Druns=280000] [-Dkeepers=5]
  * [-Drates=70,300] [-Dtls=true] [-DfirstCore=0] [-DkeeperJvm=FLAGS] bench/Catalogs.java
  * EMPTY_FOLDER}
  */

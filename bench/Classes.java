@@ -26,7 +26,7 @@ import java.util.Map;
  * Markdown table. Every query starts from a fresh detector, so it pays for all that a suite would
  * share. Every answer is compared with the planted truth.
  *
- * <p>{@code java -cp cli/target/cutcheck.jar bench/Classes.java [SEED]}
+ * <p>{@code java -cp $JAR bench/Classes.java [SEED]}
  */
 final class Classes {
   private record Size(int processes, int events, boolean searched) {}

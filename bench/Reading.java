@@ -15,7 +15,7 @@ import java.nio.file.Path;
  * decompressing and walking Jackson's tokens without looking at them. Each argument is a folder of
  * {@code .jsonl.zst} logs. Times are the thread's CPU, so they leave out the JIT and the collector.
  *
- * <p>{@code java -XX:+UseSerialGC -cp cli/target/cutcheck.jar bench/Reading.java RUN...}
+ * <p>{@code java -XX:+UseSerialGC -cp $JAR bench/Reading.java RUN...}
  */
 public final class Reading {
   private static final ThreadMXBean CLOCK = ManagementFactory.getThreadMXBean();

@@ -12,7 +12,7 @@ import java.lang.management.ManagementFactory;
 /**
  * The most live heap during a search, as the lattice grows a thousandfold and the run does not.
  *
- * <p>{@code java -cp cli/target/cutcheck.jar bench/SearchMemory.java}
+ * <p>{@code java -cp $JAR bench/SearchMemory.java}
  */
 final class SearchMemory {
   private static final int UNITS_BETWEEN_LOOKS = 64;

@@ -18,7 +18,7 @@ import java.util.Optional;
 /**
  * Times the trial schedules and the plain search, with no planner before them, on any run.
  *
- * <p>{@code java [-Dthreads=N] [-Dbudget=STEPS] -cp cli/target/cutcheck.jar bench/Searches.java RUN
+ * <p>{@code java [-Dthreads=N] [-Dbudget=STEPS] -cp $JAR bench/Searches.java RUN
  * QUERY...}
  */
 final class Searches {

@@ -20,7 +20,7 @@ import java.util.function.IntToLongFunction;
  * Times maximum-weight closure on any runs, under several kinds of weights, whole and sliced. Each
  * figure is milliseconds of CPU for a fresh closure, the median of three.
  *
- * <p>After {@code mvn package}: {@code java -cp cli/target/cutcheck.jar bench/Sums.java RUN...}
+ * <p>{@code java -cp $JAR bench/Sums.java RUN...}
  */
 final class Sums {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();

@@ -2,8 +2,8 @@
 
 One file for each key decision: the problem, the options and their numbers, what was chosen, and what failed. An entry
 is true of the day when it was written. "The design" is the sketch, with its trials, from which the work began, and a
-"yardstick run" is the worst case that it set: 512 processes, 2 million events, 32 queries. A design that lost has left the tree, and its entry
-names the commit that still has it.
+"yardstick run" is the worst case that it set: 512 processes, 2 million events, 32 queries. A design that
+lost has left the tree, and its entry names the commit that still has it.
 
 | on | entry | in short |
 | --- | --- | --- |
@@ -16,6 +16,7 @@ names the commit that still has it.
 | | [sums](sums.md) | bound first, and solve flows only where the bound allows |
 | | [definitely](definitely.md) | conjunctions with no clocks, and a schedule in linear time |
 | trusting | [proofs](proofs.md) | what a proof holds, and whether to check every one |
+| | [wrong-verdicts](wrong-verdicts.md) | the hunt for wrong answers, and each one that was found |
 | | [planted-truth](planted-truth.md) | knowing a generated run's verdicts without checking it |
 | the cluster | [zookeeper](zookeeper.md) | one ensemble for all agreement, and how far it goes |
 | | [old-disks](old-disks.md) | a keeper never trusts its own disk |
