@@ -36,15 +36,17 @@ final class CheckedLog extends FileTxnSnapLog {
   private static final int TRANSACTIONS_A_LOG = 5_000;
 
   private final Consumer<Exception> onFailure;
+  private final Listener onCommit;
   private volatile long synced;
   private long appended;
   private boolean startsFile = true;
   private int inFile;
   private volatile long holeBefore;
 
-  CheckedLog(Path folder, Consumer<Exception> onFailure) throws IOException {
+  CheckedLog(Path folder, Consumer<Exception> onFailure, Listener onCommit) throws IOException {
     super(folder.toFile(), folder.toFile());
     this.onFailure = onFailure;
+ this.onCommit = onCommit;
   }
 
   long syncedZxid() {
@@ -144,7 +146,9 @@ final class CheckedLog extends FileTxnSnapLog {
             Seal.sync(getDataLogDir().toPath()); // ZooKeeper syncs only the file.
             startsFile = false;
           }
-          return synced = Math.max(synced, appended);
+          synced = Math.max(synced, appended);
+ onCommit.run();
+ return null;
         });
     if (inFile >= TRANSACTIONS_A_LOG) {
       rollLog();
@@ -166,6 +170,7 @@ final class CheckedLog extends FileTxnSnapLog {
           Seal.sync(getSnapDir().toPath());
           if (fromLeader) {
             rewind(zxid);
+ onCommit.run();
           }
           return file;
         });
@@ -218,6 +223,11 @@ final class CheckedLog extends FileTxnSnapLog {
       onFailure.accept(e);
       throw e;
     }
+  }
+
+  /** Hears that more is synced, before ZooKeeper acknowledges it. */
+  interface Listener {
+    void run() throws IOException;
   }
 
   private interface Io<T> {

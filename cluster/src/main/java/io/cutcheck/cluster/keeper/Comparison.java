@@ -19,10 +19,20 @@ import java.util.stream.Stream;
  *
  * <p>The one rule covers a restart beside a working quorum, a full outage and the first boot. It is
  * the recovery step of Viewstamped Replication (Liskov and Cowling 2012), with disks answering too.
+ *
+ * @param vouched whether a {@link Voucher} shows that the disk is not stale, so that none of this is needed
  */
-record Comparison(KeeperAddress self, Standing own, Map<KeeperAddress, Standing> others) {
+record Comparison(KeeperAddress self, Standing own, Map<KeeperAddress, Standing> others, boolean vouched) {
   Comparison {
     others = Map.copyOf(others);
+  }
+
+  Comparison(KeeperAddress self, Standing own, Map<KeeperAddress, Standing> others) {
+    this(self, own, others, false);
+  }
+
+  Comparison vouchedIf(boolean current) {
+    return new Comparison(self, own, others, current);
   }
 
   /** An old disk may also have an old idea of who the keepers are. */
@@ -52,6 +62,9 @@ record Comparison(KeeperAddress self, Standing own, Map<KeeperAddress, Standing>
 
   /** Why the keeper may not start yet, if there is a reason. */
   Optional<String> obstacle() {
+    if (vouched) {
+      return Optional.empty();
+    }
     if (!heardEnough()) {
       List<KeeperAddress> silent =
           ensemblesInForce().stream()

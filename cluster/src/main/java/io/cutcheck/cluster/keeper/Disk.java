@@ -6,6 +6,7 @@ import static org.apache.zookeeper.server.util.ZxidUtils.makeZxid;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
@@ -26,10 +27,11 @@ final class Disk implements AutoCloseable {
   private final ZKDatabase database;
   private final AtomicReference<Exception> failure = new AtomicReference<>();
   private volatile Seal seal;
+  private volatile Voucher voucher;
 
   private Disk(Path folder) throws IOException {
     this.folder = folder;
-    log = new CheckedLog(folder, this::fail);
+    log = new CheckedLog(folder, this::fail, this::renewVoucher);
     database = new Database();
   }
 
@@ -92,11 +94,26 @@ final class Disk implements AutoCloseable {
     Seal changed = change.apply(seal);
     try {
       changed.write(sealFile());
+      seal = changed;
+      renewVoucher();
     } catch (IOException e) {
       fail(e);
       throw e;
     }
-    seal = changed;
+  }
+
+  /** This disk's voucher, which from now on follows it. */
+  Voucher voucher(KeeperAddress self) {
+    if (voucher == null) {
+      voucher = new Voucher(self, folder, () -> standing(Standing.Phase.WAITING), InstantSource.system());
+    }
+    return voucher;
+  }
+
+  private void renewVoucher() throws IOException {
+    if (voucher != null) {
+      voucher.renew();
+    }
   }
 
   Standing standing(Standing.Phase phase) {
@@ -142,7 +159,9 @@ final class Disk implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    log.close();
+    try (var _ = voucher) {
+      log.close();
+    }
   }
 
   private final class Database extends ZKDatabase {

@@ -71,8 +71,9 @@ public final class Keeper implements AutoCloseable {
     try {
       while (!closed) {
         try (Disk disk = openOrReplace()) {
+          boolean vouched = disk.voucher(options.self()).holds();
           awaitRoom(disk);
-          serve(disk, awaitAdmission(() -> disk.standing(Phase.WAITING)));
+          serve(disk, awaitAdmission(() -> disk.standing(Phase.WAITING), vouched));
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
           LOG.error("the keeper stopped, and will start again: {}", e.toString());
           LOG.debug("the keeper's failure", e);
@@ -90,7 +91,7 @@ public final class Keeper implements AutoCloseable {
       return Disk.open(options.folder(), founders);
     } catch (IOException damage) {
       LOG.error("the keeper's disk is damaged: {}", damage.getMessage());
-      awaitAdmission(() -> new Standing(Phase.DAMAGED, 0, 0, founders, founders, 0));
+      awaitAdmission(() -> new Standing(Phase.DAMAGED, 0, 0, founders, founders, 0), false);
       Disk.setAside(options.folder());
       return Disk.open(options.folder(), founders);
     }
@@ -105,10 +106,10 @@ public final class Keeper implements AutoCloseable {
     }
   }
 
-  private Comparison awaitAdmission(Supplier<Standing> own) throws InterruptedException {
+  private Comparison awaitAdmission(Supplier<Standing> own, boolean vouched) throws InterruptedException {
     standing = own;
     while (true) {
-      Comparison comparison = standings.compare(options.self(), own.get(), options.founders());
+      Comparison comparison = standings.compare(options.self(), own.get(), options.founders()).vouchedIf(vouched);
       Ensemble ensemble = comparison.ensemble();
       boolean outsider = ensemble.idOf(options.self()).isEmpty();
       retired = outsider && options.enrolment().filter(e -> e.appliesTo(ensemble)).isEmpty();
@@ -123,9 +124,15 @@ public final class Keeper implements AutoCloseable {
   }
 
   private void serve(Disk disk, Comparison comparison) throws IOException, InterruptedException {
-    say(
-        "is at 0x%x, and needs a leader at 0x%x or later"
-            .formatted(comparison.own().position(), comparison.floor()));
+    Voucher voucher = disk.voucher(options.self());
+    long position = comparison.own().position();
+    if (comparison.vouched()) {
+      say("is at 0x%x, where its last life ended".formatted(position));
+      voucher.issue();
+    } else {
+      say("is at 0x%x, and needs a leader at 0x%x or later".formatted(position, comparison.floor()));
+      voucher.revoke();
+    }
     disk.prepare(comparison);
     ServiceUtils.setSystemExitProcedure(
         code -> {
@@ -154,6 +161,7 @@ public final class Keeper implements AutoCloseable {
         throw new IOException("another node has taken its place");
       }
       say("is %s in epoch %d".formatted(now.phase(), disk.seal().currentEpoch()));
+      disk.voucher(options.self()).renew();
       if (polls % POLLS_BETWEEN_PURGES == 0) {
         disk.purge();
       }

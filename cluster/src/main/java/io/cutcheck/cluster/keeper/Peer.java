@@ -31,6 +31,7 @@ final class Peer extends QuorumPeer {
     this.disk = disk;
     this.standings = standings;
     this.comparison = comparison;
+    caughtUp = comparison.vouched();
     setDaemon(true);
     setMyid(comparison.ensemble().idOf(comparison.self()).orElseThrow());
     setTxnFactory(disk.log());
@@ -109,8 +110,15 @@ final class Peer extends QuorumPeer {
 
   @Override
   public void setZabState(ZabState state) {
+    if (state == ZabState.BROADCAST && !caughtUp) {
+      caughtUp = true;
+      try {
+        disk.voucher(comparison.self()).issue();
+      } catch (IOException e) {
+        disk.fail(e);
+      }
+    }
     super.setZabState(state);
-    caughtUp |= state == ZabState.BROADCAST;
   }
 
   @Override

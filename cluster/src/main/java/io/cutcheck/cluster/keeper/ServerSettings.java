@@ -36,6 +36,10 @@ final class ServerSettings {
           Map.entry("fastleader.maxNotificationInterval", "2000"),
           // A winner whom its voters refuse steps down at once.
           Map.entry("leader.maxTimeToWaitForEpoch", "500"),
+          // A thousand nodes reconnect at once. Handshakes must not starve the election, nor
+          // queue for so long that each client has given up before its turn.
+          Map.entry("netty.server.earlyDropSecureConnectionHandshakes", "true"),
+          Map.entry("netty.server.outstandingHandshake.limit", "64"),
           // Closing a TLS socket to a frozen peer would hold up the next election.
           Map.entry("leader.closeSocketAsync", "true"),
           Map.entry("learner.closeSocketAsync", "true"));

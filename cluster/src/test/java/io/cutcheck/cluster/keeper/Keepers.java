@@ -109,7 +109,15 @@ final class Keepers implements AutoCloseable {
     }
   }
 
-  void kill(int... indexes) {
+  /** The machines die, and with them what their memory knew of their disks. */
+  void kill(int... indexes) throws IOException {
+    killProcesses(indexes);
+    for (int index : indexes) {
+      Files.deleteIfExists(Voucher.fileOf(address(index)));
+    }
+  }
+
+  void killProcesses(int... indexes) {
     IntStream.of(indexes).forEach(index -> get(index).kill());
   }
 
@@ -201,7 +209,7 @@ final class Keepers implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    machines.forEach(Machine::kill);
+  public void close() throws IOException {
+    kill(IntStream.range(0, machines.size()).toArray());
   }
 }
