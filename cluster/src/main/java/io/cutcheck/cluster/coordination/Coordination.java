@@ -31,7 +31,7 @@ public final class Coordination implements AutoCloseable {
         client(options)
             .zookeeperFactory(
                 (ensemble, timeout, watcher, _) ->
-                    new Session(ensemble, timeout, watcher, clientConfig(options)))
+                    new Session(ensemble, timeout, watcher, clientConfig(options), this::crowd))
             .namespace(NAMESPACE)
             .defaultData(new byte[0])
             .dontUseContainerParents()
@@ -78,6 +78,11 @@ public final class Coordination implements AutoCloseable {
 
   public Members members() {
     return members;
+  }
+
+  /** The keepers are few, and go first. */
+  private int crowd() {
+    return keeper.isPresent() ? 1 : members.list().size();
   }
 
   /** Reconfiguring takes ZooKeeper's administrative client, which Curator makes by default. */

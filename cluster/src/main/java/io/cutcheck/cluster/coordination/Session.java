@@ -1,8 +1,7 @@
 package io.cutcheck.cluster.coordination;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.Collection;
+import java.util.function.IntSupplier;
 import org.apache.zookeeper.Testable;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
@@ -10,7 +9,6 @@ import org.apache.zookeeper.Watcher.Event.EventType;
 import org.apache.zookeeper.Watcher.Event.KeeperState;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ConnectStringParser;
-import org.apache.zookeeper.client.HostProvider;
 import org.apache.zookeeper.client.StaticHostProvider;
 import org.apache.zookeeper.client.ZKClientConfig;
 
@@ -20,10 +18,15 @@ import org.apache.zookeeper.client.ZKClientConfig;
  */
 @SuppressWarnings("try") // ZooKeeper's own close() may be interrupted.
 final class Session extends ZooKeeper {
-  Session(String ensemble, int timeoutMillis, Watcher watcher, ZKClientConfig config)
+  private final Pacing pacing;
+
+  /** {@code crowd} tells how many nodes may be reconnecting too, or 0 if that is not known. */
+  Session(String ensemble, int timeoutMillis, Watcher watcher, ZKClientConfig config, IntSupplier crowd)
       throws IOException {
     var servers = new StaticHostProvider(new ConnectStringParser(ensemble).getServerAddresses());
-    super(ensemble, timeoutMillis, watcher, false, new Eager(servers), config);
+    var paced = new Pacing(servers, crowd);
+    pacing = paced;
+    super(ensemble, timeoutMillis, watcher, false, paced, config);
   }
 
   /**
@@ -50,29 +53,9 @@ final class Session extends ZooKeeper {
     };
   }
 
-  /** Leaves out the second's rest after each round. Every attempt still follows a random pause. */
-  private record Eager(HostProvider servers) implements HostProvider {
-    @Override
-    public InetSocketAddress next(long restMillis) {
-      return servers.next(0);
-    }
-
-    /**
-     * An attempt gets the session's time divided by this. A fifth is short for a busy handshake.
-     */
-    @Override
-    public int size() {
-      return Math.min(3, servers.size());
-    }
-
-    @Override
-    public void onConnected() {
-      servers.onConnected();
-    }
-
-    @Override
-    public boolean updateServerList(Collection<InetSocketAddress> all, InetSocketAddress current) {
-      return servers.updateServerList(all, current);
-    }
+  @Override
+  public synchronized void close() throws InterruptedException {
+    pacing.end();
+    super.close();
   }
 }
