@@ -101,6 +101,22 @@ class DurabilityTest {
     }
   }
 
+  /** The leader reads its own catalog for a moment more, and no session can end. */
+  @Test
+  void anUploadThatWaitsForTwoFrozenPeersIsRefused() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 3)) {
+      byte[] tar = Sample.of(folder, "run", 1).bytes();
+      int leader = 0;
+      while (!cluster.api(leader).get("/metrics").text().contains("cutcheck_leader 1")) {
+        leader++;
+      }
+      cluster.api(leader).persist("PUT", "/v1/runs/first", tar);
+      cluster.node((leader + 1) % 3).pause();
+      cluster.node((leader + 2) % 3).pause();
+      cluster.api(leader).put("/v1/runs/second", tar).is(503);
+    }
+  }
+
   @Test
   void copiesComeBackAfterALossForGood() throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 4, "--repair-after", "2s")) {

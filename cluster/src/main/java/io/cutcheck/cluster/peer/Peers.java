@@ -33,6 +33,10 @@ public final class Peers {
   private static final Duration DISTRUST = Duration.ofSeconds(5);
   private static final Duration DOWNLOAD_SILENCE = Duration.ofSeconds(8);
   private static final long KNOCK_EVERY_NANOS = 1_000_000_000;
+  private static final String KNOCK = "/peer/knock";
+  private static final Duration BEAT = Duration.ofMillis(250);
+  private static final Duration KNOCK_WHILE_WAITING = Duration.ofSeconds(3);
+  private static final Duration KNOCK_SILENCE = Duration.ofSeconds(5);
   private static final int STEWARDS = 2;
 
   private final Coordination coordination;
@@ -179,7 +183,7 @@ public final class Peers {
     long now = System.nanoTime();
     long last = knockedAtNanos.merge(peer.id(), now, (a, b) -> b - a > KNOCK_EVERY_NANOS ? b : a);
     if (last == now && !isSelf(peer.id())) {
-      tell(peer, "/peer/knock");
+      tell(peer, KNOCK);
     }
   }
 
@@ -189,20 +193,27 @@ public final class Peers {
 
   /**
    * A GET, or with a body a POST. It fails when the peer has been silent for that long, and as soon
-   * as the peer's session ends, so nothing waits long for a node that is frozen or cut off.
+   * as the peer's session ends or it stops answering knocks, so nothing waits long for a node that is frozen or cut off.
    */
   public <T> T call(Member peer, String path, byte[] body, Duration silence, Wire.Reader<T> reader)
       throws IOException {
     var answer =
         new FutureTask<>(() -> wire.exchange(peer.url().resolve(path), body, silence, reader));
     Thread.startVirtualThread(answer);
+    Optional<Member> called = find(peer.id());
+    var pulse = new FutureTask<>(() -> keepKnocking(peer));
     try {
-      while (true) {
+      for (int beat = 1; ; beat++) {
         try {
-          return answer.get(250, TimeUnit.MILLISECONDS);
+          return answer.get(BEAT.toMillis(), TimeUnit.MILLISECONDS);
         } catch (TimeoutException slow) {
-          if (find(peer.id()).isEmpty()) {
+          if (called.isEmpty() || !called.equals(find(peer.id()))) {
             throw new Unavailable(peer.id() + " has left");
+          }
+          if (beat == KNOCK_WHILE_WAITING.dividedBy(BEAT)) {
+            Thread.startVirtualThread(pulse);
+          } else if (pulse.isDone()) {
+            pulse.get();
           }
         }
       }
@@ -213,6 +224,18 @@ public final class Peers {
       throw new Unavailable("the call to " + peer.id() + " was cancelled", e);
     } finally {
       answer.cancel(true);
+      pulse.cancel(true);
+    }
+  }
+
+  /**
+   * Fails once the peer is silent. Its session says nothing if only the way from here is cut, or if
+   * there is no majority of keepers to end it.
+   */
+  private Void keepKnocking(Member peer) throws IOException, InterruptedException {
+    while (true) {
+      wire.exchange(peer.url().resolve(KNOCK), new byte[0], KNOCK_SILENCE, _ -> null);
+      Thread.sleep(KNOCK_WHILE_WAITING);
     }
   }
 
