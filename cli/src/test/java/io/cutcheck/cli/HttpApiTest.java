@@ -145,6 +145,20 @@ class HttpApiTest {
   }
 
   @Test
+  void longAdHocQueriesCannotFillTheCatalog() throws Exception {
+    Sample.of(folder, "wordy", 1).upload(a);
+    String path = "/v1/runs/wordy/queries";
+    String body = "{\"query\": \"possibly %d > 1%s\"}";
+    String padding = " ".repeat(60_000) + "and true";
+    for (int i = 0; i < 34; i++) {
+      a.post(path, body.formatted(i, padding)).is(200);
+    }
+    assertThat(a.post(path, body.formatted(34, padding)).is(503).text()).contains("long questions");
+    a.post(path, body.formatted(0, padding)).is(200);
+    a.post(path, body.formatted(34, "")).is(200);
+  }
+
+  @Test
   void anAdHocVerdictIsFinalAndCanBeAskedAgain() throws Exception {
     Sample run = Sample.of(folder, "asked", 6).upload(a);
     String query =

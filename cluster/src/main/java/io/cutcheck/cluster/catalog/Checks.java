@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.WatchedEvent;
@@ -20,6 +21,9 @@ import org.apache.zookeeper.Watcher;
 public final class Checks {
   private static final int MAX_ALARMS = 1000;
   private static final int SAMPLE = 50;
+
+  /** So many of the longest ad-hoc queries fit one answer. A larger one breaks the connection. */
+  private static final int LARGE_AT_ONCE = 100;
 
   private final Znodes znodes;
   private final Map<Semaphore, CheckId> waiters = new ConcurrentHashMap<>();
@@ -50,7 +54,11 @@ public final class Checks {
   public List<CheckEntry> of(String run) throws Unavailable {
     List<CheckId> ids =
         znodes.children(Layout.run(run)).stream().sorted().map(n -> new CheckId(run, n)).toList();
-    return readAll(ids).stream().flatMap(Optional::stream).toList();
+    var entries = new ArrayList<CheckEntry>();
+    for (List<CheckId> some : ids.stream().gather(Gatherers.windowFixed(LARGE_AT_ONCE)).toList()) {
+      readAll(some).forEach(entry -> entry.ifPresent(entries::add));
+    }
+    return entries;
   }
 
   /** The suites that an even sample of these runs was asked, the most asked first. */

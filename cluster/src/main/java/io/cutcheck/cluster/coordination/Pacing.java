@@ -31,7 +31,8 @@ final class Pacing implements HostProvider {
 
   @Override
   public InetSocketAddress next(long restMillis) {
-    long millis = ThreadLocalRandom.current().nextLong(1 + longestPause(failures++, crowd.getAsInt()));
+    long millis =
+        ThreadLocalRandom.current().nextLong(1 + longestPause(failures++, crowd.getAsInt()));
     try {
       noMorePauses.await(millis, TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {

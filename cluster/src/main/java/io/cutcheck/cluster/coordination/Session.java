@@ -21,7 +21,8 @@ final class Session extends ZooKeeper {
   private final Pacing pacing;
 
   /** {@code crowd} tells how many nodes may be reconnecting too, or 0 if that is not known. */
-  Session(String ensemble, int timeoutMillis, Watcher watcher, ZKClientConfig config, IntSupplier crowd)
+  Session(
+      String ensemble, int timeoutMillis, Watcher watcher, ZKClientConfig config, IntSupplier crowd)
       throws IOException {
     var servers = new StaticHostProvider(new ConnectStringParser(ensemble).getServerAddresses());
     var paced = new Pacing(servers, crowd);

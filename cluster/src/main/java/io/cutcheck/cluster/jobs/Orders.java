@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Records new jobs on stored runs. Asking for one that exists changes nothing. */
 public final class Orders {
@@ -28,6 +29,11 @@ public final class Orders {
   private static final int MOST_CHECKS_A_RUN = 10_000;
   private static final int MOST_JOBS_A_NODE = 100_000;
   private static final int MOST_AD_HOC_JOBS_A_NODE = 256;
+
+  /** Questions live in every keeper's heap, and a read-only token may ask them. */
+  private static final int SHORT_QUESTION = 1 << 10;
+
+  private static final int MOST_IN_LONG_QUESTIONS_A_RUN = 2 << 20;
 
   private final Catalog catalog;
   private final Owners owners;
@@ -92,6 +98,10 @@ public final class Orders {
       if (catalog.checks().count(name) >= MOST_CHECKS_A_RUN) {
         throw new Unavailable(name + " has been asked " + MOST_CHECKS_A_RUN + " questions");
       }
+      if (question.length() > SHORT_QUESTION
+          && inLongQuestions(name) + question.length() > MOST_IN_LONG_QUESTIONS_A_RUN) {
+        throw new Unavailable(name + " has been asked too many long questions; use a suite");
+      }
       if (catalog.queues().length(owner, Lane.AD_HOC) >= MOST_AD_HOC_JOBS_A_NODE) {
         throw new Unavailable("too many ad-hoc queries are waiting already");
       }
@@ -101,5 +111,13 @@ public final class Orders {
       }
     }
     throw Catalog.contended(name);
+  }
+
+  private long inLongQuestions(String run) throws Unavailable {
+    return catalog.checks().of(run).stream()
+        .flatMap(check -> Stream.ofNullable(check.record().question()))
+        .mapToLong(String::length)
+        .filter(length -> length > SHORT_QUESTION)
+        .sum();
   }
 }

@@ -46,7 +46,7 @@ final class CheckedLog extends FileTxnSnapLog {
   CheckedLog(Path folder, Consumer<Exception> onFailure, Listener onCommit) throws IOException {
     super(folder.toFile(), folder.toFile());
     this.onFailure = onFailure;
- this.onCommit = onCommit;
+    this.onCommit = onCommit;
   }
 
   long syncedZxid() {
@@ -147,8 +147,8 @@ final class CheckedLog extends FileTxnSnapLog {
             startsFile = false;
           }
           synced = Math.max(synced, appended);
- onCommit.run();
- return null;
+          onCommit.run();
+          return null;
         });
     if (inFile >= TRANSACTIONS_A_LOG) {
       rollLog();
@@ -170,7 +170,7 @@ final class CheckedLog extends FileTxnSnapLog {
           Seal.sync(getSnapDir().toPath());
           if (fromLeader) {
             rewind(zxid);
- onCommit.run();
+            onCommit.run();
           }
           return file;
         });

@@ -20,9 +20,11 @@ import java.util.stream.Stream;
  * <p>The one rule covers a restart beside a working quorum, a full outage and the first boot. It is
  * the recovery step of Viewstamped Replication (Liskov and Cowling 2012), with disks answering too.
  *
- * @param vouched whether a {@link Voucher} shows that the disk is not stale, so that none of this is needed
+ * @param vouched whether a {@link Voucher} shows that the disk is not stale, so that none of this
+ *     is needed
  */
-record Comparison(KeeperAddress self, Standing own, Map<KeeperAddress, Standing> others, boolean vouched) {
+record Comparison(
+    KeeperAddress self, Standing own, Map<KeeperAddress, Standing> others, boolean vouched) {
   Comparison {
     others = Map.copyOf(others);
   }

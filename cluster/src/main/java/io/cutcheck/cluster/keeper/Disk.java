@@ -105,7 +105,8 @@ final class Disk implements AutoCloseable {
   /** This disk's voucher, which from now on follows it. */
   Voucher voucher(KeeperAddress self) {
     if (voucher == null) {
-      voucher = new Voucher(self, folder, () -> standing(Standing.Phase.WAITING), InstantSource.system());
+      voucher =
+          new Voucher(self, folder, () -> standing(Standing.Phase.WAITING), InstantSource.system());
     }
     return voucher;
   }

@@ -106,10 +106,12 @@ public final class Keeper implements AutoCloseable {
     }
   }
 
-  private Comparison awaitAdmission(Supplier<Standing> own, boolean vouched) throws InterruptedException {
+  private Comparison awaitAdmission(Supplier<Standing> own, boolean vouched)
+      throws InterruptedException {
     standing = own;
     while (true) {
-      Comparison comparison = standings.compare(options.self(), own.get(), options.founders()).vouchedIf(vouched);
+      Comparison comparison =
+          standings.compare(options.self(), own.get(), options.founders()).vouchedIf(vouched);
       Ensemble ensemble = comparison.ensemble();
       boolean outsider = ensemble.idOf(options.self()).isEmpty();
       retired = outsider && options.enrolment().filter(e -> e.appliesTo(ensemble)).isEmpty();
@@ -130,7 +132,9 @@ public final class Keeper implements AutoCloseable {
       say("is at 0x%x, where its last life ended".formatted(position));
       voucher.issue();
     } else {
-      say("is at 0x%x, and needs a leader at 0x%x or later".formatted(position, comparison.floor()));
+      say(
+          "is at 0x%x, and needs a leader at 0x%x or later"
+              .formatted(position, comparison.floor()));
       voucher.revoke();
     }
     disk.prepare(comparison);

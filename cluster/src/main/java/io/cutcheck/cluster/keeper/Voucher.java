@@ -118,7 +118,8 @@ final class Voucher implements AutoCloseable {
   private void removeExpired() throws IOException {
     try (var all = Files.newDirectoryStream(MEMORY, PREFIX + "*")) {
       for (Path other : all) {
-        if (Files.isRegularFile(other, NOFOLLOW_LINKS) && clock.millis() - other.toFile().lastModified() > VALIDITY.toMillis()) {
+        if (Files.isRegularFile(other, NOFOLLOW_LINKS)
+            && clock.millis() - other.toFile().lastModified() > VALIDITY.toMillis()) {
           FileUtils.deleteQuietly(other.toFile());
         }
       }

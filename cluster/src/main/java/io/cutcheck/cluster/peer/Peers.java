@@ -193,7 +193,8 @@ public final class Peers {
 
   /**
    * A GET, or with a body a POST. It fails when the peer has been silent for that long, and as soon
-   * as the peer's session ends or it stops answering knocks, so nothing waits long for a node that is frozen or cut off.
+   * as the peer's session ends or it stops answering knocks, so nothing waits long for a node that
+   * is frozen or cut off.
    */
   public <T> T call(Member peer, String path, byte[] body, Duration silence, Wire.Reader<T> reader)
       throws IOException {

@@ -26,6 +26,9 @@ final class Upkeep {
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(15);
   private static final Duration RETRY = Duration.ofSeconds(5);
 
+  /** So the whole cluster samples at most 20 runs a second. */
+  private static final Duration SAMPLE_PAUSE_A_NODE = Duration.ofMillis(50);
+
   /** Spares an upload in progress from having to send its files again. Safety doesn't need it. */
   private static final Duration QUIET = Duration.ofSeconds(10);
 
@@ -124,11 +127,12 @@ final class Upkeep {
   }
 
   /** The patrol only counts reports. This finds one that is missing, or left over, in time. */
-  private void sample() {
+  private void sample() throws InterruptedException {
     List<String> names = disk.runs();
     if (!names.isEmpty()) {
       backlog.schedule(names.get(ThreadLocalRandom.current().nextInt(names.size())), QUIET);
     }
+    Thread.sleep(SAMPLE_PAUSE_A_NODE.multipliedBy(peers.all().size()));
   }
 
   private void scrub() throws InterruptedException {
