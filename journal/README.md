@@ -18,6 +18,7 @@ lost has left the tree, and its entry names the commit that still has it.
 | trusting | [proofs](proofs.md) | what a proof holds, and whether to check every one |
 | | [wrong-verdicts](wrong-verdicts.md) | the hunt for wrong answers, and each one that was found |
 | | [planted-truth](planted-truth.md) | knowing a generated run's verdicts without checking it |
+| | [wrong-verdicts](wrong-verdicts.md) | what an adversary got out of the detectors, and what held up |
 | the cluster | [zookeeper](zookeeper.md) | one ensemble for all agreement, and how far it goes |
 | | [old-disks](old-disks.md) | a keeper never trusts its own disk |
 | | [replication](replication.md) | copying files, and removing them safely |

@@ -8,7 +8,7 @@ existing random tests are blind. Those use tiny runs and values below 100.
 
 **One message can be both halves of a case.** Found earlier, by brute force. A two-sided case whose halves are the
 same set of messages was refuted because no *two* of them were ever in flight together, although one message satisfies
-both halves. Commit: "one message can be both halves of a two-sided case".
+both halves. Commit 214bd3a: "one message can be both halves of a two-sided case".
 
 **An option that is never chosen can still overflow.** Predicted from reading, then found by `HugeValuesTest` within
 1,500 runs. The normaliser turns `max(a, b) >= c` into `a - c >= 0 or b - c >= 0`, once it has checked that both sides
@@ -22,6 +22,9 @@ Identity-hash order decided the order in which guards were merged, and so, sligh
 No differing report was seen, but a query at the edge of the allowance could have had one. The sets are now ordered.
 
 `x % 1000000000000000000 * 100` was `invalid` for a small `x` that is never negative. It fits now.
+
+The independent checker's reader took a second zstd frame that was cut off in its header for a clean end, and so
+confirmed a report on logs that `check` rejects. It now measures every frame first.
 
 ## Out of memory in 768 MiB
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -36,6 +37,17 @@ class VerifyCommandTest {
   void aTarIsAsGoodAsAFolder() throws IOException {
     Path tar = generate("run.tar");
     assertThat(verify(tar, report(generate("run"), "--proofs"), "--strict").exit()).isZero();
+  }
+
+  @Test
+  void aSecondFrameThatIsCutOffIsRefused() throws IOException {
+    Path run = generate("run", "--zstd");
+    String report = report(run, "--proofs");
+    Path log = run.resolve("n0.jsonl.zst");
+    Files.write(log, Arrays.copyOf(Files.readAllBytes(log), 7), StandardOpenOption.APPEND);
+    Ran verified = verify(run, report);
+    assertThat(verified.out()).contains("cut off");
+    assertThat(verified.exit()).isOne();
   }
 
   @Test

@@ -7,8 +7,11 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdInputStream;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -131,7 +134,19 @@ public final class LogFiles {
           .setDecompressConcatenated(true)
           .get();
     }
-    return file.endsWith(".zst") ? new ZstdInputStream(raw) : raw;
+    return file.endsWith(".zst") ? new ZstdInputStream(wholeFrames(raw.readAllBytes())) : raw;
+  }
+
+  /** The library's stream takes a later frame that is cut off for a clean end. */
+  private static InputStream wholeFrames(byte[] zstd) throws IOException {
+    try {
+      for (int at = 0; at < zstd.length; ) {
+        at += (int) Zstd.findFrameCompressedSize(zstd, at);
+      }
+    } catch (ZstdException e) {
+      throw new IOException("the compressed data is damaged or cut off", e);
+    }
+    return new ByteArrayInputStream(zstd);
   }
 
   private void checkManifest(JsonNode manifest) throws BadLogs {
