@@ -63,7 +63,10 @@ record Commands(Plan plan, int keepers, int keeperPort) {
     command.add("-XX:ActiveProcessorCount=" + cores);
     // What the launcher has tuned holds for nodes too, apart from the size of the heap.
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-        .filter(option -> option.matches("-XX:.*(Tier4|Inline|HugePages|PerfData|HeapFreeRatio).*"))
+        .filter(
+            option ->
+                option.matches(
+                    "-XX:.*(Tier4|CompileCommand|Inline|HugePages|PerfData|HeapFreeRatio).*"))
         .forEach(command::add);
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow"); // Netty, under ZooKeeper's TLS.
