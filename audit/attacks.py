@@ -21,6 +21,9 @@ from record import now
 LOG = b'{"init":{"x":0}}\n{"set":{"x":1}}\n'
 END = bytes(1024)
 
+# From docs/promises.md, and not from the API's description: a call that opened up by mistake would describe itself as open.
+OPEN_TO_ALL = ("/healthz", "/readyz", "/openapi.json", "/", "/page/target")
+
 # What each kind of ZooKeeper port would answer if it let anybody in: a new session, a command, a vote, a follower.
 GREETINGS = [
     struct.pack(">iiqiqi16s?", 45, 0, 0, 6000, 0, 16, b"", False),
@@ -87,13 +90,13 @@ def strangers(target, _):
 def tokens(target, _):
     url, door = target.machine.url, target.lab.door
     described = json.loads(target.send("GET", "/openapi.json")[1])["paths"]
-    names = dict.fromkeys(["run", "suite", "batch", "query"], "target")
-    calls = [(method.upper(), path.format(**names)) for path, methods in described.items() for method in methods]
+    calls = [(method.upper(), re.sub(r"{.*?}", "target", path)) for path, methods in described.items() for method in methods]
     # The peers' calls are described nowhere, but the metrics name those that have been made.
     metrics = target.send("GET", "/metrics")[1].decode()
     peers = sorted({(method, re.sub(r"{.*?}", "0" * 64, path)) for method, path in re.findall(r'"([A-Z]+) (/peer/[^"]*)"', metrics)})
     yield "the peers' calls are known", peers, peers
     sly = [("GET", path) for path in ("/healthz/../v1/runs", "/readyz/%2e%2e/v1/runs", "//v1/runs", "/healthz;/../v1/runs")]
+    sly += [("GET", path) for path in ("/page/../v1/runs", "/page/..%2fMETA-INF%2fMANIFEST.MF", "/page/%2e%2e")]
     right = door.headers["Authorization"]
     wrong = {"no token": "", "an empty token": "Bearer ", "a cut token": right[:-1], "a longer token": right + "A"}
     tries = [(who, token, call) for who, token in wrong.items() for call in calls + peers + sly]
@@ -101,7 +104,7 @@ def tokens(target, _):
     tries += [("a reader's token", reader, call) for call in calls if call[0] in ("PUT", "DELETE")]
     tries += [("a client's token", token, call) for token in (reader, right) for call in peers]
     for who, token, (method, path) in tries:
-        if path not in ("/healthz", "/readyz", "/openapi.json"):
+        if path not in OPEN_TO_ALL:
             status, _, body = door.send(url, method, path, headers={"Authorization": token})
             yield f"{method} {path} with {who}", status in ((400, 401, 404) if (method, path) in sly else (401, 403)), (status, body)
 
