@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.util.BitSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -19,19 +20,24 @@ public final class Ports {
   private static final int NEIGHBOURHOOD = 2_000;
   private static final int ATTEMPTS = 200;
 
+  /** A port that was handed out looks free until its node has started, and while that is down. */
+  private static final BitSet HANDED_OUT = new BitSet();
+
   private Ports() {}
 
-  /** The first of so many free ports in a row. */
+  /** The first of so many free ports in a row, none of which this process has been given before. */
   public static int freeBlock(int count) throws IOException {
     return freeBlock(count, 0);
   }
 
   /** The same, but far from a port beside which the user may well start a second cluster. */
-  static int freeBlock(int count, int awayFrom) throws IOException {
+  static synchronized int freeBlock(int count, int awayFrom) throws IOException {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       int first = ThreadLocalRandom.current().nextInt(FIRST, END - count);
       if (Math.abs(first - awayFrom) > NEIGHBOURHOOD
+          && HANDED_OUT.get(first, first + count).isEmpty()
           && IntStream.range(first, first + count).allMatch(Ports::isFree)) {
+        HANDED_OUT.set(first, first + count);
         return first;
       }
     }
