@@ -57,7 +57,7 @@ which is not built. Sessions are cheap: 1,000 idle ones take about a tenth of a 
   was connected: after a slow first connection it can stay "suspended", and six seconds later it expires the session
   itself. `Session` now tells it otherwise.
 - **The serial collector**, Java's choice on one core, stopped the leader for 5 s and caused an election. That was a
-  forced collection, but one will come. Keepers of a large catalog should use G1; the operations guide says so.
+  forced collection, but one will come. So nodes use G1.
 
 ## Membership
 

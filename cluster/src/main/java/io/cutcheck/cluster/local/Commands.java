@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 record Commands(Plan plan, int keepers, int keeperPort) {
   static final String HOST = "127.0.0.1";
 
+  private static final String TUNED =
+      "-XX:.*(Tier4|CompileCommand|Inline|HugePages|PerfData|HeapFreeRatio|G1|GCTime).*";
+  private static final long FIRST_HEAP_MIB = 1024;
   private static final long LEAST_HEAP_MIB = 256;
   private static final long HEAP_MIB_A_CORE = 2800;
   private static final long MOST_HEAP_MIB = 12_000;
@@ -63,10 +66,7 @@ record Commands(Plan plan, int keepers, int keeperPort) {
     command.add("-XX:ActiveProcessorCount=" + cores);
     // What the launcher has tuned holds for nodes too, apart from the size of the heap.
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-        .filter(
-            option ->
-                option.matches(
-                    "-XX:.*(Tier4|CompileCommand|Inline|HugePages|PerfData|HeapFreeRatio).*"))
+        .filter(option -> option.matches(TUNED))
         .forEach(command::add);
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow"); // Netty, under ZooKeeper's TLS.
@@ -74,10 +74,7 @@ record Commands(Plan plan, int keepers, int keeperPort) {
         environment("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "JAVA_OPTS", "CUTCHECK_JAVA_OPTS");
     if (!theirs.contains("-Xmx") && !theirs.contains("RAMPercentage")) {
       command.add("-Xmx" + heapMib(cores) + "m");
-      if (cores == 1) {
-        // The serial collector takes half the time if a whole run can be born and die young.
-        command.addAll(List.of("-Xms" + heapMib(cores) + "m", "-XX:NewRatio=1"));
-      }
+      command.add("-Xms" + Math.min(heapMib(cores), FIRST_HEAP_MIB) + "m");
     }
     Stream.of(environment("JAVA_OPTS", "CUTCHECK_JAVA_OPTS").split("\\s+"))
         .filter(option -> !option.isEmpty())
