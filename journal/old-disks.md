@@ -53,14 +53,36 @@ These were weighed on paper; only the last was built.
 
 ## What it costs
 
-With three keepers, **one that restarts while another is down waits for it**, though two are up. No protocol can do
-better without trusting the disk: "B is current" and "B is old and C lags" look exactly alike to B and C. Five
+With three keepers, **one whose machine restarts while another is down waits for it**, though two are up. No protocol can do
+better without a further witness (see below): "B is current" and "B is old and C lags" look exactly alike to B and C. Five
 keepers bear one that is down and any number of restarts. The protection is for one stale disk at a time; several that
 are visibly blank or damaged are survived too, as long as some keeper has the writes.
 
 Not covered: a whole and newer disk from a *different* cluster at the same addresses would win. And of five keepers,
 a promise made to a would-be leader that doesn't answer is not recovered; that matters only for the seconds until
 that leader gives up.
+
+## A second witness: the machine's memory
+
+At first every restart waited like that. Two of three killed and one started again, or a crash or an upgrade while a
+third machine was away, stopped the cluster although no disk was old. Those are far commoner than old disks.
+
+| option | verdict |
+| --- | --- |
+| trust the disk after waiting a while | loses exactly the write that all this is for |
+| the survivor swears that it has missed nothing | it can't know: it may have been paused while the other two went on |
+| each keeper streams its position to the others, and a cleanly closed connection makes that its last word | sound on paper, but a failure detector of our own, and a proxy can close a connection too |
+| recognise a copied folder by its inodes and change times | blind to a snapshot of the volume |
+| **a note in `/dev/shm`, renewed before each acknowledgement** | chosen: no restored disk brings it back, and it costs one small write to memory a commit |
+
+The note (`Voucher`) has the disk's id, position, promised epoch and list of keepers. A disk that has reached it has
+forgotten nothing, so the keeper starts as plain ZooKeeper would. Any other disk, or no note, means steps 2 and 3
+above, and the note is removed until the keeper has caught up. Otherwise it would still vouch for the earlier disk after
+a life on a blank one.
+
+Its weakness is a note that is itself old: a snapshot of a machine with its memory, or a machine that returns without a
+reboot after another has served under its name. So it expires after ten minutes by the time of day. A wrong clock can
+only make the keeper wait, or restore that weakness. `VoucherTest` has the cases; the older tests remove the note with each kill.
 
 ## What ZooKeeper does not notice on its own disk
 
