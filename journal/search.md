@@ -61,7 +61,8 @@ first: it takes the formula's slopes as weights, jumps to the heaviest cut, and 
 | 512: busy `*` queues `== 1800000` (truth unknown) | incomplete | incomplete |
 
 Its share of the budget grows with the relevant events and the square of the lanes, up to half, so that a
-space that can be covered loses almost nothing to it.
+space that can be covered loses almost nothing to it. The planner's `Blends` and `Stroll` overlap with it, but
+they serve linear sums only and need no budget, and `Blends` can refute; the hunt takes any formula.
 
 ## `definitely`
 
