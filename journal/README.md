@@ -15,8 +15,9 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [pairs-and-clocks](pairs-and-clocks.md) | two intervals at once: walks first, clocks last |
 | | [sums](sums.md) | bound first, and solve flows only where the bound allows |
 | | [definitely](definitely.md) | conjunctions with no clocks, and a schedule in linear time |
+| | [search](search.md) | the bounded search, for what no fast method decides |
+| | [spreading-a-search](spreading-a-search.md) | units that divide themselves, and a ledger that keeps it exact |
 | trusting | [proofs](proofs.md) | what a proof holds, and whether to check every one |
-| | [wrong-verdicts](wrong-verdicts.md) | the hunt for wrong answers, and each one that was found |
 | | [planted-truth](planted-truth.md) | knowing a generated run's verdicts without checking it |
 | | [wrong-verdicts](wrong-verdicts.md) | what an adversary got out of the detectors, and what held up |
 | the cluster | [zookeeper](zookeeper.md) | one ensemble for all agreement, and how far it goes |
