@@ -145,6 +145,27 @@ class DurabilityTest {
     }
   }
 
+  /** Nobody sees the empty node join, and it has no room to fetch anything by itself. */
+  @Test
+  void copiesThatWereLostInAnOutageOfAllAreMissed() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 3)) {
+      byte[] tar = Sample.of(folder, "run", 1).bytes();
+      for (int i = 0; i < 60; i++) {
+        cluster.api(1).persist("PUT", "/v1/runs/run-" + i, tar);
+      }
+      Eventually.holds("three copies", () -> cluster.underReplicated(1) == 0);
+      List.of(0, 1, 2).forEach(node -> cluster.node(node).kill());
+      cluster.node(0).wipeDisk();
+      long allOfItMib = 4 * Files.getFileStore(folder).getTotalSpace() >> 20;
+      try (Machine full = cluster.node(0).withFlags("--disk-reserve", "" + allOfItMib)) {
+        full.start();
+        cluster.node(1).start();
+        cluster.node(2).start();
+        Eventually.holds("all to be missed", () -> cluster.underReplicated(1) == 60);
+      }
+    }
+  }
+
   @Test
   void aBadCopyIsNeverUsedAndIsReplaced() throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 3)) {

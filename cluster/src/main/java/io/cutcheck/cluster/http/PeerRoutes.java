@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** The calls that nodes make to each other. They are no part of the public API. */
 public record PeerRoutes(Store store, Jobs jobs) {
@@ -21,6 +22,7 @@ public record PeerRoutes(Store store, Jobs jobs) {
   public void addTo(Routes routes) {
     routes.peer("GET", "/peer/files/{run}/{hash}", this::file);
     routes.peer("POST", "/peer/hold", this::hold);
+    routes.peer("POST", "/peer/census", this::census);
     routes.peer("POST", "/peer/review/{run}", this::review);
     routes.peer("POST", "/peer/scrub/{run}", this::scrub);
     routes.peer("GET", "/peer/backlog", call -> call.reply(200, jobs.intake().backlog()));
@@ -58,6 +60,11 @@ public record PeerRoutes(Store store, Jobs jobs) {
     Held held = store.replicator().hold(call.json(Hold.class, MOST_BYTES));
     CrashPoint.COPY_KEPT.reach();
     call.reply(200, held);
+  }
+
+  private void census(Call call) throws IOException {
+    Stream<String> runs = Stream.of(call.json(String[].class, MOST_BYTES));
+    call.reply(200, runs.mapToInt(run -> store.disk().files(run).size()).toArray());
   }
 
   private void review(Call call) throws IOException {

@@ -199,7 +199,7 @@ public final class Disk {
     return shelves.size();
   }
 
-  Set<Blob> files(String run) {
+  public Set<Blob> files(String run) {
     Shelf shelf = shelves.get(run);
     return shelf == null ? Set.of() : shelf.files();
   }

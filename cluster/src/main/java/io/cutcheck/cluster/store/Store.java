@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class Store {
   private static final Logger LOG = LoggerFactory.getLogger(Store.class);
   private static final Duration WAIT_FOR_SOURCES = Duration.ofSeconds(15);
+  private static final int FETCHED_AT_ONCE = 8;
 
   private final Catalog catalog;
   private final Peers peers;
@@ -79,18 +81,36 @@ public final class Store {
       }
     }
     LOG.info("the disk has {} runs, and may lack files of {}", disk.runCount(), owed.size());
+    owed.forEach(run -> backlog.lacking(run, WAIT_FOR_SOURCES));
+    List<String> left = owed;
     long progressAt = System.nanoTime();
-    while (!owed.isEmpty() && System.nanoTime() - progressAt < WAIT_FOR_SOURCES.toNanos()) {
-      for (String run : List.copyOf(owed)) {
-        repair.mend(run);
-        if (!owes(catalog.runs().read(run))) {
-          owed.remove(run);
-          progressAt = System.nanoTime();
-        }
-      }
-      Thread.sleep(owed.isEmpty() ? 0 : 500);
+    while (!left.isEmpty() && System.nanoTime() - progressAt < WAIT_FOR_SOURCES.toNanos()) {
+      int before = left.size();
+      left =
+          left.stream()
+              .gather(Gatherers.mapConcurrent(FETCHED_AT_ONCE, this::fetch))
+              .flatMap(Optional::stream)
+              .toList();
+      catalog.catchUp(); // Without the catalog, no progress says nothing about the sources.
+      progressAt = left.size() < before ? System.nanoTime() : progressAt;
+      Thread.sleep(left.isEmpty() ? 0 : 500);
     }
-    owed.forEach(backlog::lacking);
+  }
+
+  /** Mends the run, and returns it if this node still owes a copy. */
+  private Optional<String> fetch(String run) {
+    try {
+      if (repair.mend(run) != Repair.State.LACKING) {
+        backlog.whole(run);
+        return Optional.empty();
+      }
+      return owes(catalog.runs().read(run)) ? Optional.of(run) : Optional.empty();
+    } catch (IOException e) {
+      LOG.debug("can't fetch {} now", run, e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return Optional.of(run);
   }
 
   private boolean owes(RunEntry run) {

@@ -101,10 +101,14 @@ final class Upkeep {
     return peers.all().size() < settings.copies() ? Duration.ofHours(1) : delay;
   }
 
-  /** Compares the disk with the records. The catalog's load from this is the same at any size. */
+  /**
+   * Compares the disk with the records and the other holders. The catalog's load from this is the
+   * same at any size.
+   */
   private void patrol() throws IOException, InterruptedException {
     List<String> names = disk.runs();
     long now = catalog.clock().now();
+    var census = new Census(peers, backlog);
     for (RunEntry run : catalog.runs().readAll(names)) {
       if (!run.exists() || retention.expire(run, now)) {
         backlog.schedule(run.name(), Duration.ZERO);
@@ -119,8 +123,11 @@ final class Upkeep {
         backlog.lacking(run.name());
       } else if (peers.live(record.holders()).size() < settings.copies()) {
         backlog.lacking(run.name(), unlessHopeless(settings.repairAfter()));
+      } else {
+        census.expect(run.name(), disk.files(run.name()).size(), record.holders());
       }
     }
+    census.take();
     long millis = Math.max(1000L * peers.all().size(), 10L * names.size());
     Thread.sleep(
         Math.min(Math.max(millis, SHORTEST_ROUND.toMillis()), settings.retention().toMillis() / 4));
