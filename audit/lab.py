@@ -27,7 +27,8 @@ def enter_namespaces():
             sys.exit("The audit's test hosts need root, for network namespaces and loop devices.")
         os.execvp("unshare", ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", sys.executable, *sys.argv])
     os.makedirs("/run/netns", exist_ok=True)
-    sh("mount -t tmpfs none /run/netns")
+    for private in "/run/netns", "/dev/shm":
+        sh("mount -t tmpfs none", private)
     # A bridge with no address of its own would take a port's, and change it when that machine is unplugged.
     wire = f"link add wire address 02:00:00:00:00:01 up type bridge\naddress add {NETWORK}.254/24 dev wire\n"
     sh("ip -batch -", stdin="link set lo up\n" + wire)

@@ -1,6 +1,7 @@
 """One test host: a network namespace, an ext4 disk of its own, and a node that is restarted whenever it exits."""
 import fcntl
 import hashlib
+import itertools
 import os
 import shutil
 import signal
@@ -31,6 +32,7 @@ class Machine:
         self.disk, self.data, self.log = self.home / "disk", self.home / "disk/data", self.home / "node.log"
         self.flags, self.environment, self.process = [], {}, None
         self._wanted, self._lock, self._hashes = False, threading.RLock(), {}
+        self._reboots = itertools.cycle([True, False])
         self._knobs = dict(clock_seconds=0, sync_millis=0, sync_fails=0)
         # "ip netns exec" would copy the mounts, and so keep another machine's disk mounted through its power loss.
         self._inside = f"nsenter --net=/run/netns/{self.name}"
@@ -116,6 +118,10 @@ class Machine:
         self._unmount()
         self._mount()
         self._hashes.clear()
+        # A keeper leaves a note in memory. Every other time that survives, as if only the disk had lost power.
+        if next(self._reboots):
+            for note in Path("/dev/shm").glob(f"*-{self.address}%*"):
+                note.unlink()
 
     def copy_disk(self):
         self.pause()

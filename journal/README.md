@@ -24,6 +24,7 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [old-disks](old-disks.md) | a keeper never trusts its own disk |
 | | [replication](replication.md) | copying files, and removing them safely |
 | | [scheduling](scheduling.md) | who checks what and when; the cluster against its bars |
+| | [faults](faults.md) | the audit from outside, and each bug that it found |
 | | [stored-form](stored-form.md) | runs are stored as they were uploaded |
 | speed | [start-up-and-memory](start-up-and-memory.md) | the JVM's settings, and the launcher |
 | showing | [page](page.md) | a picture that survives two million events |

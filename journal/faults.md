@@ -1,0 +1,67 @@
+# Faults: the audit, and what it found
+
+The cluster's own fault tests were written with its code in view, so they share its blind spots. The
+[audit](../audit/README.md) was written from the documents alone. It records what clients send and get back while nodes
+fail, and holds that record against [each promise](../audit/PROMISES.md).
+
+## Choices
+
+- **A real file system for power loss.** `kill -9` keeps the page cache, so it says nothing about fsync. A preloaded shim that
+  drops unsynced writes would have to model renames and folders, and would share my guesses about them. Each node has ext4 on
+  a loop device instead, which is shut down without its journal or dirty pages. The first such fault found bug 1, which every
+  test that only kills had passed.
+- **Judge afterwards, and only read at the end.** Clients judge nothing, so the same checker serves for separate machines. The
+  closing pass never repeats an upload or a check, since that would bring back a job that had been lost.
+- **Count copies on the disks.** Each upload carries a note with its name, so its SHA-256 is its own and can be looked for
+  whatever the layout. The cluster's own `under_replicated` would have hidden the first half of bug 6.
+- **Three references for a verdict:** the planted truth, the local report, and a witness evaluator of the audit's own.
+
+## Bugs
+
+Seeds are for `python3 audit run`. A seed repeats the faults and their order, not the interleaving.
+
+| | seed, commit | what happened | fix and regression test |
+| --- | --- | --- | --- |
+| 1 | `--short --seed 1`, dc55a73 | **The catalog was lost.** All nodes lost power 7 s after the first boot. ZooKeeper doesn't sync its snapshots, so every keeper had a log with no snapshot | eacb511; `SyncTest` |
+| 2 | `--seed 2`, dc55a73 | After a failed fsync a keeper read its log back from the page cache, and counted on entries that were not on disk. Seen in the logs; no client was harmed | 3cf6ed2; no unit test can fail an fsync, so the audit's `failing_fsync` is the test |
+| 3 | `--seed 11`, fda5d84 | **The catalog was lost**, by the fix of 1. Fsync failed for a few seconds on all keepers; each took that for damage, and set its sound folder aside | 3cf6ed2; `SyncTest.aSoundFolderIsJudgedWithoutSyncingIt` |
+| 4 | `--seed 12`, fda5d84 | A node that was being stopped answered a slow, sound upload with 400, which no client repeats | 6a89947; `JobFaultsTest.aNodeThatIsStoppedInMidUploadDoesNotBlameTheClient` |
+| 5 | `--seed 14 --nodes 4`, 44791b8 | Repair stopped. A node lost power with its peers' calls to it open, and was back before its session ended, so they waited on. For the three minutes watched, 1,066 runs counted as lacking a copy, and four really had two. I first blamed a pause that came just after | d94a193; `PeersTest`. The seed has yet to be repeated |
+| 6 | `--seed 12 --faults 110`, 3cf6ed2 | After a full outage a keeper came back empty. It fetched its 3,000 runs at 22 a second, which took 135 s where the audit allows 120; for most of that time `under_replicated` was 0 | open |
+
+Two oddities in the logs remain unexplained. ZooKeeper reported a digest mismatch three times, each just after a keeper had
+rejoined; it is taken for a false alarm from a fuzzy snapshot, but the trees were never compared. And a TLS connection to a
+keeper that isn't serving yet logs a `NullPointerException` from ZooKeeper's certificate check.
+
+## Figures
+
+| cluster | commit | faults | runs acknowledged | broken promises |
+| --- | --- | --- | --- | --- |
+| 5 nodes on one machine, seed 11 | 3cf6ed2 | 110 | 4,669 | bug 4 |
+| 5 nodes, seed 12 | 3cf6ed2 | 104 | 4,498 | bug 6, which ended it |
+| 4 nodes, seed 14 | 44791b8 | 40 | 1,706 | bug 5, which ended it |
+| 5 nodes, seed 15 | 678a6ab | 16 | 1,011 | none |
+| 4 nodes, seed 16, pauses and empty disks | 678a6ab | 19 | 687 | none |
+| 5 separate one-core machines, seed 21 | 44791b8 | 17 | 2,743 | none |
+
+That is 306 faults, but on three commits, and not yet a clean audit of one. In none of them was a trace or a job lost, or a verdict wrong or changed, and every job finished. Seed 11 has every kind of
+fault and all twelve crash points. The separate machines had six power losses (two of all five), nine partitions, and two
+machines destroyed, a keeper among them; there the disks were not searched, and nothing was attacked.
+
+| with one machine down, until | one machine (seeds 12 to 16), busy with other work | separate machines |
+| --- | --- | --- |
+| an upload is acknowledged (bar: 10 s) | worst 5.4 s of 22 | median 0.9 s, worst 4.6 s of 12 |
+| every other node acknowledges | worst 7.5 s | median 2.1 s, worst 6.7 s |
+| three copies are back, if it is gone for good | 17 to 46 s, for 200 to 3,500 small runs | 35 s, twice, by `under_replicated` |
+
+The first two are the longest silence while the machine was down, so they include a client's pause of up to 1.5 s. Seed 11 had
+one of 29 s at one node: a new leader that had acknowledged nothing for 9 s when the next fault killed everybody. Of the third,
+16 s are the session timeout and `--repair-after`.
+
+## Where the audit itself was wrong
+
+- It asked ad-hoc queries without the suite's `expect`, then wondered at a `reason` that only an unexpected verdict has. Now it
+  sends `expect`, and compares that too.
+- It guessed a peers' call that doesn't exist, and took the 405 for a way in. Now it tries the calls that the metrics name.
+- It knew three paths that need no token; the page's files have been added to the promise, and to the audit.
+- `ip netns exec` copies the mounts, so one node kept another's dead file system alive through its power loss.
