@@ -27,7 +27,7 @@ Seeds are for `python3 audit run`. A seed repeats the faults and their order, no
 | 3 | `--seed 11`, fda5d84 | **The catalog was lost**, by the fix of 1. Fsync failed for a few seconds on all keepers; each took that for damage, and set its sound folder aside | 3cf6ed2; `SyncTest.aSoundFolderIsJudgedWithoutSyncingIt` |
 | 4 | `--seed 12`, fda5d84 | A node that was being stopped answered a slow, sound upload with 400, which no client repeats | 6a89947; `JobFaultsTest.aNodeThatIsStoppedInMidUploadDoesNotBlameTheClient` |
 | 5 | `--seed 14 --nodes 4`, 44791b8 | Repair stopped. A node lost power with its peers' calls to it open, and was back before its session ended, so they waited on. For the three minutes watched, 1,066 runs counted as lacking a copy, and four really had two. I first blamed a pause that came just after | d94a193; `PeersTest`. The seed has yet to be repeated |
-| 6 | `--seed 12 --faults 110`, 3cf6ed2 | After a full outage a keeper came back empty. It fetched its 3,000 runs at 22 a second, which took 135 s where the audit allows 120; for most of that time `under_replicated` was 0 | open |
+| 6 | `--seed 12 --faults 110`, 3cf6ed2 | After a full outage a keeper came back empty. It fetched its 3,000 runs at 22 a second, which took 135 s where the audit allows 120; for most of that time `under_replicated` was 0 | `DurabilityTest.copiesThatWereLostInAnOutageOfAllAreMissed`. The seed has yet to be repeated |
 
 Two oddities in the logs remain unexplained. ZooKeeper reported a digest mismatch three times, each just after a keeper had
 rejoined; it is taken for a false alarm from a fuzzy snapshot, but the trees were never compared. And a TLS connection to a
