@@ -27,11 +27,29 @@ Seeds are for `python3 audit run`. A seed repeats the faults and their order, no
 | 3 | `--seed 11`, fda5d84 | **The catalog was lost**, by the fix of 1. Fsync failed for a few seconds on all keepers; each took that for damage, and set its sound folder aside | 3cf6ed2; `SyncTest.aSoundFolderIsJudgedWithoutSyncingIt` |
 | 4 | `--seed 12`, fda5d84 | A node that was being stopped answered a slow, sound upload with 400, which no client repeats | 6a89947; `JobFaultsTest.aNodeThatIsStoppedInMidUploadDoesNotBlameTheClient` |
 | 5 | `--seed 14 --nodes 4`, 44791b8 | Repair stopped. A node lost power with its peers' calls to it open, and was back before its session ended, so they waited on. For the three minutes watched, 1,066 runs counted as lacking a copy, and four really had two. I first blamed a pause that came just after | d94a193; `PeersTest`. The seed has yet to be repeated |
-| 6 | `--seed 12 --faults 110`, 3cf6ed2 | After a full outage a keeper came back empty. It fetched its 3,000 runs at 22 a second, which took 135 s where the audit allows 120; for most of that time `under_replicated` was 0 | `DurabilityTest.copiesThatWereLostInAnOutageOfAllAreMissed`. The seed has yet to be repeated |
+| 6 | `--seed 12 --faults 110`, 3cf6ed2 | After a full outage a keeper came back empty. It fetched its 3,000 runs at 22 a second, which took 135 s where the audit allows 120; for most of that time `under_replicated` was 0 | 5a815dc: holders compare their file counts, and a node counts what it owes and fetches eight at a time; `DurabilityTest.copiesThatWereLostInAnOutageOfAllAreMissed`. The seed has yet to be repeated |
 
 Two oddities in the logs remain unexplained. ZooKeeper reported a digest mismatch three times, each just after a keeper had
 rejoined; it is taken for a false alarm from a fuzzy snapshot, but the trees were never compared. And a TLS connection to a
 keeper that isn't serving yet logs a `NullPointerException` from ZooKeeper's certificate check.
+
+## Found by reading the code
+
+These have no seed. A reader who had not written the cluster went through it as an adversary, and then used it as a stranger would.
+
+| what could happen | fix and regression test |
+| --- | --- |
+| With two of three nodes frozen, an upload hung for ten minutes where it should get 503. Its calls waited for the peers' sessions to end, and no majority was left to end them. The root of bug 5 too | d94a193: a waiting call knocks, and 503 comes after 8 s; `DurabilityTest.anUploadThatWaitsForTwoFrozenPeersIsRefused`, `PeersTest` |
+| With one of three keepers away, restarting the process of another stopped the cluster, though no disk was old | 7f3ed21: [a second witness](old-disks.md); `VoucherTest` |
+| From 50 nodes on, copies that a node lost during an outage of all were found only by random sampling, over hours | 5a815dc, with bug 6 |
+| A read-only token could put 640 MB of ad-hoc queries for each run into the keepers' heaps, and 200 of them could outgrow one ZooKeeper packet | b71c186; `HttpApiTest.longAdHocQueriesCannotFillTheCatalog` |
+| A node that a second machine of its name had struck off the roll stayed off it for good, and said that it was ready | `MembershipTest.aNodeTakesItsNameBackWhenItsDoubleIsGone` |
+| Sampling cost the keepers 1,200 reads a second at 1,000 idle nodes | b71c186: 20 runs a second at any size. No test |
+| Keepers did TLS handshakes that they then refused, during elections too | 7f3ed21; see [zookeeper.md](zookeeper.md). No test |
+
+The orders of upload, retry, clean-up, repair, deletion and retention, and commits whose reply is lost, were traced by hand, and no
+way to lose a run or change a verdict was found. Left as they are: `proofs=true` repeats a long search in a place meant for ad-hoc
+queries, which then wait; and the limit on long queries is for each run, so a patient reader can still fill the catalog through many.
 
 ## Figures
 

@@ -107,7 +107,7 @@ class DurabilityTest {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 3)) {
       byte[] tar = Sample.of(folder, "run", 1).bytes();
       int leader = 0;
-      while (!cluster.api(leader).get("/metrics").text().contains("cutcheck_leader 1")) {
+      while (!cluster.api(leader).get("/metrics").text().contains("cutcheck_leader 1.0")) {
         leader++;
       }
       cluster.api(leader).persist("PUT", "/v1/runs/first", tar);

@@ -11,7 +11,7 @@ import java.net.URLEncoder;
  *
  * @param id the same after a restart, whatever became of the disk
  * @param incarnation the session's id: new after every restart or lost session, and the owner of
- *     the node's ephemeral znodes. One that has departed never returns.
+ *     the node's ephemeral znodes. One whose session has ended never returns.
  * @param zone empty if none was given
  */
 public record Member(String id, long incarnation, URI url, String zone, boolean keeper) {

@@ -61,6 +61,12 @@ final class Roll implements AutoCloseable {
                 wakeUps.release();
               }
             });
+    members.onDeparture(
+        member -> {
+          if (member.id().equals(self.id())) {
+            wakeUps.release();
+          }
+        });
     thread.start();
   }
 
@@ -97,7 +103,8 @@ final class Roll implements AutoCloseable {
   private boolean tryToCatchUp() throws InterruptedException {
     try {
       long session = session();
-      if (session == 0 || session != self.incarnation() && !join(self.inSession(session))) {
+      boolean absent = session != self.incarnation() || nameIsVacant();
+      if (session == 0 || absent && !join(self.inSession(session))) {
         return false;
       }
       if (storm) {
@@ -122,6 +129,11 @@ final class Roll implements AutoCloseable {
       LOG.debug("could not read the roll", e);
       return false;
     }
+  }
+
+  /** A second machine of this name strikes this one off, and may then be shut down itself. */
+  private boolean nameIsVacant() {
+    return members.list().stream().noneMatch(member -> member.id().equals(self.id()));
   }
 
   private boolean join(Member joining) throws Exception {

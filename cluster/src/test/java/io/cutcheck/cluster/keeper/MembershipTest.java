@@ -74,6 +74,21 @@ class MembershipTest {
   }
 
   @Test
+  void aNodeTakesItsNameBackWhenItsDoubleIsGone() throws Exception {
+    try (Keepers keepers = Keepers.of(folder, 1);
+        Coordination node = start("--id=a", "--no-keeper", "--keepers", keepers.connectString(0))) {
+      List<Member> departed = new CopyOnWriteArrayList<>();
+      node.members().onDeparture(departed::add);
+      keepers.start(0);
+      Eventually.holds("it to join", node::ready);
+      try (var _ = start("--id=a", "--no-keeper", "--keepers", keepers.connectString(0))) {
+        Eventually.holds("it to be struck off", () -> departed.contains(node.self()));
+      }
+      Eventually.holds("it to be back", () -> node.members().list().contains(node.self()));
+    }
+  }
+
+  @Test
   void nodesCanUseAnEnsembleOfTheUsersOwn() throws Exception {
     try (Keepers ensemble = Keepers.stock(folder, 3);
         Coordination a = start("--id", "a", "--zookeeper", ensemble.connectString(0, 1, 2));
