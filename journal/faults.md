@@ -44,12 +44,14 @@ These have no seed. A reader who had not written the cluster went through it as 
 | From 50 nodes on, copies that a node lost during an outage of all were found only by random sampling, over hours | 5a815dc, with bug 6 |
 | A read-only token could put 640 MB of ad-hoc queries for each run into the keepers' heaps, and 200 of them could outgrow one ZooKeeper packet | b71c186; `HttpApiTest.longAdHocQueriesCannotFillTheCatalog` |
 | A node that a second machine of its name had struck off the roll stayed off it for good, and said that it was ready | `MembershipTest.aNodeTakesItsNameBackWhenItsDoubleIsGone` |
+| Two calls with `proofs=true` on a long search could take both of a node's places for ad-hoc queries, for hours | after 10 s they go on as long searches, if there is a place; `LoaderTest` |
+| A node whose disk had reached its reserve refused uploads that its peers had room for | `DurabilityTest.aNodeWhoseDiskHasReachedItsReservePassesUploadsOn` |
 | Sampling cost the keepers 1,200 reads a second at 1,000 idle nodes | b71c186: 20 runs a second at any size. No test |
 | Keepers did TLS handshakes that they then refused, during elections too | 7f3ed21; see [zookeeper.md](zookeeper.md). No test |
 
 The orders of upload, retry, clean-up, repair, deletion and retention, and commits whose reply is lost, were traced by hand, and no
-way to lose a run or change a verdict was found. Left as they are: `proofs=true` repeats a long search in a place meant for ad-hoc
-queries, which then wait; and the limit on long queries is for each run, so a patient reader can still fill the catalog through many.
+way to lose a run or change a verdict was found. Left as it is: the limit on long queries is for each run, so a patient
+reader can still fill the catalog through many.
 
 ## Figures
 

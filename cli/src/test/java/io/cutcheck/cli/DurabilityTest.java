@@ -252,6 +252,21 @@ class DurabilityTest {
   }
 
   @Test
+  void aNodeWhoseDiskHasReachedItsReservePassesUploadsOn() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 3)) {
+      cluster.node(0).kill();
+      long reserveMib = (Files.getFileStore(folder).getUsableSpace() >> 20) * 8 / 7;
+      try (Machine full = cluster.node(0).withFlags("--disk-reserve", "" + reserveMib)) {
+        full.start();
+        cluster.awaitReady(0);
+        Sample run = Sample.of(folder, "run", 1).upload(cluster.api(0));
+        run.assertIntact(cluster.api(1));
+        assertThat(run.hasSoundCopyIn(full.data())).isFalse();
+      }
+    }
+  }
+
+  @Test
   void runsExpire() throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 1, "--retention", "4s")) {
       Api api = cluster.api(0);

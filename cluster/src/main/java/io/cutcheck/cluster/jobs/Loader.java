@@ -14,6 +14,8 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 
 /** Brings stored runs back into memory, and keeps those that people are asking about. */
 public final class Loader {
@@ -22,6 +24,7 @@ public final class Loader {
       new Limits(1 << 30, Character.MAX_VALUE, 1 << 30, Long.MAX_VALUE, 32L << 30);
 
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(60);
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final int MOST_WAITING = 256;
   private static final long BASE_BYTES = 24 << 20;
   private static final long CHECKING_BYTES_AN_EVENT = 200;
@@ -64,13 +67,31 @@ public final class Loader {
   /** Does heavy work on a run's trace for someone who is waiting, ahead of batch work. */
   public <T> T withTrace(RunEntry run, Work<Trace, T> work)
       throws IOException, InterruptedException {
+    return admitted(memoryToCheck(run.record()), PATIENCE, () -> work.on(load(run, true)));
+  }
+
+  /** Work that outlasts the patience, such as a long search's proof, makes way for new queries. */
+  <T> T admitted(long memory, Duration patience, Callable<T> work)
+      throws IOException, InterruptedException {
     if (gate.load().waiting() >= MOST_WAITING * gate.cores()) {
       throw new Unavailable("this node has too much to do");
     }
-    Gate.Ticket ticket =
-        gate.enter(Priority.INTERACTIVE, memoryToCheck(run.record()), 0, LONGEST_WAIT);
+    Gate.Ticket ticket = gate.enter(Priority.INTERACTIVE, memory, 0, LONGEST_WAIT);
+    var worker = new Worker();
+    var makingWay =
+        new FutureTask<>(
+            () -> {
+              do {
+                Thread.sleep(patience);
+              } while (!ticket.tryBecomeLong(memory));
+              worker.lower(Priority.LONG);
+              return null;
+            });
     try (ticket) {
-      return new Worker().call(Priority.INTERACTIVE, () -> work.on(load(run, true)));
+      Thread.startVirtualThread(makingWay);
+      return worker.call(Priority.INTERACTIVE, work);
+    } finally {
+      makingWay.cancel(true);
     }
   }
 

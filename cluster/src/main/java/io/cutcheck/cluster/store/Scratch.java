@@ -56,9 +56,11 @@ public final class Scratch {
     }
   }
 
-  /** Takes in a new run. */
+  /**
+   * Takes in a new run. It may use a quarter of the reserve, but then only on its way to a peer.
+   */
   public Spool upload(InputStream in, long maxBytes) throws IOException {
-    return spool(in, maxBytes, reserveBytes);
+    return spool(in, maxBytes, reserveBytes - reserveBytes / 4);
   }
 
   /** Takes in a file that work already acknowledged needs. It may use half of the reserve. */
