@@ -79,5 +79,22 @@ Those slow recoveries are most likely TLS handshakes that time out and are begun
 makes worse than real machines would. An attempt now gets 2 s instead of 1.2 s with five keepers. That change is not
 measured.
 
+Three more changes aim at that storm. A keeper that isn't serving drops a connection before the handshake. One that is
+takes 64 handshakes at a time and drops the rest. And a node with no session to save waits a random time, up to 8 ms for each
+member (`Pacing`). The same benchmark with 2,000 runs under TLS, in turn, at loads of 30 to 140:
+
+| | before | after |
+| --- | --- | --- |
+| 1,000 nodes start at once | 12.8 and 21.1 s | 14.5 and 14.9 s |
+| leader killed: sessions lost | 0 and 0 | 0 and 0 |
+| all keepers killed, until all nodes are back | 23.7 and 25.5 s | 31.1 and 25.0 s |
+| sessions lost in that | 759 and 938 | 394 and 235 |
+
+Two pairs are too few, and **recovery is no faster**; more sessions seem to survive it. An earlier pair, with the "after" at about
+twice the load, took 25 and 78 s. Run side by side at a load of up to 300, both lost about 880 sessions to a leader's death and took 80 s, so
+keepers that are starved of CPU still collapse. I had blamed the handshakes. A profile of one keeper during the start gave them a
+third of the samples in Java code, but **the JIT compilers took 14 of its 25 CPU seconds**. That JVM had none of the launcher's
+flags. A second core for each keeper should help more than any of this; it was not tried.
+
 A session lasts 6 s, and a silent leader is given up after 3 s. With the leader cut off in a network namespace, writes
 went on after 5.6 to 6.6 s and its checks were free to take over after 9.4 to 9.7 s (three tries; 10.3 to 10.6 s with 4 s).
