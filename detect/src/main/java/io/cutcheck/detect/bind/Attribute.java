@@ -5,6 +5,7 @@ import io.cutcheck.trace.Field;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
 /** Something that a query can read of a message: a field, or else a part of its envelope. */
 record Attribute(String field, Expr.Envelope part) {
@@ -50,6 +51,10 @@ record Attribute(String field, Expr.Envelope part) {
   /** Those of the messages that have this value. */
   int[] select(Trace trace, int[] messages, long value) {
     Field column = field == null ? null : trace.fields().get(field);
+    if (part == Expr.Envelope.SRC && value >= 0) {
+      return Arrays.copyOfRange(
+          messages, firstFrom((int) value, trace, messages), firstFrom((int) value + 1, trace, messages));
+    }
     if (column == null) {
       return selectOneByOne(trace, messages, value);
     }
@@ -64,6 +69,13 @@ record Attribute(String field, Expr.Envelope part) {
       }
     }
     return selected.toIntArray();
+  }
+
+  /** Messages are numbered sender by sender. */
+  private static int firstFrom(int sender, Trace trace, int[] messages) {
+    int place =
+        Arrays.binarySearch(messages, trace.messages().firstSent(trace.events().first(sender)));
+    return place >= 0 ? place : -place - 1;
   }
 
   private int[] selectOneByOne(Trace trace, int[] messages, long value) {

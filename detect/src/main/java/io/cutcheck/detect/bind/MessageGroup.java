@@ -4,6 +4,7 @@ import io.cutcheck.trace.Trace;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -30,13 +31,14 @@ final class MessageGroup {
   /** Smaller groups are made again whenever they are wanted: there may be millions of them. */
   private static final int LEAST_KEPT = 64;
 
+  private static final int MOST_PICKS = 3;
   private static final int INTS_PER_PART = 8;
   private static final long MOST_INTS_KEPT = 8L << 20;
 
   private final Family family;
   private final int[] messages;
   private Map<Attribute, Split> splits;
-  private Map<Attribute, Pick> picked;
+  private Map<Attribute, List<Pick>> picked;
 
   private MessageGroup(Family family, int[] messages) {
     this.family = family;
@@ -61,7 +63,7 @@ final class MessageGroup {
     return messages;
   }
 
-  /** Picking out one value is quicker than sorting all, which pays only if more are asked for. */
+  /** Picking out a few values is quicker than sorting all, which pays only if more are asked for. */
   MessageGroup where(Attribute attribute, long value) {
     if (messages.length < LEAST_KEPT) {
       return new MessageGroup(family, attribute.select(family.trace, messages, value));
@@ -69,16 +71,17 @@ final class MessageGroup {
     if (picked == null) {
       picked = new HashMap<>(2);
     }
-    Pick first = picked.get(attribute);
-    if (first == null && (splits == null || !splits.containsKey(attribute))) {
-      first =
-          new Pick(
-              value, new MessageGroup(family, attribute.select(family.trace, messages, value)));
-      picked.put(attribute, first);
-      family.intsKept += first.group.messages.length;
+    List<Pick> picks = picked.computeIfAbsent(attribute, _ -> new ArrayList<>(1));
+    for (Pick pick : picks) {
+      if (pick.value == value) {
+        return pick.group;
+      }
     }
-    if (first != null && first.value == value) {
-      return first.group;
+    if (picks.size() < MOST_PICKS && (splits == null || !splits.containsKey(attribute))) {
+      var group = new MessageGroup(family, attribute.select(family.trace, messages, value));
+      picks.add(new Pick(value, group));
+      family.intsKept += group.messages.length;
+      return group;
     }
     Split split = split(attribute);
     int place = split.placeOfValue.get(value);
@@ -120,9 +123,10 @@ final class MessageGroup {
       long[] places = toPlaces(attribute.valuesOf(family.trace, messages));
       starts = endsOf(places);
       sortBy(places);
-      Pick pick = picked == null ? null : picked.get(attribute);
-      if (pick != null && pick.group.messages.length >= LEAST_KEPT) {
-        kept.put(placeOfValue.get(pick.value), pick.group); // one object, however it is reached
+      for (Pick pick : picked == null ? List.<Pick>of() : picked.getOrDefault(attribute, List.of())) {
+        if (pick.group.messages.length >= LEAST_KEPT) {
+          kept.put(placeOfValue.get(pick.value), pick.group); // one object, however it is reached
+        }
       }
       if (messages.length >= LEAST_KEPT) {
         family.intsKept += 2L * messages.length + (long) INTS_PER_PART * starts.length;

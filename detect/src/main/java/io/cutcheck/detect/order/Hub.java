@@ -4,7 +4,6 @@ import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.stream.IntStream;
 
 /**
  * Picks a chain of open events, each needed by the next, that much news passes through. Any chain
@@ -24,18 +23,29 @@ final class Hub {
     Messages messages = order.trace().messages();
     int[] least = order.least();
     int[] greatest = order.greatest();
-    int[] best = criticalPath(order);
-    int most = traffic(messages, best);
+    int[] path = criticalPath(order);
+    int most = traffic(messages, path);
+    int busiest = NONE;
     for (int process = 0; process < least.length; process++) {
       int from = events.first(process) + least[process];
       int to = events.first(process) + greatest[process];
       int traffic = Math.min(sends(messages, from, to), receipts(messages, from, to));
       if (traffic > most) {
         most = traffic;
-        best = IntStream.range(from, to).toArray();
+        busiest = process;
       }
     }
-    return best;
+    return busiest == NONE
+        ? path
+        : stretch(events.first(busiest) + least[busiest], greatest[busiest] - least[busiest]);
+  }
+
+  private static int[] stretch(int first, int count) {
+    int[] events = new int[count];
+    for (int i = 0; i < count; i++) {
+      events[i] = first + i;
+    }
+    return events;
   }
 
   /** Walks back from the end of the sweep, always to the latest event that is needed. */
