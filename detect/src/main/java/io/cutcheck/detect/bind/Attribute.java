@@ -53,7 +53,9 @@ record Attribute(String field, Expr.Envelope part) {
     Field column = field == null ? null : trace.fields().get(field);
     if (part == Expr.Envelope.SRC && value >= 0) {
       return Arrays.copyOfRange(
-          messages, firstFrom((int) value, trace, messages), firstFrom((int) value + 1, trace, messages));
+          messages,
+          firstFrom((int) value, trace, messages),
+          firstFrom((int) value + 1, trace, messages));
     }
     if (column == null) {
       return selectOneByOne(trace, messages, value);

@@ -63,7 +63,9 @@ final class MessageGroup {
     return messages;
   }
 
-  /** Picking out a few values is quicker than sorting all, which pays only if more are asked for. */
+  /**
+   * Picking out a few values is quicker than sorting all, which pays only if more are asked for.
+   */
   MessageGroup where(Attribute attribute, long value) {
     if (messages.length < LEAST_KEPT) {
       return new MessageGroup(family, attribute.select(family.trace, messages, value));
@@ -123,7 +125,8 @@ final class MessageGroup {
       long[] places = toPlaces(attribute.valuesOf(family.trace, messages));
       starts = endsOf(places);
       sortBy(places);
-      for (Pick pick : picked == null ? List.<Pick>of() : picked.getOrDefault(attribute, List.of())) {
+      for (Pick pick :
+          picked == null ? List.<Pick>of() : picked.getOrDefault(attribute, List.of())) {
         if (pick.group.messages.length >= LEAST_KEPT) {
           kept.put(placeOfValue.get(pick.value), pick.group); // one object, however it is reached
         }
