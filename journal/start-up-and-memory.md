@@ -57,7 +57,7 @@ A second round, on later and faster code, again six timings each on a quiet mach
 | C2 only for the log reader | no gain |
 
 So I is on too: it slowed neither warm runs nor the search. That is 9.8 times `zstd -t`, under the bar of 15 and short of
-the far goal of 8.
+the far goal of 8. [one-core.md](one-core.md) goes on from here, and changes the collector.
 
 ## Start-up
 
