@@ -27,4 +27,5 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [faults](faults.md) | the audit from outside, and each bug that it found |
 | | [stored-form](stored-form.md) | runs are stored as they were uploaded |
 | speed | [start-up-and-memory](start-up-and-memory.md) | the JVM's settings, and the launcher |
+| | [one-core](one-core.md) | less copying and compiling, and a node's collector |
 | showing | [page](page.md) | a picture that survives two million events |
