@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.coordination;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,7 +31,7 @@ public final class Members {
   private final List<Consumer<Member>> departureListeners = new CopyOnWriteArrayList<>();
   private final Map<String, Member> byZnode = new HashMap<>();
   private volatile List<Member> sorted = List.of();
-  private List<Member> announced = List.of();
+  private List<Member> unannouncedDepartures = new ArrayList<>();
   private boolean announcementDue;
 
   Members() {}
@@ -56,14 +57,20 @@ public final class Members {
   }
 
   synchronized void remove(String znode) {
-    byZnode.remove(znode);
+    if (byZnode.remove(znode) instanceof Member member) {
+      unannouncedDepartures.add(member);
+    }
     changed();
   }
 
   synchronized void replace(Collection<String> znodes) {
-    if (byZnode.keySet().retainAll(Set.copyOf(znodes)) || byZnode.size() < znodes.size()) {
+    Set<String> present = Set.copyOf(znodes);
+    byZnode.keySet().stream()
+        .filter(znode -> !present.contains(znode))
+        .toList()
+        .forEach(this::remove);
+    if (byZnode.size() < znodes.size()) {
       znodes.forEach(this::add);
-      changed();
     }
   }
 
@@ -88,17 +95,15 @@ public final class Members {
   }
 
   private void announce() {
+    List<Member> departed;
     synchronized (this) {
       announcementDue = announcer.isShutdown();
+      departed = unannouncedDepartures;
+      unannouncedDepartures = new ArrayList<>();
     }
-    List<Member> before = announced;
-    announced = list();
-    Set<Member> present = Set.copyOf(announced);
-    for (Member member : before) {
-      if (!present.contains(member)) {
-        LOG.info("{} has left", member.id());
-        departureListeners.forEach(listener -> call(() -> listener.accept(member)));
-      }
+    for (Member member : departed) {
+      LOG.info("{} has left", member.id());
+      departureListeners.forEach(listener -> call(() -> listener.accept(member)));
     }
     changeListeners.forEach(Members::call);
   }
