@@ -39,6 +39,9 @@ On 7 nodes that took the figure from 12.9 s to 10.2 s, once each, on a machine a
 the quiet machine has not been asked again. Next to try: have a node check a small generated run before it says that it
 is ready. A leader's death with no cold node about has not been measured by itself.
 
+On the final code the quiet machine gave 5.0, 4.9 and 7.6 s, within the bar; the skewed night fell to 0.87, 0.77 and 0.79
+([docs/performance.md](../docs/performance.md)).
+
 ## Passing uploads on
 
 A busy node asks four random peers for their backlogs. A central queue would be a master, and loads gossiped through
