@@ -26,8 +26,8 @@ Seeds are for `python3 audit run`. A seed repeats the faults and their order, no
 | 2 | `--seed 2`, dc55a73 | After a failed fsync a keeper read its log back from the page cache, and counted on entries that were not on disk. Seen in the logs; no client was harmed | 3cf6ed2; no unit test can fail an fsync, so the audit's `failing_fsync` is the test |
 | 3 | `--seed 11`, fda5d84 | **The catalog was lost**, by the fix of 1. Fsync failed for a few seconds on all keepers; each took that for damage, and set its sound folder aside | 3cf6ed2; `SyncTest.aSoundFolderIsJudgedWithoutSyncingIt` |
 | 4 | `--seed 12`, fda5d84 | A node that was being stopped answered a slow, sound upload with 400, which no client repeats | 6a89947; `JobFaultsTest.aNodeThatIsStoppedInMidUploadDoesNotBlameTheClient` |
-| 5 | `--seed 14 --nodes 4`, 44791b8 | Repair stopped. A node lost power with its peers' calls to it open, and was back before its session ended, so they waited on. For the three minutes watched, 1,066 runs counted as lacking a copy, and four really had two. I first blamed a pause that came just after | d94a193; `PeersTest`. The seed has yet to be repeated |
-| 6 | `--seed 12 --faults 110`, 3cf6ed2 | After a full outage a keeper came back empty. It fetched its 3,000 runs at 22 a second, which took 135 s where the audit allows 120; for most of that time `under_replicated` was 0 | 5a815dc: holders compare their file counts, and a node counts what it owes and fetches eight at a time; `DurabilityTest.copiesThatWereLostInAnOutageOfAllAreMissed`. The seed has yet to be repeated |
+| 5 | `--seed 14 --nodes 4`, 44791b8 | Repair stopped. A node lost power with its peers' calls to it open, and was back before its session ended, so they waited on. For the three minutes watched, 1,066 runs counted as lacking a copy, and four really had two. I first blamed a pause that came just after | d94a193; `PeersTest`. The seed has since passed twice |
+| 6 | `--seed 12 --faults 110`, 3cf6ed2 | After a full outage a keeper came back empty. It fetched its 3,000 runs at 22 a second, which took 135 s where the audit allows 120; for most of that time `under_replicated` was 0 | 5a815dc: holders compare their file counts, and a node counts what it owes and fetches eight at a time; `DurabilityTest.copiesThatWereLostInAnOutageOfAllAreMissed`. The seed has since passed twice; at that fault all were ready within 14 s |
 
 Two oddities in the logs remain unexplained. ZooKeeper reported a digest mismatch three times, each just after a keeper had
 rejoined; it is taken for a false alarm from a fuzzy snapshot, but the trees were never compared. And a TLS connection to a
@@ -53,7 +53,44 @@ The orders of upload, retry, clean-up, repair, deletion and retention, and commi
 way to lose a run or change a verdict was found. Left as it is: the limit on long queries is for each run, so a patient
 reader can still fill the catalog through many.
 
-## Figures
+## The audit of release 1.0
+
+Repeated on the final code, **1a4b4b3**, by someone who wrote neither the cluster nor the audit. Each seed was run once on it.
+
+| cluster | faults | runs acknowledged | broken promises |
+| --- | --- | --- | --- |
+| 5 nodes on one machine, seed 11 | 81 | 3,002 | none |
+| 5 nodes, seed 12 | 106 | 3,863 | none |
+| 4 nodes, seed 14 | 81 | 2,323 | none |
+| 5 nodes, seed 31 | 70 | 2,792 | none |
+| 5 separate one-core machines, seed 21 | 17 | 2,389 | none |
+
+That is **355 faults and 14,369 runs, with no trace or job lost, no verdict wrong or changed, and every job finished.** The 338 on
+one machine include all 27 kinds and all twelve crash points, and were followed by 1,127 attacks, all repelled. The separate machines
+had six power losses (two of all five), nine partitions, and two machines destroyed, a keeper among them; there the disks were not
+searched, and nothing was attacked. [Much else is not audited](../audit/PROMISES.md#promised-but-not-audited-here), above all any cluster of more than five.
+Just before, seeds 12 and 14 had passed on 51dafe4 too, with 110 faults each and 7,258 runs.
+
+| with one machine down, until | one machine, four audits at once | separate machines |
+| --- | --- | --- |
+| an upload is acknowledged (bar: 10 s) | worst 8.2 s of 39; each seed's median 0.7 to 1.4 s | median 1.0 s, worst 4.9 s of 12 |
+| every other node acknowledges | worst 13.5 s, next 9.2 s | median 3.3 s, worst 6.8 s |
+| three copies are back, if it is gone for good | 17 to 36 s, of 9 | 33 and 43 s, by `under_replicated` |
+
+The 8.2 and 13.5 s are one fault of seed 12, just after a power loss of all: the clients were still waiting out their own 20 s
+timeouts on calls from before it. On the other seeds the first is 4.7 s at most. The 9.2 s came with a paused
+node, and was not looked into. Nor was this: on the separate machines, 8 s after all five were started from a power loss, all were
+ready while `under_replicated` was 707. It was 0 some 13 s later.
+
+Three changes to fault tests were read by someone who had not made them, and are as strict as before:
+
+- 29a724d compares `expect` too, and tries the peers' real calls. But no ad-hoc query without `expect` is now sent under faults,
+  and a peers' call that the attacked node has not served is not tried.
+- 9bbd51b exempts only the page's files, by a fixed list, and adds three ways of climbing out of them.
+- In 7f3ed21, `Keepers.kill` removes the keeper's note in memory, so the older tests meet the same restart as before. Random
+  kills that leave the note are therefore tried only by the audit and by the tests of whole nodes.
+
+## Earlier figures
 
 | cluster | commit | faults | runs acknowledged | broken promises |
 | --- | --- | --- | --- | --- |
@@ -64,7 +101,7 @@ reader can still fill the catalog through many.
 | 4 nodes, seed 16, pauses and empty disks | 678a6ab | 19 | 687 | none |
 | 5 separate one-core machines, seed 21 | 44791b8 | 17 | 2,743 | none |
 
-That is 306 faults, but on three commits, and not yet a clean audit of one. In none of them was a trace or a job lost, or a verdict wrong or changed, and every job finished. Seed 11 has every kind of
+That is 306 faults, but on three commits, and no clean audit of one. In none of them was a trace or a job lost, or a verdict wrong or changed, and every job finished. Seed 11 has every kind of
 fault and all twelve crash points. The separate machines had six power losses (two of all five), nine partitions, and two
 machines destroyed, a keeper among them; there the disks were not searched, and nothing was attacked.
 
