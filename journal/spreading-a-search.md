@@ -49,7 +49,13 @@ million, and a long queue is divided more sparingly.
 What is left: about 0.6 s pass before helpers work, and each busy core is slower than a lone one. The second
 seems to be mostly the machine, whose cores are virtual: in the table above, 16 threads with 4,096 even boxes
 and no network do 3.0 to 3.5 billion cuts a second, and 16 nodes did 3.6 billion in their two better runs.
-The run of 20.2 s is not explained. It has not been measured on separate machines.
+The run of 20.2 s is not explained.
+
+Separate machines say that the machine is not the whole story. On 16 of one core, at `1a4b4b3`, with 50 billion cuts, one
+node took 110 to 158 s (medians of 125, 123 and 121 for three seeds), and all 16 took 9.0, 14.4 and 14.1 s, with the same
+reports: **13.9, 8.6 and 8.6 times**. There as here a search takes either its best time or 5 to 6 s more, which looks like
+one fixed wait, not like slow cores. The checkpoint interval is 5 s, and the slow searches came straight after another.
+Neither lead has been followed.
 
 Memory is flat. `bench/SearchMemory.java` finds 27.1, 27.8, 27.7 and 27.7 thousand KiB of live heap, the
 benchmark's own compiler included, at 10 million, 100 million, 1 billion and 10 billion cuts.
