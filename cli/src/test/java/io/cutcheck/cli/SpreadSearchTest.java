@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -173,6 +174,22 @@ class SpreadSearchTest {
   }
 
   @Test
+  void helpersAreLetGoWhenTheSearchEnds() throws Exception {
+    Case brief = Case.hot("brief", 1_000_000_000, false, AMPLE);
+    for (int round = 0; round < 4; round++) {
+      // Spelled anew each time, so that no checkpoint of the last round is found.
+      String query = brief.verdict().path("query").asText() + " or " + round + " < 0";
+      client.putSuite("brief" + round, "[q]\nquery = '%s'\nbudget = %d\n".formatted(query, AMPLE));
+      client.upload("brief", brief.logs(), "brief" + round, null);
+      client.awaitReport("brief", "brief" + round, false);
+      awaitIdle();
+    }
+    assertThat(allLogs())
+        .contains("helping with a search of brief")
+        .doesNotContain("a search of brief has fallen silent");
+  }
+
+  @Test
   void aLargerBudgetGoesOnFromTheLedgerAndASmallerOneDoesNot() throws Exception {
     String query = haystack.verdict().path("query").asText();
     for (long millions : new long[] {600, 1_000, 300}) {
@@ -209,6 +226,7 @@ class SpreadSearchTest {
       helper++;
     }
     Fault.KILL.strike(cluster.node(helper));
+    assertThat(progress("climbers", wall)).as("the kill came in mid-search").contains("searching");
     wall.assertSameAsLocal("climbers");
     Fault.KILL.heal(cluster.node(helper));
   }
@@ -231,13 +249,25 @@ class SpreadSearchTest {
     }
     assertThat(progress("vast", endless)).contains("searching");
     client.delete("vast");
+    awaitIdle();
+  }
+
+  private static void awaitIdle() throws Exception {
     Eventually.holds(
-        "the search to end with its run",
-        () ->
-            client
-                .get("/v1/cluster")
-                .findValuesAsText("running")
-                .equals(List.of("0", "0", "0", "0")));
+        "every node to have nothing running and nothing waiting",
+        () -> {
+          JsonNode status = client.get("/v1/cluster");
+          return status.findValuesAsText("running").equals(Collections.nCopies(NODES, "0"))
+              && status.findValuesAsText("waiting").equals(Collections.nCopies(NODES, "0"));
+        });
+  }
+
+  private static String allLogs() throws IOException {
+    StringBuilder logs = new StringBuilder();
+    for (int node = 0; node < NODES; node++) {
+      logs.append(cluster.node(node).log());
+    }
+    return logs.toString();
   }
 
   private static String progress(String run, Case question) throws Exception {

@@ -25,7 +25,7 @@ final class Helpers {
 
   private static final int MOST_UNITS_A_HELPER = 64;
   private static final Duration ASK_AGAIN = Duration.ofMillis(50);
-  private static final Duration REST_AFTER_REFUSAL = Duration.ofSeconds(2);
+  private static final Duration LONGEST_REST = Duration.ofSeconds(2);
   private static final Duration SILENCE = Duration.ofSeconds(30);
 
   private final Peers peers;
@@ -36,6 +36,7 @@ final class Helpers {
   private final Set<String> approached = ConcurrentHashMap.newKeySet();
   private final Map<String, Member> accepted = new ConcurrentHashMap<>();
   private final AtomicInteger working = new AtomicInteger();
+  private final long startedAtNanos = System.nanoTime();
   private volatile boolean dismissed;
 
   Helpers(Peers peers, Chores chores, Board board, Invitation invitation) {
@@ -65,10 +66,10 @@ final class Helpers {
             });
   }
 
-  /** Lets the helpers free their memory now. Any that don't hear of it give up by themselves. */
+  /** Frees the helpers for other searches. Any that don't hear of it give up by themselves. */
   void dismiss() {
     dismissed = true;
-    accepted.values().forEach(peer -> peers.tell(peer, path + "/end"));
+    accepted.values().forEach(this::release);
   }
 
   private void employ(Member peer) throws IOException, InterruptedException {
@@ -78,10 +79,23 @@ final class Helpers {
         feed(peer, units);
       }
     } finally {
-      accepted.remove(peer.id());
-      Thread.sleep(REST_AFTER_REFUSAL);
+      release(peer);
+      Thread.sleep(restAfterRefusal());
       approached.remove(peer.id());
     }
+  }
+
+  /** Whoever strikes a helper off tells it so, or it would wait for units and refuse others. */
+  private void release(Member peer) {
+    if (accepted.remove(peer.id()) != null) {
+      peers.tell(peer, path + "/end");
+    }
+  }
+
+  /** Short while the search is young: the peer may just be leaving the one before. */
+  private Duration restAfterRefusal() {
+    long age = System.nanoTime() - startedAtNanos;
+    return Duration.ofNanos(Math.min(age / 2, LONGEST_REST.toNanos()));
   }
 
   /** Repeats the invitation while the peer gets ready. 0 if it declines. */

@@ -19,6 +19,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's help with another's search. It asks the question itself, up to the point where the
@@ -27,6 +29,7 @@ import java.util.concurrent.TimeoutException;
  * node.
  */
 final class Shift {
+  private static final Logger LOG = LoggerFactory.getLogger(Shift.class);
   private static final int MOST_QUEUED = 128;
   private static final long LOOK_AGAIN_MILLIS = 50;
   private static final Duration OWNER_SILENCE = Duration.ofSeconds(5);
@@ -108,9 +111,11 @@ final class Shift {
 
   private Void runUnits() {
     try {
-      while (!over
-          && gate.load().waiting() == 0
-          && System.nanoTime() - heardAtNanos < OWNER_SILENCE.toNanos()) {
+      while (!over && gate.load().waiting() == 0) {
+        if (System.nanoTime() - heardAtNanos > OWNER_SILENCE.toNanos()) {
+          LOG.info("the owner of a search of {} has fallen silent", invitation.run());
+          break;
+        }
         FutureTask<byte[]> unit = queue.poll(LOOK_AGAIN_MILLIS, TimeUnit.MILLISECONDS);
         if (unit != null) {
           unit.run();
