@@ -90,6 +90,12 @@ final class NodeCommand implements Callable<Integer> {
   private long reserveMib = -1;
 
   @Option(
+      names = "--query-space",
+      paramLabel = "MIB",
+      description = "Heap of each keeper that the ad-hoc queries of all runs may take" + DEFAULT)
+  private long querySpaceMib = 256;
+
+  @Option(
       names = "--certify",
       description = "Have the independent checker confirm every verdict, not just witnesses.")
   private boolean certify = CheckOptions.DEFAULT.certify();
@@ -162,7 +168,11 @@ final class NodeCommand implements Callable<Integer> {
           place,
           new StoreSettings(copies, retention, repairAfter, reserveMib << 20),
           new Jobs.Settings(
-              cores, memoryMib << 20, limits.limits(), CheckOptions.DEFAULT.withCertify(certify)),
+              cores,
+              memoryMib << 20,
+              querySpaceMib << 20,
+              limits.limits(),
+              CheckOptions.DEFAULT.withCertify(certify)),
           new SearchSettings(checkpointEvery, traps));
     } catch (IllegalArgumentException e) {
       throw new UsageError("cutcheck: " + e.getMessage());

@@ -177,6 +177,36 @@ class JobFaultsTest {
   }
 
   @Test
+  void adHocQueriesOverManyRunsCannotFillTheCatalog() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1, "--query-space", "1")) {
+      Api api = cluster.api(0);
+      byte[] tar = Sample.of(folder, "run", 1).bytes();
+      for (int run = 0; run < 9; run++) {
+        api.put("/v1/runs/run-" + run, tar).is(201);
+      }
+      String path = "/v1/runs/run-%d/queries?wait=100";
+      String body = "{\"query\": \"possibly %d > 1%s and true\"}";
+      String wordy = body.formatted(0, " ".repeat(60_000));
+      var first = api.post(path.formatted(0), wordy).is(200).json();
+      for (int run = 1; run < 8; run++) {
+        api.post(path.formatted(run), wordy).is(200);
+      }
+      assertThat(api.post(path.formatted(8), wordy).is(503).text()).contains("--query-space");
+
+      // The other half is for short ones, at 2 KiB each.
+      String padding = " ".repeat(500);
+      for (int i = 0; i < 252; i++) {
+        api.post(path.formatted(1), body.formatted(i, padding)).is(200);
+      }
+      api.post(path.formatted(8), body.formatted(0, padding)).is(503);
+      assertThat(api.post(path.formatted(0), wordy).is(200).json()).isEqualTo(first);
+
+      api.send("DELETE", "/v1/runs/run-1", BodyPublishers.noBody()).is(204);
+      api.post(path.formatted(8), wordy).is(200);
+    }
+  }
+
+  @Test
   void overloadIsRefusedAndNotQueuedWithoutEnd() throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 1, "--cores", "1")) {
       Api api = cluster.api(0);

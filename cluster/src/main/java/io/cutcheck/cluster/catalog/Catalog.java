@@ -3,6 +3,7 @@ package io.cutcheck.cluster.catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.Op;
 
@@ -43,7 +44,17 @@ public final class Catalog {
       operations.add(znodes.create(Layout.ID, UUID.randomUUID().toString()));
       znodes.commit(operations);
     }
+    // These came later, so a catalog may have all the rest without them.
+    layOut(Layout.FILED, Layout.filedShards());
+    layOut(Layout.ASKED, Layout.askedClasses());
     return id();
+  }
+
+  private void layOut(String parent, List<String> children) throws Unavailable {
+    if (znodes.read(parent).isEmpty()) {
+      var paths = Stream.concat(Stream.of(parent), children.stream());
+      znodes.commit(paths.map(path -> znodes.create(path, null)).toList());
+    }
   }
 
   public String id() throws Unavailable {
@@ -68,6 +79,10 @@ public final class Catalog {
 
   public Checks checks() {
     return checks;
+  }
+
+  public Asked asked() {
+    return new Asked(znodes);
   }
 
   public Queues queues() {

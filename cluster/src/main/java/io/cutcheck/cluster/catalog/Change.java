@@ -47,6 +47,10 @@ public final class Change {
 
   public Change add(CheckId id, CheckRecord record) {
     operations.add(znodes.create(Layout.check(id), record));
+    if (record.question() != null) {
+      operations.add(znodes.create(Layout.asked(id, record.question()), null));
+    }
+    file(null, record.file());
     enqueue(id, record);
     return this;
   }
@@ -58,6 +62,7 @@ public final class Change {
       throw new IllegalStateException("the verdicts of " + id + " are final");
     }
     operations.add(znodes.set(Layout.check(id), record, check.version()));
+    file(old.file(), record.file());
     if (old.finished()) {
       return this;
     }
@@ -86,6 +91,13 @@ public final class Change {
       enqueue(check.id(), record);
     }
     return this;
+  }
+
+  /** Unconditional, so that writers fail a change of holders, and not each other. */
+  private void file(Blob old, Blob named) {
+    if (named != null && !named.equals(old)) {
+      operations.add(znodes.set(Layout.filed(run.name()), null, -1));
+    }
   }
 
   private void enqueue(CheckId id, CheckRecord record) {

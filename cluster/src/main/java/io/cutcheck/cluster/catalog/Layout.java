@@ -8,6 +8,8 @@ import java.util.stream.IntStream;
 final class Layout {
   static final String SUITES = "/suites";
   static final String RUNS = "/runs";
+  static final String FILED = "/filed";
+  static final String ASKED = "/asked";
   static final String JOBS = "/jobs";
   static final String BATCHES = "/batches";
   static final String ALARMS = "/alarms";
@@ -28,12 +30,29 @@ final class Layout {
     return shard(RUNS, Math.floorMod(run.hashCode(), RUN_SHARDS));
   }
 
+  static List<String> filedShards() {
+    return shards(FILED, RUN_SHARDS);
+  }
+
+  static String filed(String run) {
+    return shard(FILED, Math.floorMod(run.hashCode(), RUN_SHARDS));
+  }
+
   static String run(String run) {
     return shardOf(run) + "/" + run;
   }
 
   static String check(CheckId id) {
     return run(id.run()) + "/" + id.name();
+  }
+
+  /** These are counted, and never listed. */
+  static List<String> askedClasses() {
+    return Asked.SIZES.stream().map(size -> ASKED + "/" + size).toList();
+  }
+
+  static String asked(CheckId id, String question) {
+    return ASKED + "/" + Asked.sizeOf(question) + "/" + id;
   }
 
   static String queue(String node) {

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.zookeeper.Op;
 
@@ -68,6 +70,26 @@ public final class Runs {
   }
 
   /**
+   * Changes the run's holders, if it is still as it was read and has no file but these. So a report
+   * is either among the files that the new holders were given, or is written to them.
+   */
+  public boolean move(RunEntry run, List<String> holders, Set<Blob> given) throws Unavailable {
+    String filed = Layout.filed(run.name());
+    int seen =
+        znodes
+            .read(filed)
+            .orElseThrow(() -> new Unavailable("the catalog is not laid out"))
+            .version();
+    return given.containsAll(files(run))
+        && znodes.commit(
+            List.of(
+                znodes.expect(filed, seen),
+                znodes.expect(Layout.shardOf(run.name()), run.fence()),
+                znodes.set(
+                    Layout.run(run.name()), run.record().withHolders(holders), run.version())));
+  }
+
+  /**
    * Fails every change that is under way on this run, and makes the reads that follow current. A
    * file that no record names after this can't come to be named without being confirmed anew.
    */
@@ -87,13 +109,22 @@ public final class Runs {
       var operations = new ArrayList<Op>();
       operations.add(znodes.expect(shard, run.fence()));
       operations.add(znodes.expect(Layout.run(run.name()), run.version()));
+      var asked = new ArrayList<String>();
       for (int i = 0; i < DELETES_AT_ONCE && !all.isEmpty(); i++) {
         CheckEntry check = all.removeLast();
         operations.add(znodes.delete(Layout.check(check.id()), check.version()));
         if (!check.record().finished()) {
           operations.add(znodes.delete(Layout.job(check.id(), check.record().claim()), -1));
         }
+        if (check.record().question() != null) {
+          asked.add(Layout.asked(check.id(), check.record().question()));
+        }
       }
+      // A query from before the index has no entry.
+      List<Optional<Znode>> entries = znodes.readAll(asked);
+      IntStream.range(0, asked.size())
+          .filter(i -> entries.get(i).isPresent())
+          .forEach(i -> operations.add(znodes.delete(asked.get(i), -1)));
       if (all.isEmpty()) {
         for (String batch : run.record().batches()) {
           operations.add(znodes.delete(Layout.member(batch, run.name()), -1));

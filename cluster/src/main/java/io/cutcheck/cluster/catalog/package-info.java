@@ -6,6 +6,8 @@
  * /runs/SHARD                   its version is the fence against clean-up
  * /runs/SHARD/RUN               the trace's hash and holders
  * /runs/SHARD/RUN/CHECK         the job while there is one, the report's hash, the statuses
+ * /filed/SHARD                  its version rises whenever a check there names a new file
+ * /asked/SIZE/RUN,CHECK         an index of the ad-hoc queries, to bound them
  * /jobs/NODE/LANE,RUN,CHECK     each node's queue: an index of the unfinished checks
  * /batches/BATCH/SHARD/RUN      membership
  * /batches/BATCH/rejected/RUN   why an upload was refused

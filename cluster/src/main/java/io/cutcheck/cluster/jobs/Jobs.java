@@ -14,9 +14,11 @@ import java.util.List;
 public final class Jobs {
   /**
    * @param memoryBytes the heap that checks may use between them; a seventh of it caches traces
+   * @param querySpaceBytes how much of a keeper's heap all ad-hoc queries may take
    * @param limits how large an uploaded run may be
    */
-  public record Settings(int cores, long memoryBytes, Limits limits, CheckOptions options) {
+  public record Settings(
+      int cores, long memoryBytes, long querySpaceBytes, Limits limits, CheckOptions options) {
     public Settings {
       if (cores < 1 || memoryBytes < 1) {
         throw new IllegalArgumentException("a node needs a core and some memory");
@@ -59,7 +61,7 @@ public final class Jobs {
     var validator = new Validator(gate, loader, settings.limits());
     var recorder = new Recorder(catalog, peers, store, validator, questions, runner);
     intake = new Intake(catalog, peers, store, gate, validator, recorder, metrics);
-    orders = new Orders(catalog, peers);
+    orders = new Orders(catalog, peers, settings.querySpaceBytes());
     reports = new Reports(catalog, peers, publisher, questions, attempts, loader, engine);
     views = new Views(loader, engine);
     digests = new Digests(catalog, publisher);

@@ -18,6 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -27,6 +29,7 @@ public final class Orders {
 
   private static final int RUNS_AT_ONCE = 200;
   private static final int MOST_CHECKS_A_RUN = 10_000;
+  private static final int WAIT_SECONDS = 6;
   private static final int MOST_JOBS_A_NODE = 100_000;
   private static final int MOST_AD_HOC_JOBS_A_NODE = 256;
 
@@ -37,8 +40,13 @@ public final class Orders {
 
   private final Catalog catalog;
   private final Owners owners;
+  private final long querySpaceBytes;
 
-  Orders(Catalog catalog, Peers peers) {
+  /** The limits are read before a question is added, so only a few may be between the two. */
+  private final Semaphore longQuestions = new Semaphore(4, true);
+
+  Orders(Catalog catalog, Peers peers, long querySpaceBytes) {
+    this.querySpaceBytes = querySpaceBytes;
     this.catalog = catalog;
     this.owners = new Owners(peers);
   }
@@ -84,7 +92,22 @@ public final class Orders {
    * @param question a valid suite of one query
    * @return empty if there is no such run
    */
-  public Optional<CheckId> ask(String name, String question) throws Unavailable {
+  public Optional<CheckId> ask(String name, String question)
+      throws Unavailable, InterruptedException {
+    if (!isLong(question)) {
+      return add(name, question);
+    }
+    if (!longQuestions.tryAcquire(WAIT_SECONDS, TimeUnit.SECONDS)) {
+      throw new Unavailable("this node is being asked too many long questions at once");
+    }
+    try {
+      return add(name, question);
+    } finally {
+      longQuestions.release();
+    }
+  }
+
+  private Optional<CheckId> add(String name, String question) throws Unavailable {
     CheckId id = CheckId.adHoc(name, Hashing.of(question.getBytes(UTF_8)).hash().substring(0, 32));
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(name);
@@ -98,10 +121,11 @@ public final class Orders {
       if (catalog.checks().count(name) >= MOST_CHECKS_A_RUN) {
         throw new Unavailable(name + " has been asked " + MOST_CHECKS_A_RUN + " questions");
       }
-      if (question.length() > SHORT_QUESTION
+      if (isLong(question)
           && inLongQuestions(name) + question.length() > MOST_IN_LONG_QUESTIONS_A_RUN) {
         throw new Unavailable(name + " has been asked too many long questions; use a suite");
       }
+      requireSpace(question);
       if (catalog.queues().length(owner, Lane.AD_HOC) >= MOST_AD_HOC_JOBS_A_NODE) {
         throw new Unavailable("too many ad-hoc queries are waiting already");
       }
@@ -111,6 +135,20 @@ public final class Orders {
       }
     }
     throw Catalog.contended(name);
+  }
+
+  /** Long questions get only the first half, so that a few thousand can't shut out the rest. */
+  private void requireSpace(String question) throws Unavailable {
+    if (catalog.asked().bytes() >= (isLong(question) ? querySpaceBytes / 2 : querySpaceBytes)) {
+      throw new Unavailable(
+          "the cluster has no space for more %sad-hoc queries until runs expire or are deleted;"
+                  .formatted(isLong(question) ? "long " : "")
+              + " use a suite, or raise the nodes' --query-space");
+    }
+  }
+
+  private static boolean isLong(String question) {
+    return question.getBytes(UTF_8).length > SHORT_QUESTION;
   }
 
   private long inLongQuestions(String run) throws Unavailable {
