@@ -41,6 +41,10 @@ public record LoneStore(Coordination coordination, Catalog catalog, Store store)
 
   /** The first half of an upload: the file is on the disk, and no record names it. */
   public Blob keep(String run, String content) throws IOException {
+    return keep(store, run, content);
+  }
+
+  static Blob keep(Store store, String run, String content) throws IOException {
     var in = new ByteArrayInputStream(content.getBytes(StandardCharsets.UTF_8));
     try (Spool spool = store.scratch().spool(in, Long.MAX_VALUE)) {
       store.disk().keep(run, spool);

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.jobs.Handoff.Offer;
 import io.cutcheck.cluster.jobs.Jobs;
 import io.cutcheck.cluster.store.Copies.Held;
 import io.cutcheck.cluster.store.Copies.Hold;
+import io.cutcheck.cluster.store.Copies.Relay;
 import io.cutcheck.cluster.store.Store;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,6 +23,7 @@ public record PeerRoutes(Store store, Jobs jobs) {
   public void addTo(Routes routes) {
     routes.peer("GET", "/peer/files/{run}/{hash}", this::file);
     routes.peer("POST", "/peer/hold", this::hold);
+    routes.peer("POST", "/peer/relay", this::relay);
     routes.peer("POST", "/peer/census", this::census);
     routes.peer("POST", "/peer/review/{run}", this::review);
     routes.peer("POST", "/peer/scrub/{run}", this::scrub);
@@ -60,6 +62,10 @@ public record PeerRoutes(Store store, Jobs jobs) {
     Held held = store.replicator().hold(call.json(Hold.class, MOST_BYTES));
     CrashPoint.COPY_KEPT.reach();
     call.reply(200, held);
+  }
+
+  private void relay(Call call) throws IOException {
+    call.reply(200, store.replicator().relay(call.json(Relay.class, MOST_BYTES)));
   }
 
   private void census(Call call) throws IOException {

@@ -41,6 +41,12 @@ public final class Copies {
   /** The answer to a {@link Hold}: the files that the node neither has nor could fetch. */
   public record Held(List<Blob> missing) {}
 
+  /** Asks a node to pass a {@link Hold} on to one that did not answer the caller. */
+  public record Relay(String node, Hold request) {}
+
+  /** The answer to a {@link Relay}: that of the far node, or null if it failed this one too. */
+  public record Relayed(Held held) {}
+
   /** Makes something of a file. */
   public interface Reader<T> {
     T read(Path file) throws IOException;

@@ -6,14 +6,12 @@ import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.coordination.Member;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.store.Copies.Held;
 import io.cutcheck.cluster.store.Copies.Hold;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -21,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings a run back to its full number of copies. Any node may do it at any time: a holder is
- * replaced only by one that has confirmed the trace, and only if the record has not changed.
+ * replaced only by one that has confirmed the trace, and only if the record has not changed and no
+ * file has been added.
  */
 final class Repair {
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
@@ -48,6 +47,7 @@ final class Repair {
   }
 
   State mend(String name) throws IOException, InterruptedException {
+    var silentToTwo = new HashSet<Member>();
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(name);
       if (!run.exists()) {
@@ -58,46 +58,39 @@ final class Repair {
       var sources = Stream.concat(holders.stream(), Stream.of(peers.self().id())).distinct();
       List<Blob> files = catalog.runs().files(run);
       var request = new Hold(name, files, sources.toList(), false);
-      var sound = new ArrayList<Member>();
-      var lost = new HashSet<>(files);
-      boolean complete = true;
-      for (Member holder : peers.live(holders)) {
-        Optional<Held> held = ask(holder, request);
-        if (held.isPresent()) {
-          sound.add(holder);
-          lost.retainAll(held.get().missing());
-          complete &= held.get().missing().isEmpty();
-        }
+      var inquiry = Inquiry.of(peers, replicator, request, holders, silentToTwo);
+      List<Member> sound = inquiry.sound();
+      if (sound.size() >= replicator.majority() && !inquiry.lost().isEmpty()) {
+        recompute(run, inquiry.lost(), sound.getFirst());
       }
-      if (sound.size() >= replicator.majority() && !lost.isEmpty()) {
-        recompute(run, lost, sound.getFirst());
-      }
-      List<String> mended = recruit(request, holders, sound);
+      List<String> mended = recruit(request, holders, inquiry);
       if (mended.equals(holders)) {
-        return complete && sound.size() >= replicator.wanted() ? State.WHOLE : State.LACKING;
+        boolean whole = inquiry.complete() && sound.size() >= replicator.wanted();
+        return whole ? State.WHOLE : State.LACKING;
       }
-      if (catalog.change(run).put(run.record().withHolders(mended)).commit()) {
+      if (catalog.runs().move(run, mended, Set.copyOf(files))) {
         LOG.info("{} is now held by {}, and was by {}", name, mended, holders);
       }
-      // Once more: a report may have been added meanwhile, and all must learn the new holders.
+      // Once more: a report may have been added meanwhile, or all must learn the new holders.
     }
     throw Catalog.contended(name);
   }
 
   /** The holders after filling the gaps, as far as there are nodes to fill them. */
-  private List<String> recruit(Hold request, List<String> holders, List<Member> sound)
+  private List<String> recruit(Hold request, List<String> holders, Inquiry inquiry)
       throws InterruptedException {
+    List<Member> sound = inquiry.sound();
     var doubtful = new ArrayList<>(holders);
     sound.forEach(holder -> doubtful.remove(holder.id()));
+    var excused = new HashSet<>(inquiry.spared());
     // A node that is merely restarting keeps its place, unless the run is in danger.
-    var excused = new ArrayList<String>();
     if (sound.size() >= replicator.majority()) {
       doubtful.stream().filter(node -> peers.leftWithin(node, grace)).forEach(excused::add);
     }
     var recruits = new ArrayList<String>();
     for (Member candidate : Placement.candidates(peers, request.run(), sound)) {
       boolean needed = sound.size() + excused.size() + recruits.size() < replicator.wanted();
-      if (needed && !holders.contains(candidate.id()) && ask(candidate, request).isPresent()) {
+      if (needed && !holders.contains(candidate.id()) && takes(candidate, request)) {
         recruits.add(candidate.id());
       }
     }
@@ -120,13 +113,14 @@ final class Repair {
     }
   }
 
-  /** Empty if the node does not even have the trace afterwards. */
-  private Optional<Held> ask(Member node, Hold request) throws InterruptedException {
+  /** Whether the node has at least the trace afterwards. */
+  private boolean takes(Member node, Hold request) throws InterruptedException {
     try {
-      return Optional.of(replicator.ask(node, request));
+      replicator.ask(node, request);
+      return true;
     } catch (IOException e) {
       LOG.info("{} can't hold {}: {}", node.id(), request.run(), e.getMessage());
-      return Optional.empty();
+      return false;
     }
   }
 }

@@ -7,6 +7,8 @@ import io.cutcheck.cluster.coordination.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.Copies.Held;
 import io.cutcheck.cluster.store.Copies.Hold;
+import io.cutcheck.cluster.store.Copies.Relay;
+import io.cutcheck.cluster.store.Copies.Relayed;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -23,8 +25,9 @@ import java.util.stream.Stream;
 public final class Replicator {
   private static final Duration HEDGE_AFTER = Duration.ofMillis(1500);
   private static final Duration LONGEST_COPY = Duration.ofMinutes(10);
+  private static final Duration SECOND_TRY = Duration.ofSeconds(20);
 
-  private record Answer(Member node, Exception failure) {}
+  private record Answer(Member node, Throwable failure) {}
 
   private final Peers peers;
   private final Copies copies;
@@ -78,6 +81,21 @@ public final class Replicator {
   public Held hold(Hold request) throws IOException, InterruptedException {
     backlog.sharedWith(request.run(), request.nodes());
     return copies.hold(request);
+  }
+
+  /** Serves a peer that wants a second opinion of a holder. */
+  public Relayed relay(Relay relay) {
+    try {
+      Member node = peers.find(relay.node()).orElseThrow(() -> new Unavailable("it has left"));
+      return new Relayed(peers.post(node, "/peer/hold", relay.request(), Held.class, SECOND_TRY));
+    } catch (IOException e) {
+      return new Relayed(null);
+    }
+  }
+
+  Relayed askThrough(Member witness, Member node, Hold request) throws IOException {
+    var relay = new Relay(node.id(), request);
+    return peers.post(witness, "/peer/relay", relay, Relayed.class, SECOND_TRY.multipliedBy(2));
   }
 
   Held ask(Member node, Hold request) throws IOException, InterruptedException {
@@ -134,7 +152,7 @@ public final class Replicator {
     try {
       ask(node, request);
       return new Answer(node, null);
-    } catch (IOException | InterruptedException | RuntimeException e) {
+    } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError e) {
       backlog.lacking(request.run());
       return new Answer(node, e);
     }
