@@ -11,15 +11,10 @@ import io.cutcheck.query.Report;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 
 /** The state of the cluster and of this node: for people, probes and Prometheus. */
 public record ClusterRoutes(
@@ -29,8 +24,7 @@ public record ClusterRoutes(
     BooleanSupplier ready,
     Supplier<NodeStatus> status,
     PrometheusMeterRegistry metrics) {
-  private static final int ASKED_AT_ONCE = 64;
-  private static final Duration ASK_TIMEOUT = Duration.ofMillis(1500);
+  private static final int MOST_BYTES = 1 << 20;
 
   public void addTo(Routes routes) {
     routes.open("/healthz", call -> call.reply(200, Map.of("status", "ok")));
@@ -43,6 +37,7 @@ public record ClusterRoutes(
                 200, "text/plain; version=0.0.4; charset=utf-8", metrics.scrape().getBytes(UTF_8)));
     routes.get("/v1/cluster", this::cluster);
     routes.peer("GET", "/peer/status", call -> call.reply(200, status.get()));
+    routes.peer("POST", "/peer/survey", this::survey);
   }
 
   private void ready(Call call) throws IOException {
@@ -59,60 +54,44 @@ public record ClusterRoutes(
   }
 
   /** The only call that touches every node, and only when a person asks. */
-  private void cluster(Call call) throws IOException {
+  private void cluster(Call call) throws IOException, InterruptedException {
+    long runs = catalog.runs().count(); // First, so that each run counted is on the disks already.
+    List<String> alarms = catalog.checks().alarms();
     List<Member> members = peers.all();
-    List<Optional<NodeStatus>> statuses =
-        members.stream().gather(Gatherers.mapConcurrent(ASKED_AT_ONCE, this::ask)).toList();
-    var nodes = new ArrayList<ObjectNode>();
-    var lacking = new TreeSet<String>();
-    int mostLacking = 0;
-    for (int i = 0; i < members.size(); i++) {
-      Member member = members.get(i);
-      ObjectNode node =
-          Wire.JSON
-              .createObjectNode()
-              .put("id", member.id())
-              .put("url", member.url().toString())
-              .put("zone", member.zone())
-              .put("keeper", member.keeper())
-              .put("ready", false)
-              .put("answers", statuses.get(i).isPresent());
-      if (statuses.get(i).isPresent()) {
-        NodeStatus known = statuses.get(i).get();
-        node.setAll(Wire.JSON.<ObjectNode>valueToTree(known).<ObjectNode>without("lacking_runs"));
-        lacking.addAll(known.lackingRuns());
-        mostLacking = Math.max(mostLacking, known.lacking());
-      }
-      nodes.add(node);
-    }
+    Map<String, NodeStatus> heard = new Survey(peers, status).ofAll(members).statuses();
+    int unheard = (int) members.stream().filter(node -> !heard.containsKey(node.id())).count();
     ObjectNode answer =
         Wire.JSON
             .createObjectNode()
             .put("engine", Report.ENGINE)
             .put("self", peers.self().id())
-            .putPOJO("nodes", nodes)
+            .putPOJO("nodes", members.stream().map(m -> describe(m, heard.get(m.id()))).toList())
             .putPOJO("departed", peers.departed())
-            .put("runs", catalog.runs().count())
-            .put(
-                "jobs",
-                statuses.stream().flatMap(Optional::stream).mapToInt(NodeStatus::jobs).sum())
-            .putPOJO("alarms", catalog.checks().alarms());
-    answer
-        .putObject("replicas")
-        .put("wanted", copies)
-        .put("under_replicated", Math.max(mostLacking, lacking.size()))
-        .putPOJO("examples", lacking.stream().limit(NodeStatus.MOST_NAMED).toList());
+            .put("runs", runs)
+            .put("jobs", heard.values().stream().mapToInt(NodeStatus::jobs).sum())
+            .putPOJO("alarms", alarms)
+            .putPOJO("replicas", Replicas.of(copies, runs, heard.values(), unheard));
     call.reply(200, answer);
   }
 
-  private Optional<NodeStatus> ask(Member member) {
-    try {
-      return Optional.of(
-          peers.isSelf(member.id())
-              ? status.get()
-              : peers.get(member, "/peer/status", NodeStatus.class, ASK_TIMEOUT));
-    } catch (IOException e) {
-      return Optional.empty();
+  private static ObjectNode describe(Member member, NodeStatus status) {
+    ObjectNode node =
+        Wire.JSON
+            .createObjectNode()
+            .put("id", member.id())
+            .put("url", member.url().toString())
+            .put("zone", member.zone())
+            .put("keeper", member.keeper())
+            .put("ready", false)
+            .put("answers", status != null);
+    if (status != null) {
+      node.setAll(Wire.JSON.<ObjectNode>valueToTree(status).<ObjectNode>without("lacking_runs"));
     }
+    return node;
+  }
+
+  private void survey(Call call) throws IOException, InterruptedException {
+    List<String> nodes = List.of(call.json(String[].class, MOST_BYTES));
+    call.reply(200, new Survey(peers, status).ofGroup(nodes));
   }
 }
