@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
 import org.apache.jute.Record;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.server.DataTree;
@@ -197,7 +198,8 @@ final class CheckedLog extends FileTxnSnapLog {
     for (File log : logs.subList(0, Math.min(2, logs.size()))) {
       try (InputStream in = Files.newInputStream(log.toPath());
           OutputStream out = Files.newOutputStream(log.toPath(), StandardOpenOption.WRITE)) {
-        in.transferTo(out);
+        // Not transferTo, which leaves it to the kernel what copying a file onto itself means.
+        IOUtils.copyLarge(in, out);
       }
     }
     try (Stream<Path> listing = Files.list(files)) {

@@ -8,8 +8,11 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumVerifier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,6 +109,24 @@ final class Peer extends QuorumPeer {
             return Thread.currentThread() == Peer.this ? null : super.takeSnapshot();
           }
         });
+  }
+
+  /**
+   * ZooKeeper greets one caller of the election port at a time, so each that says nothing stalls it
+   * for 5 s. Told that there is SASL, it greets them side by side, and changes nothing else.
+   */
+  @Override
+  public QuorumCnxManager createCnxnManager() {
+    return new QuorumCnxManager(
+        this,
+        getMyId(),
+        getView(),
+        new NullQuorumAuthServer(),
+        new NullQuorumAuthLearner(),
+        getTickTime() * getSyncLimit(),
+        getQuorumListenOnAllIPs(),
+        ServerSettings.SILENT_CALLERS,
+        isSslQuorum());
   }
 
   @Override

@@ -20,6 +20,9 @@ final class ServerSettings {
   private static final int MAX_SESSION_MILLIS = 120_000;
   private static final int BACKLOG = 2048;
 
+  /** Up to so many callers that say nothing, as strangers may, hold up no other keeper. */
+  static final int SILENT_CALLERS = 1024;
+
   /** ZooKeeper reads these from system properties only. A -D on the command line wins. */
   private static final Map<String, String> PROPERTIES =
       Map.ofEntries(
@@ -36,10 +39,9 @@ final class ServerSettings {
           Map.entry("fastleader.maxNotificationInterval", "2000"),
           // A winner whom its voters refuse steps down at once.
           Map.entry("leader.maxTimeToWaitForEpoch", "500"),
-          // A thousand nodes reconnect at once. Handshakes must not starve the election, nor
-          // queue for so long that each client has given up before its turn.
+          // A thousand nodes reconnect at once. Handshakes must not starve the election. They are
+          // not limited in number, or a stranger's idle connections could take all the places.
           Map.entry("netty.server.earlyDropSecureConnectionHandshakes", "true"),
-          Map.entry("netty.server.outstandingHandshake.limit", "64"),
           // Closing a TLS socket to a frozen peer would hold up the next election.
           Map.entry("leader.closeSocketAsync", "true"),
           Map.entry("learner.closeSocketAsync", "true"));

@@ -30,7 +30,7 @@ final class Standings {
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
   private static final int TIMEOUT_MILLIS = (int) Duration.ofSeconds(3).toMillis();
   private static final int MAX_BYTES = 64 << 10;
-  private static final int MAX_CALLERS = 256;
+  private static final int MAX_CALLERS = ServerSettings.SILENT_CALLERS;
 
   private final Optional<Credentials> credentials;
 

@@ -18,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
@@ -67,6 +69,49 @@ class StrangerTest {
       for (int index = 0; index < 3; index++) {
         assertThat(keepers.get(index).log()).doesNotContain(ours.token(Role.PEER), "PRIVATE KEY");
       }
+    }
+  }
+
+  /** The keeper that comes back needs three of the leader's ports, and the node the fourth. */
+  @Test
+  void idleConnectionsKeepNeitherANodeNorAKeeperOut() throws Exception {
+    Path secrets = folder.resolve("ours");
+    Standings standings = new Standings(Optional.of(Credentials.create(secrets, List.of())));
+    ExecutorService strangers = Executors.newVirtualThreadPerTaskExecutor();
+    try (Keepers keepers = Keepers.of(folder, 3, "--credentials", secrets.toString())) {
+      keepers.start(0, 1, 2);
+      int leader = keepers.leader(standings);
+      int follower = (leader + 1) % 3;
+      Eventually.holds("a quorum without it", () -> follows(standings, keepers, (leader + 2) % 3));
+      keepers.kill(follower);
+      for (int i = 0; i < 200 * KeeperAddress.PORTS; i++) {
+        int port = keepers.address(leader).port() + i % KeeperAddress.PORTS;
+        strangers.submit(() -> idleOn(port));
+      }
+      keepers.start(follower);
+      Eventually.holds("the keeper to be back", () -> follows(standings, keepers, follower));
+      SSLContext ours = Credentials.read(secrets).tls();
+      for (int i = 0; i < 10; i++) {
+        assertThat(admits(ours, keepers.address(leader).port(), 100)).as("a node").isTrue();
+      }
+    } finally {
+      strangers.shutdownNow();
+    }
+  }
+
+  private static boolean follows(Standings standings, Keepers keepers, int index) {
+    return standings.ask(keepers.address(index)).orElseThrow().phase() == Standing.Phase.FOLLOWING;
+  }
+
+  /** Says nothing, and calls again whenever it is thrown out. */
+  private static Void idleOn(int port) throws InterruptedException {
+    while (true) {
+      try (Socket socket = new Socket("127.0.0.1", port)) {
+        socket.getInputStream().readAllBytes();
+      } catch (IOException thrownOut) {
+        Thread.sleep(100);
+      }
+      Thread.sleep(100);
     }
   }
 
