@@ -125,7 +125,7 @@ final class Roll implements AutoCloseable {
           || relist();
     } catch (InterruptedException e) {
       throw e;
-    } catch (Exception e) {
+    } catch (Exception | OutOfMemoryError e) {
       LOG.debug("could not read the roll", e);
       return false;
     }

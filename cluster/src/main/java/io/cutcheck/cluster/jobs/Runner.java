@@ -128,7 +128,7 @@ final class Runner {
       Gate.Ticket ticket = gate.enter(priority, memory, cost, Gate.FOREVER);
       pardoned.remove(id);
       chores.once("job", () -> begin(id, suite, ticket, priority));
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
       requeue(id, priority, Duration.ofSeconds(e instanceof IOException ? 1 : 60));
       throw e;
     }

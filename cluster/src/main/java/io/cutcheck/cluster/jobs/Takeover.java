@@ -15,6 +15,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,17 +26,24 @@ import org.slf4j.LoggerFactory;
 /**
  * Moves a dead node's jobs to other holders of their runs. The stewards do it for every queue whose
  * owner has no session. Any node does it sooner for the urgent jobs of one whose port has closed: a
- * claim guards nothing, so there is no need to wait until the session has timed out.
+ * claim guards nothing, so there is no need to wait until the session has timed out. Refusals that
+ * outlast a session are the fault of this node's link, and are no longer believed.
  */
 final class Takeover {
   private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
   private static final int MOVES_AT_ONCE = 50;
+
+  private static final Duration CREDENCE = Duration.ofSeconds(10);
+
+  /** A node's refusals, none long after the one before. */
+  private record Streak(long firstNanos, long lastNanos) {}
 
   private final Catalog catalog;
   private final Peers peers;
   private final Owners owners;
   private final MeterRegistry metrics;
   private final Set<String> closed = ConcurrentHashMap.newKeySet();
+  private final Map<String, Streak> refusals = new ConcurrentHashMap<>();
 
   Takeover(Catalog catalog, Peers peers, MeterRegistry metrics) {
     this.catalog = catalog;
@@ -45,12 +53,22 @@ final class Takeover {
   }
 
   void start(Chores chores) {
-    peers.onRefusal(closed::add);
+    peers.onRefusal(node -> refused(node, System.nanoTime()));
     chores.repeat("takeover", Duration.ofMillis(200), this::rescueFromClosed);
     chores.repeat("takeover", Duration.ofMillis(500), this::rescueFromDeparted);
   }
 
-  private void rescueFromClosed() throws Unavailable {
+  void refused(String node, long atNanos) {
+    Streak old = refusals.get(node);
+    boolean goesOn = old != null && atNanos - old.lastNanos() < CREDENCE.toNanos();
+    var streak = new Streak(goesOn ? old.firstNanos() : atNanos, atNanos);
+    refusals.put(node, streak);
+    if (atNanos - streak.firstNanos() < CREDENCE.toNanos()) {
+      closed.add(node);
+    }
+  }
+
+  void rescueFromClosed() throws Unavailable {
     for (String node : closed) {
       var urgent = catalog.queues().of(node).stream().filter(job -> job.lane() != Lane.BACKGROUND);
       move(node, urgent.toList());
