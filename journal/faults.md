@@ -23,7 +23,7 @@ Seeds are for `python3 audit run`. A seed repeats the faults and their order, no
 | | seed, commit | what happened | fix and regression test |
 | --- | --- | --- | --- |
 | 1 | `--short --seed 1`, dc55a73 | **The catalog was lost.** All nodes lost power 7 s after the first boot. ZooKeeper doesn't sync its snapshots, so every keeper had a log with no snapshot | eacb511; `SyncTest` |
-| 2 | `--seed 2`, dc55a73 | After a failed fsync a keeper read its log back from the page cache, and counted on entries that were not on disk. Seen in the logs; no client was harmed | 3cf6ed2; no unit test can fail an fsync, so the audit's `failing_fsync` is the test |
+| 2 | `--seed 2`, dc55a73 | After a failed fsync a keeper read its log back from the page cache, and counted on entries that were not on disk. Seen in the logs; no client was harmed | 3cf6ed2; the audit's `failing_fsync`. No unit test can fail an fsync, but `SyncTest.theNewestLogsAreWrittenAgainBeforeTheyAreSynced` shows the remedy at work |
 | 3 | `--seed 11`, fda5d84 | **The catalog was lost**, by the fix of 1. Fsync failed for a few seconds on all keepers; each took that for damage, and set its sound folder aside | 3cf6ed2; `SyncTest.aSoundFolderIsJudgedWithoutSyncingIt` |
 | 4 | `--seed 12`, fda5d84 | A node that was being stopped answered a slow, sound upload with 400, which no client repeats | 6a89947; `JobFaultsTest.aNodeThatIsStoppedInMidUploadDoesNotBlameTheClient` |
 | 5 | `--seed 14 --nodes 4`, 44791b8 | Repair stopped. A node lost power with its peers' calls to it open, and was back before its session ended, so they waited on. For the three minutes watched, 1,066 runs counted as lacking a copy, and four really had two. I first blamed a pause that came just after | d94a193; `PeersTest`. The seed has since passed twice |
@@ -50,8 +50,21 @@ These have no seed. A reader who had not written the cluster went through it as 
 | Keepers did TLS handshakes that they then refused, during elections too | 7f3ed21; see [zookeeper.md](zookeeper.md). No test |
 
 The orders of upload, retry, clean-up, repair, deletion and retention, and commits whose reply is lost, were traced by hand, and no
-way to lose a run or change a verdict was found. Left as it is: the limit on long queries is for each run, so a patient
-reader can still fill the catalog through many.
+way to lose a run or change a verdict was found.
+
+A second reading, after [the night on 1,000 machines](scale.md), found these:
+
+| what could happen | fix and regression test |
+| --- | --- |
+| The limit on long queries was for each run, so a patient reader could fill the catalog through many | one limit for all runs. Dropping old queries would break their finality, and a sum in one znode would make askers contend, so ZooKeeper counts an index by size (`Asked`); `JobFaultsTest.adHocQueriesOverManyRunsCannotFillTheCatalog` |
+| A stranger's idle connections to the election port kept a keeper out: each stalled the listener for 5 s. With 200 it was not back in two minutes | callers are greeted side by side; `StrangerTest.idleConnectionsKeepNeitherANodeNorAKeeperOut` |
+| A node whose calls a firewall rejects took every owner for dead, and passed a job round for as long as a client waited on it | refusals are believed for 10 s; `TakeoverTest` |
+| The keeper wrote its logs again with `transferTo`, which leaves it to the kernel what a copy of a file onto itself means | plain reads and writes; the test of bug 2 |
+| If the heap ran out in the wrong thread, a job stayed in hand and never ran, a copy was waited for without end, or the node never joined again | those three catch it and try again. No test: it can't be aimed at a thread |
+
+Left as they are. A holder whose disk hangs without an error, while its process answers, holds up each repair that asks it for ten minutes.
+And a run with more than 1,000 checks is deleted in several transactions, so if it is uploaded again just as it expires, it may live on
+without some ad-hoc verdicts.
 
 ## The audit of release 1.0
 

@@ -96,5 +96,9 @@ keepers that are starved of CPU still collapse. I had blamed the handshakes. A p
 third of the samples in Java code, but **the JIT compilers took 14 of its 25 CPU seconds**. That JVM had none of the launcher's
 flags. A second core for each keeper should help more than any of this; it was not tried.
 
+**The limit of 64 handshakes never worked.** A test meant to show that a stranger's idle connections take those places passed
+without any fix: ZooKeeper 3.9.6 reads the setting before it knows that the port is secure, and so leaves it off. Whatever was gained above
+came from the other two changes. The setting is gone, since a working one would let 64 idle connections shut out every node.
+
 A session lasts 6 s, and a silent leader is given up after 3 s. With the leader cut off in a network namespace, writes
 went on after 5.6 to 6.6 s and its checks were free to take over after 9.4 to 9.7 s (three tries; 10.3 to 10.6 s with 4 s).
