@@ -60,6 +60,7 @@ A second reading, after [the night on 1,000 machines](scale.md), found these:
 | A stranger's idle connections to the election port kept a keeper out: each stalled the listener for 5 s. With 200 it was not back in two minutes | callers are greeted side by side; `StrangerTest.idleConnectionsKeepNeitherANodeNorAKeeperOut` |
 | A node whose calls a firewall rejects took every owner for dead, and passed a job round for as long as a client waited on it | refusals are believed for 10 s; `TakeoverTest` |
 | The keeper wrote its logs again with `transferTo`, which leaves it to the kernel what a copy of a file onto itself means | plain reads and writes; the test of bug 2 |
+| Queries that arrived together passed the limit of 256 a node; the audit got 257 in | those under way are counted too; `OrdersTest` |
 | If the heap ran out in the wrong thread, a job stayed in hand and never ran, a copy was waited for without end, or the node never joined again | those three catch it and try again. No test: it can't be aimed at a thread |
 
 Left as they are. A holder whose disk hangs without an error, while its process answers, holds up each repair that asks it for ten minutes.

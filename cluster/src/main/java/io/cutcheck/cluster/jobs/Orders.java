@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
@@ -41,6 +42,9 @@ public final class Orders {
   private final Catalog catalog;
   private final Owners owners;
   private final long querySpaceBytes;
+
+  /** Questions that this node is adding, and that the owner's queue may not show yet. */
+  private final Map<String, Integer> underWayByOwner = new ConcurrentHashMap<>();
 
   /** The limits are read before a question is added, so only a few may be between the two. */
   private final Semaphore longQuestions = new Semaphore(4, true);
@@ -126,15 +130,25 @@ public final class Orders {
         throw new Unavailable(name + " has been asked too many long questions; use a suite");
       }
       requireSpace(question);
-      if (catalog.queues().length(owner, Lane.AD_HOC) >= MOST_AD_HOC_JOBS_A_NODE) {
-        throw new Unavailable("too many ad-hoc queries are waiting already");
-      }
-      var record = CheckRecord.pending(question, new Claim(owner, Lane.AD_HOC, 0, null));
-      if (catalog.change(run).add(id, record).commit()) {
+      if (enqueue(run, id, question, owner)) {
         return Optional.of(id);
       }
     }
     throw Catalog.contended(name);
+  }
+
+  private boolean enqueue(RunEntry run, CheckId id, String question, String owner)
+      throws Unavailable {
+    int underWay = underWayByOwner.merge(owner, 1, Integer::sum);
+    try {
+      if (catalog.queues().length(owner, Lane.AD_HOC) + underWay > MOST_AD_HOC_JOBS_A_NODE) {
+        throw new Unavailable("too many ad-hoc queries are waiting already");
+      }
+      var record = CheckRecord.pending(question, new Claim(owner, Lane.AD_HOC, 0, null));
+      return catalog.change(run).add(id, record).commit();
+    } finally {
+      underWayByOwner.merge(owner, -1, Integer::sum);
+    }
   }
 
   /** Long questions get only the first half, so that a few thousand can't shut out the rest. */
