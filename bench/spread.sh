@@ -1,19 +1,40 @@
 #!/usr/bin/env bash
-# One hard search on a run whose hot region has 90% of the cuts: on one node and on 16, each pinned
-# to a core of its own, from upload to verdict, for three seeds. To save time the three single nodes
-# run side by side, on cores far apart. Needs Linux and 16 free cores.
+# One hard search on one node and on 16, each pinned to a core of its own, from upload to verdict,
+# for three seeds. To save time the three single nodes run side by side, on cores far apart. Needs
+# Linux and 16 free cores.
 #
-#   bench/spread.sh [CUTS]
+#   bench/spread.sh [CUTS]        `possibly`, on a run whose hot region has 90% of the cuts
+#   bench/spread.sh definitely    a wall across the middle of 214 million cuts
 set -euo pipefail
 cutcheck=$(dirname "$0")/../cutcheck
-cuts=${1:-50000000000}
+kind=${1:-50000000000}
+ample=1000000000000000
 seeds=($RANDOM $RANDOM $RANDOM)
 work=$(mktemp -d)
 trap 'for c in "$work"/cluster-*; do "$cutcheck" cluster down --dir "$c" &>/dev/null || true; done; rm -rf "$work"' EXIT
 
+# hot NAME SEED and wall NAME SEED write a run, and its question in NAME.question.
+hot() {
+  "$cutcheck" generate --shape hot --processes 8 --events 2000 --cuts "$kind" --seed "$2" --out "$1" &>/dev/null
+  grep -A1 '^\[exact_sum' "$1/suite.toml" >"$1.question"
+}
+
+# The sum climbs in steps of 1 or 2, so it can't jump over both 59 and 60.
+wall() {
+  local process event x
+  RANDOM=$2
+  mkdir "$1"
+  for process in {0..7}; do
+    x=0
+    for event in {1..10}; do echo "{\"set\":{\"x\":$((x += 1 + RANDOM % 2))}}"; done >"$1/n$process.jsonl"
+  done
+  printf '[wall]\nquery = "definitely (sum(p.x for p in procs) + 1) // 2 %% 70 == 30"\n' >"$1.question"
+}
+
+shape=hot status=never_held
+[[ $kind != definitely ]] || shape=wall status=held
 for seed in warm-up "${seeds[@]}"; do
-  "$cutcheck" generate --shape hot --processes 8 --events 2000 --cuts "$cuts" \
-    --seed "${seed/warm-up/0}" --out "$work/$seed" &>/dev/null
+  $shape "$work/$seed" "${seed/warm-up/0}"
   tar -cf "$work/$seed.tar" -C "$work" "$seed"
 done
 
@@ -31,7 +52,7 @@ up() {
 # search PORT SEED BUDGET OUT leaves the report in OUT.json and the seconds in OUT.seconds.
 search() {
   local url=http://127.0.0.1:$1/v1 start
-  { grep -A1 '^\[exact_sum' "$work/$2/suite.toml"; echo "budget = $3"; } >"$4.toml"
+  { cat "$work/$2.question"; echo "budget = $3"; } >"$4.toml"
   curl -sf -T "$4.toml" "$url/suites/$2" >/dev/null
   start=$EPOCHREALTIME
   curl -sf -T "$work/$2.tar" "$url/runs/$2?suite=$2" >/dev/null
@@ -42,20 +63,20 @@ search() {
 for index in 0 1 2; do
   port=$((21000 + 100 * index))
   up $port 1 $((6 * index))
-  search $port "${seeds[index]}" $((100 * cuts)) "$work/one-${seeds[index]}" &
+  search $port "${seeds[index]}" $ample "$work/one-${seeds[index]}" &
 done
 wait
 up 21600 16 0
 for seed in "${seeds[@]}"; do
-  search 21600 "$seed" $((100 * cuts)) "$work/many-$seed"
+  search 21600 "$seed" $ample "$work/many-$seed"
 done
 
-python3 - "$work" "${seeds[@]}" <<'END'
+python3 - "$work" $status "${seeds[@]}" <<'END'
 import json, sys
-for seed in sys.argv[2:]:
+for seed in sys.argv[3:]:
     files = [f"{sys.argv[1]}/{size}-{seed}" for size in ("one", "many")]
     verdicts = [json.load(open(f"{file}.json"))["verdicts"][0] | {"stats": None} for file in files]
-    assert verdicts[0] == verdicts[1] and verdicts[0]["status"] == "never_held", verdicts
+    assert verdicts[0] == verdicts[1] and verdicts[0]["status"] == sys.argv[2], verdicts
     one, many = (float(open(f"{file}.seconds").read()) for file in files)
     print(f"seed {seed}: 1 node {one:.1f} s, 16 nodes {many:.2f} s, speed-up {one / many:.1f}")
 END

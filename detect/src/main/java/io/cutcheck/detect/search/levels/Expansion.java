@@ -4,19 +4,22 @@ import io.cutcheck.detect.search.ledger.Wire;
 import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.walk.Stepper;
 import io.cutcheck.detect.search.walk.Walker;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
-/** Runs a unit: from one part of a frontier, repeats and all, to the false cuts one step on. */
+/** Runs a unit: from one part of a frontier to the false cuts one step on. */
 final class Expansion {
   private static final int STEPS_PER_UNIT = 256;
+  private static final int STEPS_PER_WORD = 16;
 
   /** This price also bounds what a budget can write to disk. */
-  private static final int STEPS_PER_WORD = 32;
+  private static final int STEPS_PER_BYTE = 8;
+
+  private static final int MOST_UNPACKED_WORDS = 1 << 20;
 
   private final Program program;
   private final BitSet risky;
@@ -34,73 +37,60 @@ final class Expansion {
   /**
    * @param cuts how many different cuts the part had
    */
-  record Successors(long steps, long cuts, byte[] block) {
-    static Successors of(byte[] outcome) {
+  record Successors(long steps, long cuts, List<Chunk> chunks) {
+    static Successors of(byte[] outcome, int words) {
       ByteBuffer in = ByteBuffer.wrap(outcome);
-      return new Successors(in.getLong(), in.getLong(), Wire.bytes(in));
+      return new Successors(in.getLong(), in.getLong(), Chunk.readAll(in, words));
+    }
+
+    byte[] toBytes() {
+      Wire wire = new Wire().put(steps).put(cuts);
+      chunks.forEach(chunk -> wire.put(chunk.bytes()));
+      return wire.toBytes();
     }
   }
 
-  static byte[] unit(int part, byte[] block) {
-    return new Wire().put(part).put(block).toBytes();
-  }
-
-  byte[] run(byte[] unit) {
-    ByteBuffer in = ByteBuffer.wrap(unit);
-    int part = (int) in.getLong();
-    long[] rows = Layout.rows(Wire.bytes(in));
+  Successors run(Part part) {
     Stepper kept = idle.poll();
     Stepper stepper = kept == null ? new Stepper(program, risky) : kept;
-    BitSet distinct = distinct(rows);
-    LongArrayList successors = new LongArrayList();
-    long steps = STEPS_PER_UNIT;
-    if (!distinct.isEmpty()) {
+    Walker walker = stepper.walker();
+    Rows cuts = part.cuts();
+    long[] row = new long[layout.words()];
+    if (cuts.size() > 0) {
       // Where the stepper was before differs from node to node, so that way costs no steps.
-      goTo(stepper.walker(), rows, 0);
-      steps -= 2 * stepper.walker().work();
-      distinct.stream().forEach(row -> expand(stepper, rows, part, row, successors));
-      steps += 2 * stepper.walker().work();
+      layout.goTo(walker, cuts.read(0, row));
     }
+    long workBefore = walker.work();
+    long rowsIn = part.chunks().stream().mapToLong(Chunk::rows).sum();
+    long rowsOut = 0;
+    List<Chunk> packed = new ArrayList<>();
+    Rows successors = new Rows(layout.words());
+    for (int cut = 0; cut < cuts.size(); cut++) {
+      rowsOut += expand(stepper, cuts.read(cut, row), successors);
+      if (cut == cuts.size() - 1 || successors.size() >= MOST_UNPACKED_WORDS / row.length) {
+        packed.addAll(Chunk.pack(successors));
+        successors.clear();
+      }
+    }
+    long steps = STEPS_PER_UNIT + 2 * (walker.work() - workBefore);
     idle.add(stepper);
-    steps +=
-        (long) layout.lanes() * (distinct.cardinality() + successors.size() / layout.rowWords());
-    steps += (long) STEPS_PER_WORD * successors.size();
-    byte[] block = Layout.block(successors.elements(), successors.size());
-    return new Wire().put(steps).put(distinct.cardinality()).put(block).toBytes();
+    steps += layout.lanes() * (cuts.size() + rowsOut);
+    steps += STEPS_PER_WORD * row.length * (rowsIn + rowsOut);
+    steps += STEPS_PER_BYTE * packed.stream().mapToLong(chunk -> chunk.bytes().length).sum();
+    return new Successors(steps, cuts.size(), packed);
   }
 
-  private void expand(Stepper stepper, long[] rows, int part, int row, LongArrayList successors) {
+  /** Returns how many successors it has added. It uses the row up. */
+  private int expand(Stepper stepper, long[] row, Rows successors) {
     Walker walker = stepper.walker();
-    long[] successor = new long[layout.rowWords()];
-    goTo(walker, rows, row);
+    layout.goTo(walker, row);
+    int before = successors.size();
     for (int lane = 0; lane < layout.lanes(); lane++) {
       if (stepper.step(lane)) {
-        layout.write(walker, new Layout.Origin(part, row, lane), successor);
-        successors.addElements(successors.size(), successor);
+        successors.add(layout.write(walker, row));
         walker.undo(0);
       }
     }
-  }
-
-  private void goTo(Walker walker, long[] rows, int row) {
-    walker.jumpTo(lane -> layout.position(rows, row, lane));
-  }
-
-  /** The first row of each cut. */
-  private BitSet distinct(long[] rows) {
-    int count = rows.length / layout.rowWords();
-    int[] table = new int[HashCommon.arraySize(count, 0.5f)];
-    BitSet distinct = new BitSet(count);
-    for (int row = 0; row < count; row++) {
-      int slot = HashCommon.mix((int) layout.hash(rows, row)) & table.length - 1;
-      while (table[slot] != 0 && !layout.sameCut(rows, table[slot] - 1, row)) {
-        slot = slot + 1 & table.length - 1;
-      }
-      if (table[slot] == 0) {
-        table[slot] = row + 1;
-        distinct.set(row);
-      }
-    }
-    return distinct;
+    return successors.size() - before;
   }
 }

@@ -3,106 +3,111 @@ package io.cutcheck.detect.search.levels;
 import io.cutcheck.detect.search.Spill;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * The frontiers of all levels so far, on a shelf. Each is divided by the hash of its cuts into
- * parts that fit memory, so that all repeats of a cut meet in one part. Earlier levels are kept for
- * the way back.
+ * The frontiers of all levels so far, as chunks on a shelf. The newest is divided into ranges of
+ * rows, so that all repeats of a cut meet in one part, and most are made in one part too and never
+ * leave it. No chunk is unpacked here, because this is the one thread that all workers wait for.
+ * Earlier levels are kept for the way back.
  */
 final class Frontiers {
-  private static final long WORDS_OUT_OF_A_PART = 1 << 18;
-  private static final int LEAST_ROWS_OF_A_PART = 16;
-  private static final int BUFFER_BYTES = 1 << 24;
+  private static final long MOST_WORDS_OUT_OF_A_PART = 1 << 20;
+  private static final long LEAST_WORDS_OUT_OF_A_PART = 1 << 17;
+  private static final int PARTS_WANTED = 64;
 
-  private final Layout layout;
+  private final int lanes;
+  private final int words;
   private final Spill.Shelf shelf;
-  private final long rowsPerPart;
-  private final IntArrayList firstPart = IntArrayList.of(0);
-  private final IntArrayList firstPiece = IntArrayList.of(0);
-  private final LongArrayList pieces = new LongArrayList();
-  private final LongArrayList pending = new LongArrayList();
-  private long pendingBytes;
-  private long bytes;
+  private final LongArrayList handles = new LongArrayList();
+  private final IntArrayList firstHandle = IntArrayList.of(0);
+  private List<Shelved> newest = List.of();
+  private List<Shelved> pending = new ArrayList<>();
 
-  Frontiers(Layout layout, Spill.Shelf shelf) {
-    this.layout = layout;
+  private record Shelved(long handle, long[] first, long[] last, int rows, int bytes) {}
+
+  Frontiers(int lanes, int words, Spill.Shelf shelf) {
+    this.lanes = lanes;
+    this.words = words;
     this.shelf = shelf;
-    long wordsPerRow = (layout.lanes() + 1L) * layout.rowWords();
-    this.rowsPerPart = Math.max(LEAST_ROWS_OF_A_PART, WORDS_OUT_OF_A_PART / wordsPerRow);
   }
 
-  /** Adds rows to the frontier in the making. */
-  void add(byte[] block) {
-    if (block.length > 0) {
-      pending.add(shelf.put(block));
-      pendingBytes += block.length;
-    }
+  /** Adds to the frontier in the making. */
+  void add(Chunk chunk) {
+    long handle = shelf.put(chunk.bytes());
+    pending.add(
+        new Shelved(handle, chunk.first(), chunk.last(), chunk.rows(), chunk.bytes().length));
   }
 
-  /** Makes the added rows the newest level. */
+  /** Makes what was added the newest level. */
   void advance() {
-    int parts = Math.toIntExact(Math.ceilDiv(pendingBytes / layout.rowBytes(), rowsPerPart));
-    for (LongArrayList part : parts == 1 ? new LongArrayList[] {pending} : divide(parts)) {
-      pieces.addAll(part);
-      firstPiece.add(pieces.size());
-    }
-    firstPart.add(firstPiece.size() - 1);
-    bytes = pendingBytes;
-    pending.clear();
-    pendingBytes = 0;
+    pending.sort(Comparator.comparing(Shelved::first, Arrays::compare));
+    pending.forEach(shelved -> handles.add(shelved.handle()));
+    firstHandle.add(handles.size());
+    newest = pending;
+    pending = new ArrayList<>();
   }
 
   /** The newest level, counted from the first that was added here. */
   int newest() {
-    return firstPart.size() - 2;
+    return firstHandle.size() - 2;
   }
 
   /** The size of the newest level. */
   long bytes() {
-    return bytes;
+    return newest.stream().mapToLong(Shelved::bytes).sum();
   }
 
-  int parts(int level) {
-    return firstPart.getInt(level + 1) - firstPart.getInt(level);
+  /** Fetched one by one, in the order of their first rows. */
+  Stream<Chunk> chunks(int level) {
+    return handles
+        .subList(firstHandle.getInt(level), firstHandle.getInt(level + 1))
+        .longStream()
+        .mapToObj(this::chunk);
   }
 
-  byte[] block(int level, int part) {
-    int index = firstPart.getInt(level) + part;
-    ByteArrayOutputStream block = new ByteArrayOutputStream();
-    for (int piece = firstPiece.getInt(index); piece < firstPiece.getInt(index + 1); piece++) {
-      block.writeBytes(shelf.get(pieces.getLong(piece)));
+  /** The newest level, fetched part by part. The ranges of the parts tile all rows. */
+  Iterator<Part> parts() {
+    long wordsOutOfARow = Math.max(1L, lanes) * words;
+    long wordsOut = wordsOutOfARow * newest.stream().mapToLong(Shelved::rows).sum();
+    long ofAPart =
+        Math.clamp(wordsOut / PARTS_WANTED, LEAST_WORDS_OUT_OF_A_PART, MOST_WORDS_OUT_OF_A_PART);
+    return new Parts(Math.max(1, ofAPart / wordsOutOfARow));
+  }
+
+  private Chunk chunk(long handle) {
+    return new Chunk(words, shelf.get(handle));
+  }
+
+  private final class Parts implements Iterator<Part> {
+    private final long rowsOfAPart;
+    private final List<Shelved> reaching = new ArrayList<>();
+    private int next;
+
+    Parts(long rowsOfAPart) {
+      this.rowsOfAPart = rowsOfAPart;
     }
-    return block.toByteArray();
-  }
 
-  private LongArrayList[] divide(int parts) {
-    LongArrayList[] divided = new LongArrayList[parts];
-    LongArrayList[] buffers = new LongArrayList[parts];
-    Arrays.setAll(divided, _ -> new LongArrayList());
-    Arrays.setAll(buffers, _ -> new LongArrayList());
-    int words = layout.rowWords();
-    for (long handle : pending) {
-      long[] rows = Layout.rows(shelf.get(handle));
-      for (int row = 0; row < rows.length / words; row++) {
-        int part = (int) Math.unsignedMultiplyHigh(layout.hash(rows, row), parts);
-        buffers[part].addElements(buffers[part].size(), rows, row * words, words);
-        if (buffers[part].size() >= BUFFER_BYTES / Long.BYTES / parts) {
-          flush(buffers[part], divided[part]);
-        }
+    @Override
+    public boolean hasNext() {
+      return next < newest.size();
+    }
+
+    @Override
+    public Part next() {
+      long[] from = newest.get(next).first();
+      reaching.removeIf(shelved -> Arrays.compare(shelved.last(), from) < 0);
+      for (long rows = 0; hasNext() && rows < rowsOfAPart; next++) {
+        reaching.add(newest.get(next));
+        rows += newest.get(next).rows();
       }
-    }
-    for (int part = 0; part < parts; part++) {
-      flush(buffers[part], divided[part]);
-    }
-    return divided;
-  }
-
-  private void flush(LongArrayList buffer, LongArrayList part) {
-    if (!buffer.isEmpty()) {
-      part.add(shelf.put(Layout.block(buffer.elements(), buffer.size())));
-      buffer.clear();
+      long[] until = hasNext() ? newest.get(next).first() : Part.beyondAll(from.length);
+      return new Part(from, until, reaching.stream().map(s -> chunk(s.handle())).toList());
     }
   }
 }

@@ -6,6 +6,7 @@ import io.cutcheck.detect.search.Progress;
 import io.cutcheck.detect.search.Spill;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.detect.search.ledger.Wire;
+import io.cutcheck.detect.search.levels.Expansion.Successors;
 import io.cutcheck.detect.search.program.Leanings;
 import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.walk.Interrupts;
@@ -16,6 +17,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Supplier;
@@ -26,7 +28,10 @@ import java.util.function.Supplier;
  * schedule has met a true cut; the last level can only be the greatest cut.
  */
 public final class Levels implements Workers.Task {
-  private static final int MAX_UNITS_AT_ONCE = 64;
+  /** Of units and checkpoints. */
+  private static final long FORMAT = 1;
+
+  private static final int MAX_UNITS_AT_ONCE = 128;
   private static final long MAX_CHECKPOINT_BYTES = 1 << 25;
 
   private final Program program;
@@ -60,12 +65,12 @@ public final class Levels implements Workers.Task {
 
   @Override
   public byte[] run(byte[] unit) {
-    return expansion.run(unit);
+    return expansion.run(Part.of(unit, layout.words())).toBytes();
   }
 
   @Override
   public long fingerprint() {
-    return ~program.fingerprint();
+    return ~program.fingerprint() + FORMAT;
   }
 
   public Result search(Crew crew, Spill spill) {
@@ -77,7 +82,7 @@ public final class Levels implements Workers.Task {
 
   private Optional<Result> search(Crew crew, Spill spill, Optional<byte[]> checkpoint) {
     try (Spill.Shelf shelf = spill.open()) {
-      frontiers = new Frontiers(layout, shelf);
+      frontiers = new Frontiers(layout.lanes(), layout.words(), shelf);
       checkpoint.ifPresentOrElse(this::resume, this::start);
       frontiers.advance();
       while (level < last && frontiers.bytes() > 0) {
@@ -99,32 +104,33 @@ public final class Levels implements Workers.Task {
     cuts = 0;
     Stepper stepper = new Stepper(program, risky);
     if (stepper.start()) {
-      long[] row = new long[layout.rowWords()];
-      layout.write(stepper.walker(), new Layout.Origin(0, 0, 0), row);
-      frontiers.add(Layout.block(row, row.length));
+      Rows rows = new Rows(layout.words());
+      rows.add(layout.write(stepper.walker(), new long[layout.words()]));
+      Chunk.pack(rows).forEach(frontiers::add);
     }
   }
 
   /** Goes on to the next level, if the budget pays for all of this one. */
   private boolean expand(Crew crew) {
-    int parts = frontiers.parts(frontiers.newest());
-    Queue<Supplier<byte[]>> running = new ArrayDeque<>();
+    Iterator<Part> parts = frontiers.parts();
+    Queue<Supplier<Successors>> running = new ArrayDeque<>();
     long spent = steps;
     long seen = cuts;
-    for (int part = 0, next = 0; part < parts; part++) {
+    while (parts.hasNext() || !running.isEmpty()) {
       Interrupts.check();
       crew.passed(this::progress, this::checkpoint);
-      for (; next < Math.min(parts, part + MAX_UNITS_AT_ONCE); next++) {
-        byte[] unit = Expansion.unit(next, frontiers.block(frontiers.newest(), next));
-        running.add(parts == 1 ? () -> run(unit) : crew.submit(unit));
+      while (parts.hasNext() && running.size() < MAX_UNITS_AT_ONCE) {
+        Part part = parts.next();
+        boolean alone = running.isEmpty() && !parts.hasNext();
+        running.add(alone ? () -> expansion.run(part) : submit(crew, part));
       }
-      Expansion.Successors successors = Expansion.Successors.of(running.remove().get());
+      Successors successors = running.remove().get();
       if (successors.steps() > budget - spent) {
         return false;
       }
       spent += successors.steps();
       seen += successors.cuts();
-      frontiers.add(successors.block());
+      successors.chunks().forEach(frontiers::add);
     }
     frontiers.advance();
     level++;
@@ -133,17 +139,13 @@ public final class Levels implements Workers.Task {
     return true;
   }
 
+  private Supplier<Successors> submit(Crew crew, Part part) {
+    Supplier<byte[]> outcome = crew.submit(part.toBytes());
+    return () -> Successors.of(outcome.get(), layout.words());
+  }
+
   private Result wayBack() {
-    int[] lanes = new int[last];
-    Layout.Origin origin = new Layout.Origin(0, 0, 0);
-    // All rows of the last level are one cut, so they lie in one part.
-    while (frontiers.block(last, origin.part()).length == 0) {
-      origin = new Layout.Origin(origin.part() + 1, 0, 0);
-    }
-    for (int back = last; back > 0; back--) {
-      origin = layout.origin(Layout.rows(frontiers.block(back, origin.part())), origin.row());
-      lanes[back - 1] = origin.lane();
-    }
+    int[] lanes = new WayBack(frontiers, layout, new Stepper(program, risky)).lanes();
     return new Avoided(() -> Schedules.replay(program, risky, lanes));
   }
 
@@ -156,9 +158,7 @@ public final class Levels implements Workers.Task {
       return Optional.empty();
     }
     Wire wire = new Wire().put(level).put(steps).put(cuts);
-    for (int part = 0; part < frontiers.parts(frontiers.newest()); part++) {
-      wire.put(frontiers.block(frontiers.newest(), part));
-    }
+    frontiers.chunks(frontiers.newest()).forEach(chunk -> wire.put(chunk.bytes()));
     return Optional.of(new Checkpoint(steps, wire.toBytes()));
   }
 
@@ -167,8 +167,6 @@ public final class Levels implements Workers.Task {
     level = (int) in.getLong();
     steps = in.getLong();
     cuts = in.getLong();
-    while (in.hasRemaining()) {
-      frontiers.add(Wire.bytes(in));
-    }
+    Chunk.readAll(in, layout.words()).forEach(frontiers::add);
   }
 }
