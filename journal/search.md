@@ -68,10 +68,9 @@ they serve linear sums only and need no budget, and `Blends` can refute; the hun
 
 An event that can only lead away from true is *harmless*, and runs at once: any avoiding schedule can be
 rearranged so. That makes a level "so many risky events", and removes about half of a sum's events. The
-frontier is divided by hash into parts that fit memory and goes to disk, with a checksum on each block.
-Each word that is written costs 32 steps, so a budget also bounds the disk: half a byte a step. Repeats
-are removed only when a part is read. Dividing by ranges would remove more of them before they are
-written; that was not tried.
+frontier is divided into ranges that fit memory, and goes to disk packed, with a checksum on each chunk. Each
+byte that is written costs 8 steps, so a budget also bounds the disk. It was first divided by hash; see
+[spreading-a-search.md](spreading-a-search.md) for why that lost.
 
 Levels are exact and quick up to about 8 talking processes, and hopeless at 24. Between greedy steering and
 levels we tried two ways to find an avoiding schedule, on 36 thresholds over yardstick runs of 6, 12 and 24

@@ -32,7 +32,7 @@ On a short run, enough fixed boxes are as good or a little better. But the numbe
 region becomes a smaller part of the run, and a fixed box has no point at which to checkpoint or to stop
 for the budget. The rival was removed.
 
-## Sixteen nodes against one: the bar of 12 is met in one run of three
+## Sixteen nodes against one
 
 `bench/spread.sh` pins real one-core nodes to cores, times from upload to verdict, and compares the reports.
 
@@ -40,22 +40,30 @@ for the budget. The rival was removed.
 | --- | --- | --- | --- | --- |
 | `dc00a6f` | 15 billion | 52, 51, 54 | 9.3, 9.5, 10.0 | 5.7, 5.4, 5.4 |
 | `71ce5c3`: a third as many units | 20 billion | 75, 77, 79 | 7.1, 7.3, 11.3 | 10.6, 10.6, 7.1 (the host was short of CPU) |
-| `53a26d0`: the owner books at once | 50 billion | 143, 176, 171 | 13.9, 20.2, 13.8 | **10.3, 8.7, 12.4** |
+| `53a26d0`: the owner books at once | 50 billion | 143, 176, 171 | 13.9, 20.2, 13.8 | 10.3, 8.7, 12.4 |
 
 The wrong guess in the first version was that units could grow slowly. That made 3,500 of them, most small,
 and the owner's one core had to make a call for each. Now a unit is a sixteenth of the steps spent, up to 33
 million, and a long queue is divided more sparingly.
 
-What is left: about 0.6 s pass before helpers work, and each busy core is slower than a lone one. The second
-seems to be mostly the machine, whose cores are virtual: in the table above, 16 threads with 4,096 even boxes
-and no network do 3.0 to 3.5 billion cuts a second, and 16 nodes did 3.6 billion in their two better runs.
-The run of 20.2 s is not explained.
+I blamed the rest on the machine's virtual cores, which was the second wrong guess. On 16 separate machines the speed-ups
+were 13.9, 8.6 and 8.6: a search took either its best time or 5 s more. The third wrong guess was the checkpoint, which comes
+every 5 s. The cause was another 5 s. When a search ended, the threads that fed the helpers woke, and struck them off the
+list before the owner had gone through it to dismiss them. So all 15 waited for units until they gave the owner up for dead, and
+refused the next search meanwhile. It takes an owner with one core to lose that race, and a second search to notice.
+A line in the log proved it: 15 helpers "fell silent" after exactly the searches before the slow ones.
 
-Separate machines say that the machine is not the whole story. On 16 of one core, at `1a4b4b3`, with 50 billion cuts, one
-node took 110 to 158 s (medians of 125, 123 and 121 for three seeds), and all 16 took 9.0, 14.4 and 14.1 s, with the same
-reports: **13.9, 8.6 and 8.6 times**. There as here a search takes either its best time or 5 to 6 s more, which looks like
-one fixed wait, not like slow cores. The checkpoint interval is 5 s, and the slow searches came straight after another.
-Neither lead has been followed.
+Now whoever strikes a helper off tells it, and a young search asks again soon after a refusal. At `be231e2`, on separate
+one-core machines with TLS, six new seeds of 50 billion cuts one straight after another, each with the same report as alone:
+
+| | | | | | | |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 node, s (median of 2 or 3 machines) | 120 | 140 | 119 | 131 | 125 | 131 |
+| 16 nodes, s | 9.6 | 9.5 | 9.3 | 9.3 | 9.1 | 8.9 |
+| speed-up (bar: 12) | **12.5** | **14.8** | **12.7** | **14.1** | **13.7** | **14.8** |
+| against the fastest single machine | 12.2 | 12.9 | 12.2 | 13.3 | 13.0 | 14.2 |
+
+What is left is about 0.6 s before helpers work, and the share of the owner's core that goes to bookkeeping.
 
 Memory is flat. `bench/SearchMemory.java` finds 27.1, 27.8, 27.7 and 27.7 thousand KiB of live heap, the
 benchmark's own compiler included, at 10 million, 100 million, 1 billion and 10 billion cuts.
@@ -72,5 +80,24 @@ Progress was first the share of [0, 1) that is covered. On the skewed run that s
 the work. Now each open unit carries a guess from its parent's pace: 4, 22, 50 and 81% where the truth was
 9, 28, 56 and 84%.
 
-`definitely` is spread by parts of its frontier. All rows pass through the owner, which spills them, so it
-can't be expected to scale as far; its speed-up was not measured.
+## `definitely`: 16 nodes were slower than one
+
+It is spread by parts of its frontier, and all rows pass through the owner, which spills them. I had written that it
+"can't be expected to scale as far", and not measured it. Measured, 16 machines took 61 and 48 s where one took 41 and 36.
+
+| design | through the owner | 1 thread, 43 million cuts | 16 machines against 1 |
+| --- | --- | --- | --- |
+| parts by hash; a row says where it came from (last in `be231e2`) | each cut once for each of its up to 8 parents, at 16 bytes; the owner hashes each | 42 s | 0.7, 0.75 |
+| **parts by range; sorted and packed by the worker** (`0df32c8`) | the repeats that arose in different parts, at a byte or two; the owner reads only a chunk's ends | 20 s | **5.1, 8.2, 7.2** |
+| helpers keep their parts and send to each other | nothing | not built: a lost helper would lose state, and no longer just time | |
+
+The last column of the second row is `bench/spread.sh definitely` on separate machines: 54, 77 and 83 s against 10.6, 9.5 and 11.4.
+A hash scatters a cut's parents, so no worker can see a repeat. In sorted order most parents are neighbours. The prices:
+
+- Rows no longer say where they came from, so the way back reads every level again. That is a small part of the way there.
+- A chunk that straddles two parts goes to both. Chunks end at the widest gap, to keep that rare.
+- Small frontiers gain nothing: on runs of 4 to 12 processes both designs take 0.1 to 0.8 s.
+- A radix sort seemed the natural choice, but moves every word of a row in every pass. At 512 processes a budget took 12 s
+  where it had taken 2. Rows of several words are now merged by index.
+
+It stays short of 16 because every level ends in a barrier, and the first and last levels have few parts.
