@@ -44,6 +44,11 @@ class DetectorTest {
     "DEFINITELY_CONJUNCTIVE, interval held; interval avoidable",
     "DEFINITELY_DISJUNCTIVE, local held; ends held",
     "DEFINITELY_STABLE, ends held; bounds avoidable",
+    "DEFINITELY_SUM, gate held; schedule avoidable",
+    "DEFINITELY_BAND, first held; gate held",
+    "DEFINITELY_PAIR, few held; gate held",
+    "PIVOTED, pivot+linear held; pivot+linear never_held",
+    "SPANNED, span+bounds never_held",
     "SEARCH, search never_held; schedule held; schedule avoidable"
   })
   void eachClassIsDecidedRightlyByItsMethod(QueryClass kind, String answers) {

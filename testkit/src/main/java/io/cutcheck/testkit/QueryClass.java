@@ -26,6 +26,16 @@ public enum QueryClass {
   DEFINITELY_DISJUNCTIVE,
   /** Definitely: something that stays true once it is true. */
   DEFINITELY_STABLE,
+  /** Definitely: a sum, with or without local conditions. */
+  DEFINITELY_SUM,
+  /** Definitely: a value in a band, which it may have to pass through. */
+  DEFINITELY_BAND,
+  /** Definitely: a relation between some two processes. */
+  DEFINITELY_PAIR,
+  /** Possibly: many processes compared with one, or with those of their own group. */
+  PIVOTED,
+  /** Possibly: a product or remainder of wide sums. */
+  SPANNED,
   /** Either modality: arithmetic across processes that only a search decides. */
   SEARCH
 }

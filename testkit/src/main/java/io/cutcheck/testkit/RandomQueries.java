@@ -51,15 +51,19 @@ public final class RandomQueries {
               + dice.make(this::sum, this::pair, this::twoIntervals, this::nonlinear);
       case DEFINITELY_DISJUNCTIVE -> dice.make(this::anyLocal, () -> bothLocals("or"));
       case DEFINITELY_STABLE -> stable();
+      case DEFINITELY_SUM -> dice.make(() -> "", () -> regular() + " and ") + sum();
+      case DEFINITELY_BAND -> band();
+      case DEFINITELY_PAIR -> dice.make(this::pair, this::twoIntervals, this::anyTwo);
+      case PIVOTED -> pivoted();
+      case SPANNED -> spanned();
       case SEARCH -> nonlinear();
     };
   }
 
   private String modality(QueryClass kind) {
     return switch (kind) {
-      case DEFINITELY_CONJUNCTIVE, DEFINITELY_DISJUNCTIVE, DEFINITELY_STABLE -> "definitely ";
       case SEARCH -> dice.of("possibly ", "definitely ");
-      default -> "possibly ";
+      default -> kind.name().startsWith("DEFINITELY") ? "definitely " : "possibly ";
     };
   }
 
@@ -181,6 +185,54 @@ public final class RandomQueries {
         () -> "%s(p.up >= %d%s)".formatted(dice.of("all", "any"), least, over()),
         () -> "sum(p.up%s) > %d".formatted(over(), least),
         () -> "count(lost(m)%s) >= %d".formatted(flying(), least));
+  }
+
+  private String band() {
+    String value =
+        dice.make(
+            this::unitTerm,
+            this::term,
+            () -> "%s(p.%s%s)".formatted(dice.of("min", "max"), dice.of("up", "x"), over()));
+    int low = dice.between(-1, 4);
+    return dice.make(
+        () -> "%d <= %s and %2$s <= %d".formatted(low, value, low + dice.between(0, 3)),
+        () -> "%s in [%d, %d]".formatted(value, low, low + 1),
+        () -> "%s == %d".formatted(value, low),
+        () -> "%s %s %d and %s".formatted(value, dice.of(">", "<"), low, anyLocal()),
+        () -> "%s and %s".formatted(conjunction(), anyLocal()));
+  }
+
+  private String anyTwo() {
+    return "any(p.%s %s q.%s + %d for p, q in pairs(procs))"
+        .formatted(dice.of("x", "up"), dice.of(">", "=="), dice.of("x", "up"), dice.between(1, 4));
+  }
+
+  private String pivoted() {
+    String related =
+        dice.make(
+            () -> "q.%1$s %2$s p.%1$s".formatted(dice.of("x", "up", "term"), free.relation()),
+            () -> "q.%1$s == p.%1$s".formatted(dice.of("a", "mode", "role")),
+            () -> "abs(q.x - p.up) <= " + dice.between(0, 3),
+            () -> "q.role == p.role and " + free.local("q"));
+    String whole =
+        dice.make(
+            () ->
+                "count(%s for q in procs) %s %d"
+                    .formatted(related, free.relation(), dice.between(1, 4)),
+            () -> "sum(q.x for q in procs if %s) > %d".formatted(related, dice.between(0, 8)),
+            () -> "all(%s for q in procs)".formatted(related));
+    return dice.make(
+        () -> "any(%s and %s for p in procs)".formatted(free.local("p"), whole),
+        () -> "all(%s for p in procs) and %s".formatted(whole, anyLocal()),
+        () -> "all(%s for p in procs(\"n0\")) and %s".formatted(whole, regular()));
+  }
+
+  private String spanned() {
+    return dice.make(() -> "", () -> "", () -> regular() + " and ")
+        + dice.make(
+            () -> "%s * %s > %d".formatted(term(), term(), dice.between(1, 40)),
+            () -> "%s * %s < %d".formatted(unitTerm(), term(), dice.between(-20, 0)),
+            () -> "%s %% %d == %d".formatted(term(), dice.between(2, 5), dice.between(1, 2)));
   }
 
   private String nonlinear() {

@@ -20,10 +20,11 @@ final class Extremes {
   static Optional<Expr> rewritten(Comparison comparison) {
     boolean onLeft = comparison.right() instanceof Expr.IntegerLiteral;
     Relation relation = comparison.relation();
+    // The filter is written twice, which must not double again at each level of nesting.
     if (!((onLeft ? comparison.left() : comparison.right()) instanceof Aggregate extreme
             && (onLeft ? comparison.right() : comparison.left()) instanceof Expr.IntegerLiteral)
         || !(extreme.domain() instanceof Expr.Domain.InFlight)
-        || extreme.filter().filter(Extremes::hasAggregate).isPresent()
+        || extreme.filter().filter(OuterReads::hasAggregate).isPresent()
         || extreme.fold() != Fold.MAX && extreme.fold() != Fold.MIN
         || relation == Relation.EQUAL
         || relation == Relation.NOT_EQUAL) {
@@ -43,11 +44,6 @@ final class Extremes {
             : new Expr.And(
                 List.of(new Expr.Or(List.of(ifNone, some), span), over(extreme, Fold.ALL, each)),
                 span));
-  }
-
-  /** The filter is written twice, which must not double again at each level of nesting. */
-  private static boolean hasAggregate(Expr expr) {
-    return expr instanceof Aggregate || expr.children().stream().anyMatch(Extremes::hasAggregate);
   }
 
   private static Expr with(Comparison comparison, boolean onLeft, Expr value) {

@@ -7,7 +7,10 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Glob;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -25,6 +28,7 @@ final class ProcessAggregates {
 
   Supplier<Formula> formula(Expr.Aggregate aggregate) {
     boolean all = aggregate.fold() == Expr.Fold.ALL;
+    boolean nests = OuterReads.hasAggregate(aggregate.body());
     Members members = new Members(aggregate);
     Supplier<Formula> filter = translator.filter(aggregate);
     Supplier<Formula> body = translator.formula(aggregate.body());
@@ -37,6 +41,10 @@ final class ProcessAggregates {
             return !(part instanceof Formula.Truth(boolean value) && value == all)
                 && parts.add(part);
           });
+      if (nests) {
+        Set<Formula> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        parts.removeIf(part -> !seen.add(part));
+      }
       return translator.formulas.join(all, parts);
     };
   }

@@ -9,7 +9,9 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Relation;
 import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
@@ -18,6 +20,8 @@ import java.util.function.Supplier;
  * whatever its names then stand for; aggregates call it for each member.
  */
 final class Translator {
+  private static final long WORDS_PER_READ = 16;
+
   final Trace trace;
   final Formulas formulas;
   final Terms terms;
@@ -37,12 +41,36 @@ final class Translator {
   }
 
   Supplier<Formula> formula(Expr expr) {
-    return scope.hoisted(() -> translateFormula(expr));
+    return scope.hoisted(() -> shared(expr, translateFormula(expr)));
   }
 
   /** Booleans and strings are terms too, where they are compared or counted. */
   Supplier<Term> term(Expr expr) {
-    return scope.hoisted(() -> translateTerm(expr));
+    return scope.hoisted(() -> shared(expr, translateTerm(expr)));
+  }
+
+  /** Binds an inner aggregate once for all outer processes that look the same to it. */
+  private <T> Supplier<T> shared(Expr expr, Supplier<T> plain) {
+    List<Supplier<Term>> reads =
+        expr instanceof Expr.Aggregate || expr instanceof Expr.Comparison
+            ? OuterReads.of(expr).stream().map(this::translateTerm).toList()
+            : List.of();
+    if (reads.isEmpty()) {
+      return plain;
+    }
+    Map<List<Term>, T> results = new HashMap<>();
+    return () -> {
+      List<Term> key = reads.stream().map(Supplier::get).toList();
+      if (!key.stream().allMatch(Term.Constant.class::isInstance)) {
+        return plain.get();
+      }
+      return results.computeIfAbsent(
+          key,
+          _ -> {
+            formulas.allowance().keep(WORDS_PER_READ * key.size());
+            return plain.get();
+          });
+    };
   }
 
   private Supplier<Formula> translateFormula(Expr expr) {

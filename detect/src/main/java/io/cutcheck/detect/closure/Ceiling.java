@@ -2,7 +2,10 @@ package io.cutcheck.detect.closure;
 
 import io.cutcheck.detect.order.Order;
 import io.cutcheck.detect.order.Timeline;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * For each tick of an order's {@link Timeline}, a weight that no cut of that tick exceeds.
@@ -50,6 +53,21 @@ final class Ceiling {
       highest = heights[tick] > heights[highest] ? tick : highest;
     }
     return highest;
+  }
+
+  /** The lowest tick in each of so many equal stretches, lowest first. */
+  List<Integer> lowestTicks(int count) {
+    int width = timeline.lastTick() / count + 1;
+    List<Integer> lowest = new ArrayList<>();
+    for (int tick = 0; tick <= timeline.lastTick(); tick++) {
+      if (tick % width == 0) {
+        lowest.add(tick);
+      } else if (heights[tick] < heights[lowest.getLast()]) {
+        lowest.set(lowest.size() - 1, tick);
+      }
+    }
+    lowest.sort(Comparator.comparingLong(this::at));
+    return lowest;
   }
 
   private void addProcess(int[] groupOf, long[] weightOfEvent, int from, int to, int[] batch) {

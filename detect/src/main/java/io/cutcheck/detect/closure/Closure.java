@@ -1,6 +1,7 @@
 package io.cutcheck.detect.closure;
 
 import io.cutcheck.detect.order.Order;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -64,6 +65,11 @@ public final class Closure {
   public int[] heaviestCut() {
     maximum();
     return highest.cut().clone();
+  }
+
+  /** Up to so many ticks of the order's timeline, far apart, at which no cut can weigh much. */
+  public List<Integer> lowestTicks(int count) {
+    return peaks().ceiling.lowestTicks(count);
   }
 
   /** A flow that proves that no cut weighs as much as the bound. */

@@ -23,7 +23,7 @@ final class Peaks {
   private final Timeline timeline;
   private final long[] weightOfEvent;
   private final Tuning tuning;
-  private final Ceiling ceiling;
+  final Ceiling ceiling;
 
   // Where the hub is of no help there is one box for every bound. Its peak is found only once.
   private Stretch lastStretch;

@@ -200,6 +200,11 @@ public final class Terms {
     return range;
   }
 
+  /** Takes it as known that the term stays in this range. Call it before asking about others. */
+  public void confine(Term term, Range range) {
+    ranges.put(term, range);
+  }
+
   private Range workOutRange(Term term) {
     return switch (term) {
       case Constant _, Steps _ -> rangeOf(term);

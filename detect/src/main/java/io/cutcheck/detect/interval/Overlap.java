@@ -4,6 +4,7 @@ import io.cutcheck.detect.formula.Steps;
 import io.cutcheck.detect.order.Order;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.proof.Gate;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -37,13 +38,31 @@ public final class Overlap {
    */
   public static Result of(Order order, List<Steps> conditions) {
     Overlap overlap = new Overlap(order, conditions);
-    do {
-      overlap.eliminateByRank();
-    } while (overlap.exhausted == null && overlap.eliminateByFuture());
+    overlap.settle();
     Track last = overlap.exhausted;
     return last == null
         ? new Unavoidable(overlap.gate())
         : new Avoided(() -> Relay.schedule(order, last.lastGap()));
+  }
+
+  /** The first few of the gates, for the same arguments as {@link #of}. */
+  public static List<Gate> gates(Order order, List<Steps> conditions, int most) {
+    Overlap overlap = new Overlap(order, conditions);
+    List<Gate> gates = new ArrayList<>();
+    while (gates.size() < most && overlap.settle()) {
+      gates.add(overlap.gate());
+      Track endsFirst = overlap.tracks[0];
+      overlap.eliminate(endsFirst, endsFirst);
+    }
+    return gates;
+  }
+
+  /** Whether there are candidates left when none can be eliminated. */
+  private boolean settle() {
+    do {
+      eliminateByRank();
+    } while (exhausted == null && eliminateByFuture());
+    return exhausted == null;
   }
 
   private void eliminateByRank() {

@@ -88,7 +88,13 @@ public final class Order {
   }
 
   public Frontier rising() {
-    return new Frontier(events(), needs, true, least, greatest);
+    return frontierAt(true, least);
+  }
+
+  /** A frontier that rises or falls from this cut. */
+  public Frontier frontierAt(boolean rising, int[] cut) {
+    return new Frontier(
+        events(), rising ? needs : neededBy(), rising, cut, rising ? greatest : least);
   }
 
   /** The least cut that holds these events; a negative one stands for none. */

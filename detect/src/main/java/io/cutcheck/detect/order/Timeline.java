@@ -10,12 +10,13 @@ import java.util.function.IntPredicate;
  * is small wherever news travels fast.
  *
  * <p>These are one column of the vector clocks and one of their mirror image. Cost: two sweeps, and
- * eight bytes for each event and each tick.
+ * eight bytes for each event and twelve for each tick.
  */
 public final class Timeline {
   private static final int SAMPLES = 1 << 16;
 
   private final Order order;
+  private final int[] hub;
   private final int lastTick;
   private final int[] since;
 
@@ -30,7 +31,7 @@ public final class Timeline {
     Events events = order.events();
     since = new int[events.count()];
     untilFromEnd = new int[events.count()];
-    int[] hub = Hub.of(order);
+    hub = Hub.of(order);
     lastTick = hub.length;
     for (int done = 0; done < hub.length; done++) {
       since[hub[done]] = done + 1;
@@ -45,6 +46,11 @@ public final class Timeline {
 
   public int lastTick() {
     return lastTick;
+  }
+
+  /** The event that begins this tick, from 1. */
+  public int hubEvent(int tick) {
+    return hub[tick - 1];
   }
 
   /** No cut of an earlier tick holds this open event. */

@@ -19,6 +19,7 @@ import io.cutcheck.trace.Messages;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -28,6 +29,11 @@ import java.util.stream.IntStream;
  */
 final class Definitely {
   private static final int MOST_DISJUNCTS_TRIED = 20_000;
+  private static final int MOST_TURNS = 1 << 15;
+  private static final int DISJUNCTS_TRIED_EARLY = 512;
+  private static final int PASSES_PER_TRIALS = 400;
+  private static final int MOST_CUTS_IMITATED = 32;
+  private static final int MOST_GOALS = 3;
 
   private final Order order;
   private final Workbench bench;
@@ -111,15 +117,12 @@ final class Definitely {
     int sign = new Evaluation(bench.trace, order.least()).valueOf(gap) < 0 ? 1 : -1;
     Formula reached =
         bench.formulas.compare(sign > 0 ? Relation.AT_LEAST : Relation.AT_MOST, gap, 0);
-    return atEitherEnd(order, bench, reached)
-        .or(
-            () ->
-                new Definitely(order, bench, reached, bench.normaliser.normalise(reached)).decide())
+    return decideInstead(reached)
         .map(decision -> decision instanceof Decision.Held held ? metOnTheWay(held) : decision);
   }
 
   private Decision metOnTheWay(Decision.Held reached) {
-    int[] cut = new Trials(order, bound).witness().orElseThrow().witness();
+    int[] cut = new Trials(order, bound).firstInSweep();
     return new Decision.Held(Method.CROSSING.toString(), cut, reached.proof());
   }
 
@@ -151,16 +154,81 @@ final class Definitely {
     Sufficient sufficient = new Sufficient(bench);
     Optional<int[]> witness =
         finding instanceof Finding.Witness found ? Optional.of(found.cut()) : Optional.empty();
+    List<Formula> disjuncts = Formulas.disjuncts(formula);
+    int early = Math.min(disjuncts.size(), DISJUNCTS_TRIED_EARLY);
+    Function<Formula, Optional<Decision>> atBest = part -> implied(sufficient.atBest(part));
+    bench.spend(PASSES_PER_TRIALS);
     return trials
         .avoid()
         .map(Decision.class::cast)
-        .or(
-            () ->
-                firstPresent(Formulas.disjuncts(formula), part -> implied(sufficient.atBest(part))))
+        .or(() -> firstPresent(disjuncts.subList(0, early), atBest))
         .or(() -> witness.flatMap(cut -> implied(sufficient.asAt(cut, formula))))
+        .or(() -> trials.witness().flatMap(met -> implied(sufficient.asAt(met.witness(), formula))))
+        .or(() -> byBottleneck(trials))
+        .or(() -> byFirstTime(trials))
+        .or(() -> firstPresent(disjuncts.subList(early, disjuncts.size()), atBest));
+  }
+
+  private Optional<Decision> byBottleneck(Trials trials) {
+    Bottlenecks guesses = new Bottlenecks(order, bench);
+    Predicate<int[]> isTrue = trials.evaluator();
+    Gates gates = new Gates(order, bench, formula, isTrue, trials.deadEnds());
+    Optional<Gate> gate =
+        gates
+            .firstTrue(guesses.atOverlaps(localsOf(Formulas.conjuncts(formula))))
+            .or(() -> gates.firstTrue(guesses.atHighFloors(formula)));
+    for (int[] deadEnd : trials.deadEnds()) {
+      gate = gate.or(() -> gates.firstTrue(guesses.atDeadEnd(deadEnd)));
+    }
+    return gate.map(found -> through(Method.GATE, found))
+        .or(() -> byWhatBlocks(trials.deadEnds(), guesses, isTrue))
         .or(
             () ->
-                trials.witness().flatMap(met -> implied(sufficient.asAt(met.witness(), formula))));
+                gates
+                    .firstTrue(guesses.after(trials.rareTurns(MOST_TURNS)))
+                    .map(found -> through(Method.GATE, found)));
+  }
+
+  /** The true cuts just beyond a dead end show which states, or which processes, are in the way. */
+  private Optional<Decision> byWhatBlocks(
+      List<int[]> deadEnds, Bottlenecks guesses, Predicate<int[]> isTrue) {
+    Sufficient sufficient = new Sufficient(bench);
+    for (int[] deadEnd : deadEnds) {
+      List<int[]> cuts =
+          guesses.beyond(deadEnd).stream().filter(isTrue).limit(MOST_CUTS_IMITATED).toList();
+      Optional<Decision> decision =
+          firstPresent(cuts, cut -> implied(sufficient.asAt(cut, formula)))
+              .or(
+                  () ->
+                      Culprits.witness(order, bench, formula, cuts)
+                          .map(cut -> new Decision.Held(Method.FEW.toString(), cut)));
+      if (decision.isPresent()) {
+        return decision;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Decision> byFirstTime(Trials trials) {
+    FirstTime firstTime = new FirstTime(order, bench);
+    return Formulas.disjuncts(formula).stream()
+        .limit(MOST_GOALS)
+        .filter(_ -> !bench.isSpent())
+        .flatMap(disjunct -> firstTime.goalOf(disjunct).stream())
+        .flatMap(goal -> decideInstead(goal).stream())
+        .filter(Decision.Held.class::isInstance)
+        .findFirst()
+        .map(
+            reached ->
+                new Decision.Held(
+                    Method.FIRST.toString(),
+                    trials.firstInSweep(),
+                    ((Decision.Held) reached).proof()));
+  }
+
+  private Optional<Decision> decideInstead(Formula other) {
+    return atEitherEnd(order, bench, other)
+        .or(() -> new Definitely(order, bench, other, bench.normaliser.normalise(other)).decide());
   }
 
   private Optional<Decision> implied(Formula stronger) {
@@ -192,8 +260,8 @@ final class Definitely {
     return schedule.build();
   }
 
-  private Optional<Decision> firstPresent(
-      List<Formula> parts, Function<Formula, Optional<Decision>> attempt) {
+  private <T> Optional<Decision> firstPresent(
+      List<T> parts, Function<T, Optional<Decision>> attempt) {
     for (int i = 0; i < Math.min(parts.size(), MOST_DISJUNCTS_TRIED) && !bench.isSpent(); i++) {
       Optional<Decision> decision = attempt.apply(parts.get(i));
       if (decision.isPresent()) {

@@ -27,16 +27,17 @@ sealed interface Finding {
     return new Refuted(EnumSet.of(method));
   }
 
-  default Finding onSlice() {
+  /** The same, reached by way of another method too. */
+  default Finding by(Method method) {
     return switch (this) {
-      case Witness(Set<Method> methods, int[] cut) -> new Witness(sliced(methods), cut);
-      case Refuted(Set<Method> methods) -> new Refuted(sliced(methods));
+      case Witness(Set<Method> methods, int[] cut) -> new Witness(with(method, methods), cut);
+      case Refuted(Set<Method> methods) -> new Refuted(with(method, methods));
       case Open open -> open;
     };
   }
 
-  private static Set<Method> sliced(Set<Method> methods) {
-    Set<Method> all = EnumSet.of(Method.SLICE);
+  private static Set<Method> with(Method method, Set<Method> methods) {
+    Set<Method> all = EnumSet.of(method);
     all.addAll(methods);
     return all;
   }

@@ -4,6 +4,7 @@ import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.formula.Allowance;
 import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.Parts;
 import io.cutcheck.detect.order.Order;
 import io.cutcheck.detect.search.Trials;
 import io.cutcheck.detect.sum.Sums;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -47,7 +49,7 @@ public final class Planner {
     try {
       return query.modality() == Modality.POSSIBLY
           ? possibly(query, bound, bench)
-          : done(definitely(bound, bench));
+          : done(definitely(query, bound, bench));
     } catch (Allowance.Exceeded _) {
       return () -> leftOver(query.modality(), order, bound, "it has too many separate cases");
     }
@@ -73,22 +75,31 @@ public final class Planner {
                               : Proof.UNAIDED)));
       case Finding.Open(Order within, Formula left, String obstacle) -> {
         // Normalising can square a formula's size, and a search pays for size at every cut.
-        Formula smaller = Size.of(left) > 2 * Size.of(bound) ? bound : left;
+        Formula smaller = Parts.within(left).size() > 2 * Parts.within(bound).size() ? bound : left;
         yield () -> leftOver(Modality.POSSIBLY, within, smaller, obstacle);
       }
     };
   }
 
-  private Plan definitely(Formula bound, Workbench bench) {
+  private Plan definitely(Query query, Formula bound, Workbench bench) {
     return Definitely.atEitherEnd(order, bench, bound)
         .or(() -> new Definitely(order, bench, bound, bench.normaliser.normalise(bound)).decide())
-        .<Plan>map(Plan.Decided::new)
+        .<Plan>map(decision -> new Plan.Decided(withFlows(query, decision)))
         .orElse(
             new Plan.NeedsSearch(
                 order,
                 bound,
-                "it is no conjunction of local conditions, and none of the schedules tried avoids"
-                    + " it"));
+                "none of the schedules tried avoids it, and it fills none of the bottlenecks"
+                    + " tried"));
+  }
+
+  /** That the predicate is true throughout a gate may rest on flows. */
+  private Decision withFlows(Query query, Decision decision) {
+    return decision instanceof Decision.Held(String method, int[] cut, Supplier<Proof> proof)
+            && Set.of("gate", "first", "crossing").contains(method)
+        ? new Decision.Held(
+            method, cut, () -> new Proof(flowsOf(query).flows(), proof.get().gates(), null))
+        : decision;
   }
 
   private static Plan leftOver(Modality modality, Order within, Formula formula, String obstacle) {

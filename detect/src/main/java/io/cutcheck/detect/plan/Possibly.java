@@ -34,15 +34,25 @@ final class Possibly {
   /** On cases that stay open. With two such, only a witness could still spare the search. */
   private static final int MOST_PASSES_WASTED = 400;
 
-  private static final int PASSES_PER_SLICE = 10;
+  private static final int MOST_PASSES_ON_PIVOTS = 2_500;
 
   private final Order order;
   private final Workbench bench;
   private final Map<Formula, Finding> partsAlone = new IdentityHashMap<>();
 
+  /** For parts and cases: this planner, less the split by a pivot, which must not multiply. */
+  private final Possibly plain;
+
+  private int passesOnPivots;
+
   Possibly(Order order, Workbench bench) {
+    this(order, bench, true);
+  }
+
+  private Possibly(Order order, Workbench bench, boolean pivots) {
     this.order = order;
     this.bench = bench;
+    this.plain = pivots ? new Possibly(order, bench, false) : this;
   }
 
   /** As {@link #find}, but first tries what follows from the formula. */
@@ -53,7 +63,13 @@ final class Possibly {
         return finding;
       }
     }
-    return find(formula);
+    Finding finding = find(formula);
+    if (finding instanceof Open(Order within, Formula left, _) && !bench.isSpent()) {
+      Formula simpler = Spans.simplify(within, bench, left);
+      Finding again = simpler == left ? finding : new Possibly(within, bench).find(simpler);
+      return again instanceof Open ? finding : again.by(Method.SPAN);
+    }
+    return finding;
   }
 
   /** The finding for a weaker formula if it does for this one too, or else null. */
@@ -164,20 +180,21 @@ final class Possibly {
       }
     }
     return formula instanceof Formula.Compare comparison
-        ? new Comparisons(order, bench, this).find(comparison)
+        ? byPivot(formula, List.of(formula))
+            .orElseGet(() -> new Comparisons(order, bench, this).find(comparison))
         : severalParts(formula, conjunction, least);
   }
 
   private Finding severalParts(Formula formula, Conjunction conjunction, int[] least) {
     List<Formula> parts = conjunction.irregularParts();
-    Optional<Finding> settled = byOnePart(formula, parts);
+    Optional<Finding> settled = plain.byOnePart(formula, parts).or(() -> byPivot(formula, parts));
     if (settled.isPresent()) {
       return settled.get();
     }
     if (conjunction.hasRegularParts()) {
-      bench.spend(PASSES_PER_SLICE);
+      bench.spend(Workbench.PASSES_PER_SLICE);
       Order slice = conjunction.slice(least).orElseThrow();
-      return new Possibly(slice, bench).find(bench.formulas.all(parts)).onSlice();
+      return new Possibly(slice, bench, false).find(bench.formulas.all(parts)).by(Method.SLICE);
     }
     int place = Cases.smallestDisjunction(parts);
     if (place < 0 || Cases.products(parts) > MOST_SPLIT_CASES) {
@@ -194,6 +211,32 @@ final class Possibly {
     return anyOf(attempts, formula);
   }
 
+  /** Gives up at the first case that stays open, as the others are like it. */
+  private Optional<Finding> byPivot(Formula formula, List<Formula> parts) {
+    Pivot pivot =
+        plain == this || passesOnPivots > MOST_PASSES_ON_PIVOTS
+            ? null
+            : Pivot.of(formula, parts, bench).orElse(null);
+    if (pivot == null) {
+      return Optional.empty();
+    }
+    Set<Method> methods = EnumSet.of(Method.PIVOT);
+    for (int number = 0; number < pivot.cases(); number++) {
+      int before = bench.spent();
+      Formula near = pivot.inCase(number);
+      Finding finding = plain.find(near);
+      if (finding instanceof Witness && settles(finding, formula) == null) {
+        finding = plain.find(bench.formulas.and(near, bench.formulas.all(pivot.aside())));
+      }
+      passesOnPivots += bench.spent() - before;
+      if (!(finding instanceof Refuted refuted) || passesOnPivots > MOST_PASSES_ON_PIVOTS) {
+        return Optional.of(finding.by(Method.PIVOT)).filter(Witness.class::isInstance);
+      }
+      methods.addAll(refuted.methods());
+    }
+    return Optional.of(new Refuted(methods));
+  }
+
   /**
    * Before a wide disjunction is split, tries the other parts on the stretch of the run in which it
    * can be true: "once any process has..." then costs one slice, not one for each. May be null.
@@ -205,7 +248,7 @@ final class Possibly {
     }
     Intervals intervals = new Intervals(order);
     choices.forEach(intervals::add);
-    bench.spend(PASSES_PER_SLICE);
+    bench.spend(Workbench.PASSES_PER_SLICE);
     Optional<Order> hull = order.slice(intervals.hull());
     if (hull.isEmpty()) {
       return Finding.refuted(Method.LOCAL);
@@ -215,7 +258,10 @@ final class Possibly {
     return hull.get().openCount() == order.openCount()
         ? null
         : settles(
-            new Possibly(hull.get(), bench).find(bench.formulas.all(others)).onSlice(), whole);
+            new Possibly(hull.get(), bench, false)
+                .find(bench.formulas.all(others))
+                .by(Method.SLICE),
+            whole);
   }
 
   /** A part that is never true refutes the whole, and a part's witness may do for the whole. */

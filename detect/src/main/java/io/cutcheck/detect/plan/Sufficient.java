@@ -16,7 +16,6 @@ import java.util.function.ToLongFunction;
  */
 final class Sufficient {
   private static final int MOST_PARTS = 20_000;
-  private static final int WORK_PER_PART = 1_000;
 
   private final Workbench bench;
   private final Formulas formulas;
@@ -28,7 +27,7 @@ final class Sufficient {
 
   /** Every process does at least as well as it does at this cut, where the formula is true. */
   Formula asAt(int[] cut, Formula formula) {
-    formulas.allowance().work(WORK_PER_PART);
+    formulas.allowance().work(Workbench.WORK_PER_PART);
     return switch (formula) {
       case Formula.Truth _, Formula.Local _ -> formula;
       case Formula.All(List<Formula> parts) ->

@@ -16,6 +16,10 @@ final class Workbench {
   private static final int MOST_PASSES = 6_000;
 
   static final int PASSES_PER_FLOW = 10;
+  static final int PASSES_PER_SLICE = 10;
+
+  /** What it costs to rewrite one part of a formula. */
+  static final int WORK_PER_PART = 1_000;
 
   final Trace trace;
   final Sums sums;
@@ -28,6 +32,7 @@ final class Workbench {
 
   final List<Flow> flows = new ArrayList<>();
   private int passes;
+  private long events;
 
   Workbench(Trace trace, Sums sums, boolean proving) {
     this.trace = trace;
@@ -40,6 +45,14 @@ final class Workbench {
     passes += count;
   }
 
+  /** For work on only a part of the run. */
+  void spendOnEvents(int count) {
+    events += count;
+    int pass = trace.events().count() + 1;
+    spend((int) (events / pass));
+    events %= pass;
+  }
+
   int spent() {
     return passes;
   }
@@ -47,6 +60,10 @@ final class Workbench {
   /** Once this is so, no more cases are taken up; they are left to the search. */
   boolean isSpent() {
     return passes > MOST_PASSES;
+  }
+
+  Formula negation(Formula formula) {
+    return normaliser.normalise(formulas.not(formula));
   }
 
   boolean isTrue(Formula formula, int[] cut) {

@@ -6,13 +6,19 @@ import io.cutcheck.detect.order.Order;
 import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.walk.Steering;
 import io.cutcheck.detect.search.walk.Sweeps;
+import io.cutcheck.detect.search.walk.Walker;
+import io.cutcheck.trace.Events;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Tries a few schedules, in time linear in the run. Finding nothing proves nothing. */
 public final class Trials {
   private static final String METHOD = "schedule";
 
   private final Program program;
+  private final List<int[]> deadEnds = new ArrayList<>();
 
   public Trials(Order order, Formula formula) {
     this.program = Program.compile(order, formula);
@@ -23,8 +29,34 @@ public final class Trials {
     return Sweeps.several(program).map(cut -> new Decision.Held(METHOD, cut));
   }
 
+  /** A true cut, for a formula that is known to be unavoidable. */
+  public int[] firstInSweep() {
+    return Sweeps.plain(program).orElseThrow();
+  }
+
   /** Decides {@code definitely}, if greedy steering avoids the formula. Not for a slice. */
   public Optional<Decision.Avoidable> avoid() {
-    return Steering.avoid(program).map(schedule -> new Decision.Avoidable(METHOD, schedule));
+    return Steering.avoid(program, deadEnds::add)
+        .map(schedule -> new Decision.Avoidable(METHOD, schedule));
+  }
+
+  /** The cuts beyond which {@link #avoid} found no way. */
+  public List<int[]> deadEnds() {
+    return deadEnds;
+  }
+
+  /** The events that can make the formula true and leave it so in the sweep, if they are few. */
+  public List<Integer> rareTurns(int most) {
+    return Sweeps.turns(program, most);
+  }
+
+  /** Evaluates the formula at one cut after another, at the cost of the events between them. */
+  public Predicate<int[]> evaluator() {
+    Walker walker = new Walker(program);
+    Events events = program.space().order().events();
+    return cut -> {
+      walker.jumpTo(process -> events.first(process) + cut[process]);
+      return walker.isTrue();
+    };
   }
 }

@@ -50,6 +50,10 @@ public final class Sums {
     return closureOf(within, linear).heaviestCut();
   }
 
+  public List<Integer> lowestTicks(Order within, Linear linear, int count) {
+    return closureOf(within, linear).lowestTicks(count);
+  }
+
   /** The flow between processes that shows that {@link #cutReaching} is empty. */
   public Flow flowBelow(Order within, Linear linear) {
     var flow = closureOf(within, linear).flow(openBound(within, linear));

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -32,14 +33,14 @@ public final class Steering {
     due = space.least();
   }
 
-  /** The program must not be projected. */
-  public static Optional<Supplier<Schedule>> avoid(Program program) {
+  /** The program must not be projected. Each attempt that fails tells at which cut it ended. */
+  public static Optional<Supplier<Schedule>> avoid(Program program, Consumer<int[]> deadEnds) {
     Leanings leanings = new Leanings(program);
     BitSet risky = leanings.risky();
     Order order = program.space().order();
-    int[] lanes = new Steering(program, risky).follow(asSwept(order, risky));
+    int[] lanes = new Steering(program, risky).follow(asSwept(order, risky), deadEnds);
     if (lanes == null) {
-      lanes = new Steering(program, risky).follow(asNeeded(order, risky, leanings));
+      lanes = new Steering(program, risky).follow(asNeeded(order, risky, leanings), deadEnds);
     }
     return Optional.ofNullable(lanes).map(found -> () -> Schedules.replay(program, risky, found));
   }
@@ -75,7 +76,7 @@ public final class Steering {
   }
 
   /** The lanes that were stepped, or null if no way was found. */
-  private int[] follow(IntArrayList plan) {
+  private int[] follow(IntArrayList plan, Consumer<int[]> deadEnds) {
     if (!stepper.start()) {
       return null;
     }
@@ -94,7 +95,13 @@ public final class Steering {
         waiting.add(lane);
       }
     }
-    return Arrays.equals(walker.positions(), space.greatest()) ? stepped.toIntArray() : null;
+    int[] cut = walker.positions();
+    if (Arrays.equals(cut, space.greatest())) {
+      return stepped.toIntArray();
+    }
+    Arrays.setAll(cut, process -> cut[process] - space.order().events().first(process));
+    deadEnds.accept(cut);
+    return null;
   }
 
   private boolean retry() {

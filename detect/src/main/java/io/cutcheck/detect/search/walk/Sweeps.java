@@ -3,6 +3,9 @@ package io.cutcheck.detect.search.walk;
 import io.cutcheck.detect.order.Order;
 import io.cutcheck.detect.search.program.Leanings;
 import io.cutcheck.detect.search.program.Program;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 
@@ -28,6 +31,24 @@ public final class Sweeps {
     return sweep(program, true, program.effects()::any, limit)
         .or(() -> sweep(program, true, leanings::mayMakeTrue, limit))
         .or(() -> sweep(program, false, leanings::mayMakeFalse, limit));
+  }
+
+  /** The risky events after which the order's own sweep is true; none if too many are risky. */
+  public static List<Integer> turns(Program program, int most) {
+    BitSet risky = new Leanings(program).risky();
+    Order order = program.space().order();
+    Walker walker = new Walker(program);
+    long limit = risky.cardinality() > most ? 0 : LEAST_WORK + WORK_PER_EVENT * order.openCount();
+    List<Integer> turns = new ArrayList<>();
+    for (int rank = 0; rank < order.openCount() && walker.work() < limit; rank++) {
+      int event = order.eventAt(rank);
+      walker.place(order.events().processOf(event), event + 1);
+      walker.forget();
+      if (risky.get(event) && walker.isTrue()) {
+        turns.add(event);
+      }
+    }
+    return turns;
   }
 
   private static Optional<int[]> sweep(

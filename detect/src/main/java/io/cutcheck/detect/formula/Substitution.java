@@ -1,0 +1,76 @@
+package io.cutcheck.detect.formula;
+
+import io.cutcheck.query.Relation;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Puts constants in the place of some terms, and folds what that settles. Wherever those terms have
+ * those values, the result means the same as the original. Untouched parts keep their identity.
+ */
+public final class Substitution {
+  private static final int WORK_PER_PART = 20;
+
+  private final Formulas formulas;
+  private final Terms terms;
+  private final Function<Term, Term.Constant> valueOf;
+  private final Map<Object, Object> done = new IdentityHashMap<>();
+
+  /** The function gives null for a term that stays, and otherwise a value that it can have. */
+  public Substitution(Formulas formulas, Function<Term, Term.Constant> valueOf) {
+    this.formulas = formulas;
+    this.terms = formulas.terms();
+    this.valueOf = valueOf;
+  }
+
+  public Formula in(Formula formula) {
+    return (Formula) rewritten(formula);
+  }
+
+  private Term in(Term term) {
+    return (Term) rewritten(term);
+  }
+
+  private Object rewritten(Object part) {
+    formulas.allowance().work(WORK_PER_PART);
+    Object result = part instanceof Term term ? valueOf.apply(term) : null;
+    List<?> parts = Parts.of(part);
+    if (result != null || parts.isEmpty()) {
+      return result == null ? part : result;
+    }
+    result = done.get(part);
+    if (result == null) {
+      result = parts.stream().allMatch(each -> rewritten(each) == each) ? part : rebuilt(part);
+      done.put(part, result);
+    }
+    return result;
+  }
+
+  private Object rebuilt(Object part) {
+    return switch (part) {
+      case Formula.Local(Steps holds) -> Formulas.of(in(holds));
+      case Formula.Compare(Relation relation, Term left, Term right) ->
+          formulas.compare(relation, in(left), in(right));
+      case Formula.All(List<Formula> parts) -> formulas.all(parts.stream().map(this::in).toList());
+      case Formula.Any(List<Formula> parts) -> formulas.any(parts.stream().map(this::in).toList());
+      case Term.Sum(long constant, List<Term.Addend> addends) ->
+          terms.sum(
+              constant,
+              addends.stream().map(old -> new Term.Addend(old.factor(), in(old.term()))).toList());
+      case Term.Product(Term left, Term right) -> terms.product(in(left), in(right));
+      case Term.Quotient(Term dividend, long divisor) -> terms.quotient(in(dividend), divisor);
+      case Term.Remainder(Term dividend, long divisor) -> terms.remainder(in(dividend), divisor);
+      case Term.Extreme(boolean greatest, List<Term.Option> options) ->
+          terms.extreme(
+              greatest,
+              options.stream()
+                  .map(old -> new Term.Option(in(old.guard()), in(old.value())))
+                  .toList());
+      case Term.Choice(Formula condition, Term then, Term otherwise) ->
+          terms.choice(in(condition), in(then), in(otherwise));
+      default -> throw new IllegalArgumentException("has no parts: " + part);
+    };
+  }
+}

@@ -1,0 +1,78 @@
+package io.cutcheck.detect.plan;
+
+import io.cutcheck.detect.Decision;
+import io.cutcheck.detect.formula.Evaluation;
+import io.cutcheck.detect.formula.Footprint;
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.Formulas;
+import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.search.Search;
+import io.cutcheck.detect.search.Workers;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * A disjunction over many processes is often unavoidable because of two or three of them. Those
+ * show themselves where a schedule gets stuck, as the ones whose disjuncts block the way on. A
+ * short search of just their disjuncts is exact for them, and if no schedule avoids those, none
+ * avoids the whole.
+ */
+final class Culprits {
+  private static final int MOST_PROCESSES = 8;
+  private static final int MOST_PARTS_OF_A_DISJUNCT = 32;
+  private static final long STEPS_PER_SEARCH = 20_000_000;
+  private static final int PASSES_PER_SEARCH = 40;
+
+  private record Disjunct(Formula formula, List<Integer> processes) {}
+
+  private Culprits() {}
+
+  /** The cuts are true ones, next to a dead end. The answer is a true cut, if it is unavoidable. */
+  static Optional<int[]> witness(Order order, Workbench bench, Formula formula, List<int[]> cuts) {
+    List<Disjunct> disjuncts = new ArrayList<>();
+    for (Formula part : Formulas.disjuncts(formula)) {
+      Footprint.of(part, MOST_PARTS_OF_A_DISJUNCT)
+          .map(read -> read.stream().map(Steps::process).distinct().toList())
+          .ifPresent(processes -> disjuncts.add(new Disjunct(part, processes)));
+    }
+    List<Integer> suspects = byBlame(bench, disjuncts, cuts);
+    for (int count = 2; count <= MOST_PROCESSES && count < 2 * suspects.size(); count *= 2) {
+      List<Integer> few = suspects.subList(0, Math.min(count, suspects.size()));
+      List<Formula> theirs =
+          disjuncts.stream()
+              .filter(disjunct -> few.containsAll(disjunct.processes))
+              .map(Disjunct::formula)
+              .toList();
+      if (theirs.isEmpty() || theirs.size() == Formulas.disjuncts(formula).size()) {
+        continue;
+      }
+      bench.spend(PASSES_PER_SEARCH);
+      Formula stronger = bench.formulas.any(theirs);
+      if (Search.definitely(order, stronger, STEPS_PER_SEARCH, Workers.inline())
+          instanceof Decision.Held held) {
+        return Optional.of(held.witness());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The processes of the true disjuncts, those that occur most often first. */
+  private static List<Integer> byBlame(
+      Workbench bench, List<Disjunct> disjuncts, List<int[]> cuts) {
+    Map<Integer, Integer> blame = new TreeMap<>();
+    for (int[] cut : cuts) {
+      Evaluation evaluation = new Evaluation(bench.trace, cut);
+      disjuncts.stream()
+          .filter(disjunct -> evaluation.isTrue(disjunct.formula))
+          .flatMap(disjunct -> disjunct.processes.stream())
+          .distinct()
+          .forEach(process -> blame.merge(process, 1, Integer::sum));
+    }
+    return blame.keySet().stream().sorted(Comparator.comparing(blame::get).reversed()).toList();
+  }
+}

@@ -1,0 +1,156 @@
+package io.cutcheck.detect.plan;
+
+import io.cutcheck.detect.formula.Footprint;
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.Formulas;
+import io.cutcheck.detect.formula.Linears;
+import io.cutcheck.detect.formula.Parts;
+import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.formula.Substitution;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.Terms;
+import io.cutcheck.query.Relation;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Splits a conjunction by the values of one process that many others are compared with, as in "a
+ * majority is behind the leader" or "all agree". Once those values are fixed, each such comparison
+ * is a local condition, and what is left is often linear (after Stoller and Schneider 1995). The
+ * cases cover every state in which the conjunction can be true, so the split is exact.
+ */
+final class Pivot {
+  private static final int LEAST_COMPARISONS = 3;
+  private static final int MOST_CASES = 1024;
+  private static final int MOST_PARTS_OF_A_COMPARISON = 16;
+
+  private final Workbench bench;
+  private final Formula formula;
+  private final int process;
+
+  /** The conjuncts that are about several processes, but not about this one. */
+  private final List<Formula> aside = new ArrayList<>();
+
+  /** For each state at which a value changes, the number of its case, from 1; or else 0. */
+  private final Steps caseOfState;
+
+  private final IntArrayList examples = new IntArrayList();
+
+  private Pivot(Workbench bench, Formula conjunction, int process) {
+    this.bench = bench;
+    List<Formula> near = new ArrayList<>();
+    for (Formula part : Formulas.conjuncts(conjunction)) {
+      boolean elsewhere =
+          !(part instanceof Formula.Local)
+              && Footprint.of(part, MOST_PARTS_OF_A_COMPARISON)
+                  .filter(read -> read.stream().noneMatch(steps -> steps.process() == process))
+                  .isPresent();
+      (elsewhere ? aside : near).add(part);
+    }
+    this.formula = bench.formulas.all(near);
+    this.process = process;
+    this.caseOfState = sortStates();
+  }
+
+  /** Empty unless some process is compared with several others in these parts of the formula. */
+  static Optional<Pivot> of(Formula conjunction, List<Formula> parts, Workbench bench) {
+    int[] comparisons = new int[bench.trace.events().processCount()];
+    for (Formula part : parts) {
+      if (!countIfPair(part, comparisons) && part instanceof Formula.Compare compare) {
+        for (Term.Addend addend : Terms.addends(compare.left())) {
+          if (!Linears.isLinear(addend)) {
+            Term term = addend.term();
+            countIfPair(new Formula.Compare(Relation.EQUAL, term, Terms.ZERO), comparisons);
+          }
+        }
+      }
+    }
+    int most = Arrays.stream(comparisons).max().orElseThrow();
+    int process = new IntArrayList(comparisons).indexOf(most);
+    return most < LEAST_COMPARISONS
+        ? Optional.empty()
+        : Optional.of(new Pivot(bench, conjunction, process))
+            .filter(pivot -> pivot.examples.size() <= MOST_CASES);
+  }
+
+  private static boolean countIfPair(Formula part, int[] comparisons) {
+    int[] processes =
+        Footprint.of(part, MOST_PARTS_OF_A_COMPARISON).orElse(List.of()).stream()
+            .mapToInt(Steps::process)
+            .distinct()
+            .toArray();
+    if (processes.length == 2) {
+      comparisons[processes[0]]++;
+      comparisons[processes[1]]++;
+    }
+    return processes.length == 2;
+  }
+
+  /** States are of one case if all that the formula reads of the process is the same in them. */
+  private Steps sortStates() {
+    List<Object> all = Parts.within(formula);
+    List<Steps> read = ofProcess(all.stream());
+    List<Steps> demanded =
+        ofProcess(
+            Formulas.conjuncts(formula).stream()
+                .map(part -> part instanceof Formula.Local(Steps holds) ? holds : part));
+    int[] states =
+        read.stream()
+            .flatMapToInt(steps -> IntStream.range(0, steps.size()).map(steps::start))
+            .sorted()
+            .distinct()
+            .toArray();
+    bench.formulas.allowance().work(Workbench.WORK_PER_PART / 10L * all.size());
+    bench.formulas.allowance().work(10L * states.length * read.size());
+    Map<List<Long>, Integer> caseOfValues = new HashMap<>();
+    Steps.Builder cases = new Steps.Builder().start(process, states.length);
+    for (int i = 0; i < states.length && examples.size() <= MOST_CASES; i++) {
+      int state = states[i];
+      boolean allowed = demanded.stream().allMatch(holds -> holds.valueAt(state) != 0);
+      List<Long> values = read.stream().map(steps -> steps.valueAt(state)).toList();
+      if (allowed && !caseOfValues.containsKey(values)) {
+        examples.add(state);
+        caseOfValues.put(values, examples.size());
+      }
+      cases.set(state, allowed ? caseOfValues.get(values) : 0);
+    }
+    return cases.build();
+  }
+
+  private List<Steps> ofProcess(Stream<?> parts) {
+    return parts
+        .filter(part -> part instanceof Steps steps && steps.process() == process)
+        .map(Steps.class::cast)
+        .toList();
+  }
+
+  int cases() {
+    return examples.size();
+  }
+
+  List<Formula> aside() {
+    return aside;
+  }
+
+  /** The normalised formula for one case, numbered from 0, less the parts left {@link #aside}. */
+  Formula inCase(int number) {
+    int state = examples.getInt(number);
+    Formula fixed =
+        new Substitution(
+                bench.formulas,
+                term ->
+                    term instanceof Steps steps && steps.process() == process
+                        ? new Term.Constant(steps.valueAt(state))
+                        : null)
+            .in(formula);
+    Formula applies = bench.formulas.compare(Relation.EQUAL, Terms.of(caseOfState), number + 1L);
+    return bench.formulas.and(applies, bench.normaliser.normalise(fixed));
+  }
+}
