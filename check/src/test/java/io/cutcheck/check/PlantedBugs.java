@@ -33,7 +33,7 @@ public final class PlantedBugs extends ClassLoader {
   private static final Set<Opcode> OF_TRUTH = EnumSet.of(Opcode.IFEQ, Opcode.IFNE);
 
   /** A bug may loop for ever, or fill the heap; no right answer here takes this many branches. */
-  private static final int MAX_BRANCHES = 300_000;
+  private static final int MAX_BRANCHES = 600_000;
 
   private static int planted = NONE;
   private static int branchesLeft;
@@ -64,10 +64,14 @@ public final class PlantedBugs extends ClassLoader {
     return !pass(branch) ? value : value == 0 ? 1 : 0;
   }
 
-  private static boolean pass(int branch) {
+  public static void count() {
     if (--branchesLeft < 0) {
       throw new IllegalStateException("the bug does not end");
     }
+  }
+
+  private static boolean pass(int branch) {
+    count();
     reached.set(branch);
     return branch == planted;
   }
@@ -114,6 +118,10 @@ public final class PlantedBugs extends ClassLoader {
               OF_TRUTH.contains(test) ? "inverted" : "offByOne",
               MethodTypeDesc.ofDescriptor("(II)I"));
       branches.add(className.substring(DETECT.length()));
+    } else if (test == Opcode.GOTO) {
+      // A loop that tests only for equality gets no bug, but one elsewhere can make it endless.
+      out.invokestatic(
+          ClassDesc.of(getClass().getName()), "count", MethodTypeDesc.ofDescriptor("()V"));
     }
     out.with(element);
   }

@@ -84,6 +84,15 @@ final class Translator {
       case Expr.Comparison comparison
           when Extremes.rewritten(comparison).orElse(null) instanceof Expr plain ->
           translateFormula(plain);
+      case Expr.Comparison(
+              Relation relation,
+              Expr.Abs(Expr operand, _),
+              Expr.IntegerLiteral(long bound, _),
+              _)
+          when bound >= 0 && !OuterReads.hasAggregate(operand) -> {
+        Supplier<Term> inner = term(operand);
+        yield () -> Distances.ofMagnitude(formulas, relation, inner.get(), bound);
+      }
       case Expr.Comparison comparison -> {
         Supplier<Term> left = term(comparison.left());
         Supplier<Term> right = term(comparison.right());

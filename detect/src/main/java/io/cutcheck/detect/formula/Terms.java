@@ -84,6 +84,12 @@ public final class Terms {
     return sum(0, List.of(new Addend(1, left), new Addend(-1, right)));
   }
 
+  /** As {@link #minus}, but with nothing built on the way. */
+  public Term subtractedFrom(long constant, Steps steps) {
+    Term negated = locals.apply(Operation.MULTIPLY, steps, new Constant(-1));
+    return locals.apply(Operation.ADD, negated, new Constant(constant));
+  }
+
   public Term times(long factor, Term term) {
     return sum(0, List.of(new Addend(factor, term)));
   }

@@ -12,7 +12,7 @@ final class Future {
   private final Order order;
   private final int[] ranks;
   private final int[] firstOfProcess;
-  private int nextRank;
+  int nextRank;
 
   Future(Order order, int origin) {
     this.order = order;

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -35,10 +36,12 @@ public final class Overlap {
 
   /**
    * The order is that of a whole run. The conditions are of different processes, and not constant.
+   * The consumer is told how many events were explored.
    */
-  public static Result of(Order order, List<Steps> conditions) {
+  public static Result of(Order order, List<Steps> conditions, LongConsumer explored) {
     Overlap overlap = new Overlap(order, conditions);
     overlap.settle();
+    explored.accept(overlap.explored());
     Track last = overlap.exhausted;
     return last == null
         ? new Unavoidable(overlap.gate())
@@ -49,12 +52,18 @@ public final class Overlap {
   public static List<Gate> gates(Order order, List<Steps> conditions, int most) {
     Overlap overlap = new Overlap(order, conditions);
     List<Gate> gates = new ArrayList<>();
-    while (gates.size() < most && overlap.settle()) {
+    while (gates.size() < most
+        && overlap.explored() <= (long) most * order.openCount()
+        && overlap.settle()) {
       gates.add(overlap.gate());
       Track endsFirst = overlap.tracks[0];
       overlap.eliminate(endsFirst, endsFirst);
     }
     return gates;
+  }
+
+  private long explored() {
+    return Arrays.stream(tracks).mapToLong(track -> track.explored).sum();
   }
 
   /** Whether there are candidates left when none can be eliminated. */

@@ -19,6 +19,7 @@ final class Track {
   private Future future;
   int startRank;
   int endRank;
+  long explored;
 
   Track(Steps holds, Order order) {
     this.holds = holds;
@@ -70,7 +71,10 @@ final class Track {
     if (future == null) {
       future = new Future(order, start());
     }
-    return future.includes(other.end());
+    int before = future.nextRank;
+    boolean included = future.includes(other.end());
+    explored += future.nextRank - before;
+    return included;
   }
 
   /** The false stretch that lasts to the end of an exhausted track. */

@@ -6,14 +6,19 @@ import io.cutcheck.detect.formula.Formulas;
 import io.cutcheck.detect.formula.Steps;
 import io.cutcheck.detect.order.Order;
 import io.cutcheck.query.Relation;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Decides a whole disjunction of two-sided cases at once, however many pairs it has. */
 public final class Pairs {
   private static final long CLOCK_BYTES = 128L << 20;
+  private static final long WORDS_PER_MESSAGE = 3;
+  private static final long WORK_PER_MESSAGE = 4;
 
   public sealed interface Result {}
 
@@ -43,9 +48,13 @@ public final class Pairs {
   }
 
   public Result find(List<TwoSided> cases) {
-    if (guardsExcludeEachOther(cases)) {
+    Set<Flight> flights = flightsOf(cases);
+    if (guardsExcludeEachOther(cases, flights)) {
       return Absent.BY_CHAIN;
     }
+    long words = WORDS_PER_MESSAGE * sizeOf(flights);
+    formulas.allowance().keep(words);
+    formulas.allowance().release(words); // it only has to fit while the sweep lasts
     Thresholds thresholds = new Thresholds(order);
     Relations relations = new Relations(order);
     for (TwoSided twoSided : cases) {
@@ -64,9 +73,8 @@ public final class Pairs {
   }
 
   /** If no two guards ever hold at once, it doesn't matter what else the cases ask. */
-  private boolean guardsExcludeEachOther(List<TwoSided> cases) {
+  private boolean guardsExcludeEachOther(List<TwoSided> cases, Set<Flight> flights) {
     Set<Steps> locals = new LinkedHashSet<>();
-    Set<Formula> messages = new LinkedHashSet<>();
     for (TwoSided twoSided : cases) {
       if (twoSided instanceof TwoSided.Related related) {
         if (related.firstGuard() == null || related.secondGuard() == null) {
@@ -75,27 +83,60 @@ public final class Pairs {
         locals.add(related.firstGuard());
         locals.add(related.secondGuard());
       } else if (twoSided instanceof TwoSided.Plain(Formula first, Formula second)) {
-        if (first.equals(second)) {
+        if (Flight.someIn(first) instanceof Flight flight && flight == Flight.someIn(second)) {
           return false; // one message would do for both
         }
         for (Formula guard : List.of(first, second)) {
           if (guard instanceof Formula.Local(Steps holds)) {
             locals.add(holds);
-          } else {
-            messages.add(guard);
           }
         }
       }
     }
-    Intervals intervals = new Intervals(order);
-    List<Formula> guards = new ArrayList<>(messages);
-    locals.forEach(holds -> guards.add(new Formula.Local(holds)));
-    Formula any = formulas.any(guards); // a case never has two guards of one process
-    if (any instanceof Formula.Truth) {
+    Formula any = formulas.any(locals.stream().<Formula>map(Formula.Local::new).toList());
+    if (any instanceof Formula.Truth(boolean value) && value) {
       return false;
     }
-    Formulas.disjuncts(any).forEach(intervals::add);
-    return Chain.cutInTwo(intervals).isEmpty();
+    Intervals intervals = new Intervals(order); // a case never has two guards of one process
+    if (!locals.isEmpty()) {
+      Formulas.disjuncts(any).forEach(intervals::add);
+    }
+    BitSet messages = new BitSet();
+    flights.forEach(flight -> messagesOf(flight).forEach(messages::set));
+    messages.stream().forEach(intervals::addMessage);
+    return Chain.cutInTwo(intervals).isEmpty()
+        && (messages.cardinality() == sizeOf(flights)
+            || cases.stream().noneMatch(this::oneMessageIsBothHalves));
+  }
+
+  private boolean oneMessageIsBothHalves(TwoSided twoSided) {
+    if (twoSided instanceof TwoSided.Plain(Formula first, Formula second)
+        && Flight.someIn(first) instanceof Flight one
+        && Flight.someIn(second) instanceof Flight other) {
+      formulas.allowance().work(WORK_PER_MESSAGE * (one.size() + other.size()));
+      return messagesOf(other).anyMatch(IntOpenHashSet.toSet(messagesOf(one))::contains);
+    }
+    return false;
+  }
+
+  private static IntStream messagesOf(Flight flight) {
+    return IntStream.range(0, flight.size()).map(flight::message);
+  }
+
+  private static long sizeOf(Set<Flight> flights) {
+    return flights.stream().mapToLong(Flight::size).sum();
+  }
+
+  private static Set<Flight> flightsOf(List<TwoSided> cases) {
+    Set<Flight> flights = new HashSet<>();
+    for (TwoSided twoSided : cases) {
+      if (twoSided instanceof TwoSided.Plain(Formula first, Formula second)) {
+        flights.add(Flight.someIn(first));
+        flights.add(Flight.someIn(second));
+      }
+    }
+    flights.remove(null);
+    return flights;
   }
 
   private static Thresholds.Half halfOf(Formula guard, Thresholds thresholds) {

@@ -2,6 +2,7 @@ package io.cutcheck.detect.pair;
 
 import io.cutcheck.detect.formula.Evaluation;
 import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.Parts;
 import io.cutcheck.detect.formula.Steps;
 import io.cutcheck.detect.order.Order;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -13,8 +14,10 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Matches cases with any relation between two processes, by trying it. Intervals of a side with the
@@ -26,6 +29,8 @@ final class Relations implements Matcher {
   private static final long MOST_WORK = 2_000_000_000L;
   private static final int WORK_PER_TRY = 16;
   private static final long MOST_KIND_TRIES = 150_000_000;
+  private static final int MOST_KINDS_SHARED = 128;
+  private static final int MOST_PATTERNS = 1 << 12;
   private static final int NONE = -1;
 
   private record Shape(int process, Steps guard, List<Steps> values, Steps key) {}
@@ -37,6 +42,12 @@ final class Relations implements Matcher {
   private final IntArrayList kinds = new IntArrayList();
   private final IntArrayList exampleOfKind = new IntArrayList();
   private final IntArrayList firstKinds = IntArrayList.of(0);
+  private final List<List<Steps>> valuesOfSide = new ArrayList<>();
+
+  /** For each side, the first side whose kinds have the very same values. */
+  private final IntArrayList stockOfSide = new IntArrayList();
+
+  private final Map<Set<LongArrayList>, Integer> firstWithStock = new HashMap<>();
   private final int[] cut;
   private final Long2ObjectMap<IntArrayList> latestOfSides = new Long2ObjectOpenHashMap<>();
 
@@ -71,6 +82,11 @@ final class Relations implements Matcher {
       keys.add(shape.key == null ? 0 : shape.key.valueAt(state));
     }
     firstKinds.add(exampleOfKind.size());
+    valuesOfSide.add(shape.values);
+    stockOfSide.add(
+        kindOfValues.size() > MOST_KINDS_SHARED
+            ? side
+            : firstWithStock.computeIfAbsent(kindOfValues.keySet(), _ -> side));
     return side;
   }
 
@@ -86,19 +102,49 @@ final class Relations implements Matcher {
   boolean valuesNeverMatch() {
     // A sweep tries each interval against each partner at least once, so this may take as long.
     long triesLeft = Math.clamp(kinds.size() * (long) sides.count(), 10_000, MOST_KIND_TRIES);
+    Set<Object> seen = new HashSet<>();
     for (Long2ObjectMap.Entry<List<Formula>> link : relations.long2ObjectEntrySet()) {
       int side = (int) (link.getLongKey() >>> 32);
       int other = (int) link.getLongKey();
-      for (int kind = firstKinds.getInt(side); kind < firstKinds.getInt(side + 1); kind++) {
-        for (int its = firstKinds.getInt(other); its < firstKinds.getInt(other + 1); its++) {
-          if (--triesLeft < 0
-              || related(link.getValue(), exampleOfKind.getInt(kind), exampleOfKind.getInt(its))) {
-            return false;
-          }
+      List<Object> patterns = link.getValue().stream().map(it -> pattern(it, side, other)).toList();
+      if (seen.size() == MOST_PATTERNS) {
+        seen.clear();
+      }
+      if (seen.add(List.of(stockOfSide.getInt(side), stockOfSide.getInt(other), patterns))) {
+        triesLeft -= (long) kindsOf(side) * kindsOf(other);
+        if (triesLeft < 0 || someKindsMatch(link.getValue(), side, other)) {
+          return false;
         }
       }
     }
     return true;
+  }
+
+  private int kindsOf(int side) {
+    return firstKinds.getInt(side + 1) - firstKinds.getInt(side);
+  }
+
+  private boolean someKindsMatch(List<Formula> linked, int side, int other) {
+    for (int kind = firstKinds.getInt(side); kind < firstKinds.getInt(side + 1); kind++) {
+      for (int its = firstKinds.getInt(other); its < firstKinds.getInt(other + 1); its++) {
+        if (related(linked, exampleOfKind.getInt(kind), exampleOfKind.getInt(its))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Equal for relations that do the same with their two sides' values, whichever the processes. */
+  private Object pattern(Object part, int side, int other) {
+    if (part instanceof Steps steps) {
+      return steps.process() == sides.process(side)
+          ? valuesOfSide.get(side).indexOf(steps)
+          : ~valuesOfSide.get(other).indexOf(steps);
+    }
+    List<Object> pattern = new ArrayList<>(List.of(part.getClass(), Parts.numbersOf(part)));
+    Parts.of(part).forEach(inner -> pattern.add(pattern(inner, side, other)));
+    return pattern;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.cutcheck.detect.plan;
 
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
 import io.cutcheck.detect.formula.Steps;
 import io.cutcheck.detect.interval.Overlap;
 import io.cutcheck.detect.order.Edges;
@@ -22,7 +21,6 @@ import java.util.stream.Stream;
  */
 final class Bottlenecks {
   private static final int MOST_OVERLAPS = 64;
-  private static final int MOST_SUMS = 4;
   private static final int TICKS_PER_SUM = 16;
   private static final int MOST_PROCESSES_AT_A_DEAD_END = 1024;
 
@@ -41,23 +39,13 @@ final class Bottlenecks {
     return locals.isEmpty() ? List.of() : Overlap.gates(order, locals, MOST_OVERLAPS);
   }
 
-  /** The states of the hub in which the formula's sums can fall least far. */
-  List<Gate> atHighFloors(Formula formula) {
-    List<Gate> gates = new ArrayList<>();
-    Formulas.disjuncts(formula).stream()
-        .flatMap(disjunct -> Formulas.conjuncts(disjunct).stream())
-        .filter(part -> part instanceof Formula.Compare && !Normaliser.isPlain(part))
-        .limit(MOST_SUMS)
-        .flatMap(part -> bench.linears.of(bench.formulas.not(part)).stream())
-        .filter(Sums::accepts)
-        .forEach(
-            opposite -> {
-              bench.spend(2);
-              for (int tick : bench.sums.lowestTicks(order, opposite, TICKS_PER_SUM)) {
-                gates.add(new Gate(hubEvent(tick), hubEvent(tick + 1)));
-              }
-            });
-    return gates;
+  /** The states of the hub in which the sum of this inequality can fall least far. */
+  List<Gate> atHighFloors(Formula inequality) {
+    bench.spend(2);
+    return bench.linears.of(bench.formulas.not(inequality)).filter(Sums::accepts).stream()
+        .flatMap(opposite -> bench.sums.lowestTicks(order, opposite, TICKS_PER_SUM).stream())
+        .map(tick -> new Gate(hubEvent(tick), hubEvent(tick + 1)))
+        .toList();
   }
 
   private List<Integer> hubEvent(int number) {

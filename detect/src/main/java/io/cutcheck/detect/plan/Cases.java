@@ -45,6 +45,20 @@ final class Cases {
     }
   }
 
+  /** Two intervals that each of the other cases needs at once; null if one has no such two. */
+  List<TwoSided> guardsOfOthers() {
+    List<TwoSided> guards = new ArrayList<>();
+    for (Formula conjunction : others) {
+      List<Formula> two =
+          Formulas.conjuncts(conjunction).stream().filter(Intervals::canHold).limit(2).toList();
+      if (two.size() < 2) {
+        return null;
+      }
+      guards.add(new TwoSided.Plain(two.getFirst(), two.getLast()));
+    }
+    return guards;
+  }
+
   /** The conjunctions that come from choosing one disjunct of the part at this place. */
   static List<Formula> split(List<Formula> parts, int place, Formulas formulas) {
     List<Formula> chosen = new ArrayList<>(parts);

@@ -19,7 +19,6 @@ import io.cutcheck.trace.Messages;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -29,10 +28,8 @@ import java.util.stream.IntStream;
  */
 final class Definitely {
   private static final int MOST_DISJUNCTS_TRIED = 20_000;
-  private static final int MOST_TURNS = 1 << 15;
   private static final int DISJUNCTS_TRIED_EARLY = 512;
   private static final int PASSES_PER_TRIALS = 400;
-  private static final int MOST_CUTS_IMITATED = 32;
   private static final int MOST_GOALS = 3;
 
   private final Order order;
@@ -97,7 +94,7 @@ final class Definitely {
     Messages messages = bench.trace.messages();
     int receive = messages.receiveEvent(message);
     List<Integer> before = receive == Messages.LOST ? List.of() : List.of(receive);
-    return through(Method.LOCAL, new Gate(List.of(messages.sendEvent(message)), before));
+    return through(order, Method.LOCAL, new Gate(List.of(messages.sendEvent(message)), before));
   }
 
   /**
@@ -157,56 +154,17 @@ final class Definitely {
     List<Formula> disjuncts = Formulas.disjuncts(formula);
     int early = Math.min(disjuncts.size(), DISJUNCTS_TRIED_EARLY);
     Function<Formula, Optional<Decision>> atBest = part -> implied(sufficient.atBest(part));
+    Function<int[], Optional<Decision>> asAt = cut -> implied(sufficient.asAt(cut, formula));
     bench.spend(PASSES_PER_TRIALS);
     return trials
         .avoid()
         .map(Decision.class::cast)
         .or(() -> firstPresent(disjuncts.subList(0, early), atBest))
-        .or(() -> witness.flatMap(cut -> implied(sufficient.asAt(cut, formula))))
-        .or(() -> trials.witness().flatMap(met -> implied(sufficient.asAt(met.witness(), formula))))
-        .or(() -> byBottleneck(trials))
+        .or(() -> witness.flatMap(asAt))
+        .or(() -> trials.witness().map(Decision.Held::witness).flatMap(asAt))
         .or(() -> byFirstTime(trials))
+        .or(() -> new DeadEnds(order, bench, formula, trials).decide(asAt))
         .or(() -> firstPresent(disjuncts.subList(early, disjuncts.size()), atBest));
-  }
-
-  private Optional<Decision> byBottleneck(Trials trials) {
-    Bottlenecks guesses = new Bottlenecks(order, bench);
-    Predicate<int[]> isTrue = trials.evaluator();
-    Gates gates = new Gates(order, bench, formula, isTrue, trials.deadEnds());
-    Optional<Gate> gate =
-        gates
-            .firstTrue(guesses.atOverlaps(localsOf(Formulas.conjuncts(formula))))
-            .or(() -> gates.firstTrue(guesses.atHighFloors(formula)));
-    for (int[] deadEnd : trials.deadEnds()) {
-      gate = gate.or(() -> gates.firstTrue(guesses.atDeadEnd(deadEnd)));
-    }
-    return gate.map(found -> through(Method.GATE, found))
-        .or(() -> byWhatBlocks(trials.deadEnds(), guesses, isTrue))
-        .or(
-            () ->
-                gates
-                    .firstTrue(guesses.after(trials.rareTurns(MOST_TURNS)))
-                    .map(found -> through(Method.GATE, found)));
-  }
-
-  /** The true cuts just beyond a dead end show which states, or which processes, are in the way. */
-  private Optional<Decision> byWhatBlocks(
-      List<int[]> deadEnds, Bottlenecks guesses, Predicate<int[]> isTrue) {
-    Sufficient sufficient = new Sufficient(bench);
-    for (int[] deadEnd : deadEnds) {
-      List<int[]> cuts =
-          guesses.beyond(deadEnd).stream().filter(isTrue).limit(MOST_CUTS_IMITATED).toList();
-      Optional<Decision> decision =
-          firstPresent(cuts, cut -> implied(sufficient.asAt(cut, formula)))
-              .or(
-                  () ->
-                      Culprits.witness(order, bench, formula, cuts)
-                          .map(cut -> new Decision.Held(Method.FEW.toString(), cut)));
-      if (decision.isPresent()) {
-        return decision;
-      }
-    }
-    return Optional.empty();
   }
 
   private Optional<Decision> byFirstTime(Trials trials) {
@@ -241,13 +199,13 @@ final class Definitely {
   private Decision overlap(List<Steps> locals) {
     bench.spend(1);
     Method method = locals.size() == 1 ? Method.LOCAL : Method.INTERVAL;
-    return switch (Overlap.of(order, locals)) {
-      case Overlap.Unavoidable(Gate gate) -> through(method, gate);
+    return switch (Overlap.of(order, locals, bench::spendOnEvents)) {
+      case Overlap.Unavoidable(Gate gate) -> through(order, method, gate);
       case Overlap.Avoided avoided -> new Decision.Avoidable(method.toString(), avoided.schedule());
     };
   }
 
-  private Decision through(Method method, Gate gate) {
+  static Decision through(Order order, Method method, Gate gate) {
     int[] cut = order.leastCutWith(gate.after().stream().mapToInt(Integer::intValue).toArray());
     return new Decision.Held(method.toString(), cut, () -> Proof.byGate(gate));
   }
@@ -260,8 +218,8 @@ final class Definitely {
     return schedule.build();
   }
 
-  private <T> Optional<Decision> firstPresent(
-      List<T> parts, Function<T, Optional<Decision>> attempt) {
+  private Optional<Decision> firstPresent(
+      List<Formula> parts, Function<Formula, Optional<Decision>> attempt) {
     for (int i = 0; i < Math.min(parts.size(), MOST_DISJUNCTS_TRIED) && !bench.isSpent(); i++) {
       Optional<Decision> decision = attempt.apply(parts.get(i));
       if (decision.isPresent()) {
@@ -271,7 +229,7 @@ final class Definitely {
     return Optional.empty();
   }
 
-  private static List<Steps> localsOf(List<Formula> parts) {
+  static List<Steps> localsOf(List<Formula> parts) {
     return parts.stream()
         .filter(Formula.Local.class::isInstance)
         .map(part -> ((Formula.Local) part).holds())

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * intersection with its greatest, is a cut of the box, and false cuts nearby often stay false.
  */
 final class Gates {
-  private static final int MOST_BOXES_DECIDED = 12;
+  private static final int MOST_PASSES = 200;
   private static final int MOST_DISJUNCTS_ALONE = 2;
   private static final int MOST_DISJUNCTS_TOGETHER = 1024;
 
@@ -35,7 +35,6 @@ final class Gates {
   private final Formula formula;
   private final Predicate<int[]> isTrue;
   private final List<int[]> falseCuts;
-  private int boxesLeft;
 
   /** The formula is normalised, and the predicate is a quicker way to evaluate it. */
   Gates(
@@ -53,8 +52,8 @@ final class Gates {
 
   /** The first of the guesses that is shown to be true throughout. */
   Optional<Gate> firstTrue(List<Gate> guesses) {
-    boxesLeft = MOST_BOXES_DECIDED;
-    for (int i = 0; i < guesses.size() && boxesLeft > 0 && !bench.isSpent(); i++) {
+    int limit = bench.spent() + MOST_PASSES;
+    for (int i = 0; i < guesses.size() && bench.spent() < limit && !bench.isSpent(); i++) {
       Gate gate = guesses.get(i);
       int[] greatest = corner(false, gate.before());
       if (!isTrue.test(greatest)) {
@@ -96,7 +95,6 @@ final class Gates {
   }
 
   private boolean isTrueThroughout(Gate gate, List<int[]> samples) {
-    boxesLeft--;
     bench.spend(Workbench.PASSES_PER_SLICE);
     Events events = order.events();
     Implications bounds = new Implications(events);

@@ -22,6 +22,7 @@ enum Method {
   GATE("finds a stretch that every schedule passes, and in which it can't be false"),
   FEW("follows every schedule of the few processes that block the way"),
   FIRST("shows that it is true as soon as an unavoidable part of it is"),
+  VALLEY("leads a schedule through cuts at which a flow finds the sum lowest"),
   SCHEDULE("tries a few schedules");
 
   final String what;

@@ -94,6 +94,12 @@ final class Possibly {
     } else {
       cases.others.addAll(0, cases.twoSidedFormulas);
     }
+    if (cases.others.size() > MOST_PARTS_TRIED_ALONE
+        && cases.guardsOfOthers() instanceof List<TwoSided> guards
+        && pairs(guards, () -> formula) instanceof Refuted refuted) {
+      attempts.add(() -> refuted);
+      cases.others.clear();
+    }
     Set<Formula> sums = new HashSet<>(); // an aggregate may give the same sum for many members
     for (Formula conjunction : cases.others) {
       if (!isPlainSum(conjunction) || sums.add(conjunction)) {

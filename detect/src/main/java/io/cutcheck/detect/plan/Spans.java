@@ -64,7 +64,8 @@ final class Spans {
     return part instanceof Term && !(part instanceof Term.Sum);
   }
 
-  private static boolean isWideSum(Object part) {
+  /** Whether this is a linear sum of more than two processes' values, or of messages. */
+  static boolean isWideSum(Object part) {
     return part instanceof Flight
         || part instanceof Term.Sum sum
             && sum.addends().stream().allMatch(Linears::isLinear)

@@ -46,7 +46,7 @@ final class Workbench {
   }
 
   /** For work on only a part of the run. */
-  void spendOnEvents(int count) {
+  void spendOnEvents(long count) {
     events += count;
     int pass = trace.events().count() + 1;
     spend((int) (events / pass));

@@ -7,11 +7,14 @@ import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.walk.Steering;
 import io.cutcheck.detect.search.walk.Sweeps;
 import io.cutcheck.detect.search.walk.Walker;
+import io.cutcheck.query.Schedule;
 import io.cutcheck.trace.Events;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Tries a few schedules, in time linear in the run. Finding nothing proves nothing. */
 public final class Trials {
@@ -40,6 +43,11 @@ public final class Trials {
         .map(schedule -> new Decision.Avoidable(METHOD, schedule));
   }
 
+  /** A schedule that avoids the formula, by steering that keeps close to this order of events. */
+  public Optional<Supplier<Schedule>> avoidAlong(int[] events) {
+    return Steering.along(program, events);
+  }
+
   /** The cuts beyond which {@link #avoid} found no way. */
   public List<int[]> deadEnds() {
     return deadEnds;
@@ -50,12 +58,14 @@ public final class Trials {
     return Sweeps.turns(program, most);
   }
 
-  /** Evaluates the formula at one cut after another, at the cost of the events between them. */
-  public Predicate<int[]> evaluator() {
+  /** Evaluates the formula at one cut after another, and tells what each cost. */
+  public Predicate<int[]> evaluator(LongConsumer cost) {
     Walker walker = new Walker(program);
     Events events = program.space().order().events();
     return cut -> {
+      long before = walker.work();
       walker.jumpTo(process -> events.first(process) + cut[process]);
+      cost.accept(walker.work() - before);
       return walker.isTrue();
     };
   }

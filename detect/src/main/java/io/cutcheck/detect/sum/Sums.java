@@ -1,6 +1,7 @@
 package io.cutcheck.detect.sum;
 
 import io.cutcheck.detect.closure.Closure;
+import io.cutcheck.detect.closure.Valleys;
 import io.cutcheck.detect.formula.Linear;
 import io.cutcheck.detect.formula.Steps;
 import io.cutcheck.detect.order.Edges;
@@ -52,6 +53,11 @@ public final class Sums {
 
   public List<Integer> lowestTicks(Order within, Linear linear, int count) {
     return closureOf(within, linear).lowestTicks(count);
+  }
+
+  /** The events of a whole run, in an order in which the sum never reaches its bound. */
+  public static Optional<int[]> scheduleBelow(Order whole, Linear linear) {
+    return Valleys.below(whole, linear.weights(whole.events()), openBound(whole, linear));
   }
 
   /** The flow between processes that shows that {@link #cutReaching} is empty. */

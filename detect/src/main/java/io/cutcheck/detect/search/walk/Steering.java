@@ -45,6 +45,14 @@ public final class Steering {
     return Optional.ofNullable(lanes).map(found -> () -> Schedules.replay(program, risky, found));
   }
 
+  /** As {@link #avoid}, with a topological order of all events for its plan. */
+  public static Optional<Supplier<Schedule>> along(Program program, int[] events) {
+    BitSet risky = new Leanings(program).risky();
+    IntArrayList plan = IntArrayList.toList(Arrays.stream(events).filter(risky::get));
+    return Optional.ofNullable(new Steering(program, risky).follow(plan, _ -> {}))
+        .map(found -> () -> Schedules.replay(program, risky, found));
+  }
+
   private static IntArrayList asSwept(Order order, BitSet risky) {
     IntArrayList plan = new IntArrayList();
     for (int rank = 0; rank < order.openCount(); rank++) {

@@ -1,0 +1,73 @@
+package io.cutcheck.detect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.query.Queries;
+import io.cutcheck.query.Query;
+import io.cutcheck.testkit.BruteForce;
+import io.cutcheck.testkit.RandomRun;
+import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.trace.Trace;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Moves a threshold across the point where the answer changes, against brute force. A random one
+ * seldom lands there, and only there are the costlier methods needed.
+ */
+class ThresholdsTest {
+  private static final long FIRST_SEED = Long.getLong("seed", 0);
+  private static final long RUNS = Long.getLong("runs", 120);
+  private static final int THRESHOLDS = 12;
+  private static final int OFTEN = 3;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          valley avoidable; gate held | definitely sum(p.x for p in procs) - sum(m.credits for m in inflight) > #
+          gate held | definitely count(not lost(m) for m in inflight) > # and any(p.a for p in procs)
+          first held | definitely sum(p.up for p in procs) >= # and sum(p.up + p.x for p in procs) < # + 6
+          few held | definitely any(p.x > q.x + # for p, q in pairs(procs))
+          pair held; pair never_held | possibly any(p.up * q.term == # or p.x % 3 * q.up == # + 5 for p, q in pairs(procs))
+          pair held; pair never_held | possibly any(abs(p.x - q.up) == # for p, q in pairs(procs))
+          pivot+linear held; pivot+bounds+linear never_held | possibly all(abs(p.x - q.x) < # for p, q in pairs(procs)) and proc("n0").up > 1
+          chain never_held | possibly any(p.lease and q.lease and count(r.up > p.up + # for r in procs) > 1 for p, q in pairs(procs))
+          chain never_held; pair held | possibly any(m.credits > # and any(n.credits != m.credits and n.credits > # for n in inflight) for m in inflight)
+          local held | possibly any(m.credits > # and any(n.credits >= m.credits for n in inflight) for m in inflight) or proc("n0").x == #
+          sum held | possibly any(sum(q.x for q in procs if q.role == p.role) > # for p in procs)
+          span+bounds never_held | possibly count(p.lease for p in procs) * sum(m.credits for m in inflight) > 2 * #
+          """)
+  void everyThresholdIsDecidedRightly(String answers, String template) {
+    Map<String, Integer> counts = new ConcurrentSkipListMap<>();
+    LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
+        .parallel()
+        .forEach(
+            seed -> {
+              RandomRun run = seed % 4 == 0 ? RandomRuns.of(seed, 5, 22) : RandomRuns.small(seed);
+              Trace trace = run.trace();
+              BruteForce truth = new BruteForce(trace);
+              Detector detector = new Detector(trace);
+              for (int threshold = 0; threshold < THRESHOLDS; threshold++) {
+                Query query = Queries.parse(template.replace("#", Integer.toString(threshold)));
+                try {
+                  counts.merge(DetectorTest.compare(detector, truth, query), 1, Integer::sum);
+                } catch (RuntimeException | AssertionError failure) {
+                  throw new AssertionError(run + ": " + query.text() + ": " + failure, failure);
+                }
+              }
+            });
+    if (Boolean.getBoolean("counts")) {
+      System.out.println(template + " " + counts);
+    }
+    for (String answer : answers.split("; ")) {
+      assertThat(counts.getOrDefault(answer, 0))
+          .as("%s in %s", answer, counts)
+          .isGreaterThan(OFTEN);
+    }
+  }
+}
