@@ -10,14 +10,17 @@ from pathlib import Path
 import attacks
 import clients
 import corpus
+import expiry
 import faults
 import figures
 import lab
+import more_faults
 import record
 from api import Api, Door
 from history import History
 
 CUTCHECK = Path(__file__).resolve().parent.parent / "cutcheck"
+DECKS = {"first": faults.KINDS, "second": more_faults.KINDS, "both": faults.KINDS + more_faults.KINDS}
 
 
 def _history(folder):
@@ -34,21 +37,28 @@ def run(options):
     folder = options.dir or Path(tempfile.mkdtemp(prefix="audit-"))
     print("The record and the nodes' logs go to", folder, "\nTo repeat:", "python3", *sys.argv, flush=True)
     folder.mkdir(parents=True, exist_ok=not options.dir)
-    corpus.prepare(options.cutcheck, folder / "corpus", options.seed, options.short)
+    flags = ["--certify"] * options.certify
+    corpus.prepare(options.cutcheck, folder / "corpus", options.seed, options.short, flags)
     log = record.Record(folder / "record.jsonl")
-    kinds = options.kinds or (faults.SHORT if options.short else faults.KINDS)
-    with lab.Lab(options.cutcheck, folder, log, options.nodes or (3 if options.short else 5)) as hosts:
+    kinds = options.kinds or (faults.SHORT if options.short else DECKS[options.deck])
+    nodes = options.nodes or (3 if options.short else 5)
+    with lab.Lab(options.cutcheck, folder, log, nodes, options.keepers, options.zones, flags) as hosts:
         api = _api(folder, hosts.door, log)
-        load = clients.Clients(api, hosts.urls, options.seed, options.pace)
-        injector = faults.Faults(hosts, load, options.seed)
+        load = clients.Clients(api, hosts.urls, options.seed, options.cutcheck, options.pace)
+        injector = more_faults.MoreFaults(hosts, load, options.seed)
         with contextlib.suppress(lab.Stuck):
             hosts.await_ready()
             with load:
                 time.sleep(5)
+                if options.zones:
+                    injector.survey_zones()
                 injector.run(kinds, len(kinds) if options.faults is None else options.faults, overlay=not options.short)
                 attacks.attack(hosts, api, options.short)
             injector.restore("after the last fault")
         clients.close(api, hosts.urls, _history(folder), options.patience)
+        if options.expiry:
+            with contextlib.suppress(lab.Stuck):
+                expiry.Expiry(hosts, api, options.seed).run(_history(folder))
     kept = figures.report([_history(folder)], timed=not options.short)
     if kept:
         for machine in hosts.machines:
@@ -67,7 +77,7 @@ def prepare(options):
 def load(options):
     """Runs the clients against any cluster, while something else injects the faults."""
     api = _api(options.dir, Door(options.credentials), record.Record(options.dir / f"load-{options.seed}.jsonl"))
-    with clients.Clients(api, options.server, options.seed, options.pace):
+    with clients.Clients(api, options.server, options.seed, options.cutcheck, options.pace):
         time.sleep(options.seconds)
     return True
 
@@ -79,6 +89,20 @@ def close(options):
     return True
 
 
+def census(options):
+    """Counts the copies of each run that had been acknowledged when the first of these listings of a disk was begun."""
+    listings = [path.read_text().splitlines() for path in options.listings]
+    at, disks = min(float(lines[0]) for lines in listings), [{line.split()[0] for line in lines[1:]} for lines in listings]
+    history = _history(options.dir)
+    uploads = [upload for run, upload in history.stored.items() if upload["end"] < at and run not in history.doomed]
+    tars = corpus.Corpus(options.dir / "corpus").fingerprints(uploads)
+    short = [run for run in tars if sum(not disk.isdisjoint(tars[run]) for disk in disks) < options.copies]
+    facts = dict(when="in listings of the disks", wanted=options.copies, runs=len(tars), short=short[:50])
+    record.Record(options.dir / "census.jsonl").write(op="census", start=at, end=at, **facts)
+    print(len(short), "of", len(tars), "runs have too few copies")
+    return not short
+
+
 def check(options):
     """Holds the records of one or more audits against the promises."""
     return figures.report([_history(folder) for folder in options.dirs], timed=True)
@@ -86,13 +110,20 @@ def check(options):
 
 OPTIONS = {
     "dirs": dict(type=Path, nargs="+", metavar="DIR"),
+    "listings": dict(type=Path, nargs="+", metavar="LISTING", help="a line with the Unix time, then what sha256sum prints"),
+    "--copies": dict(type=int, default=3),
     "--dir": dict(type=lambda name: Path(name).resolve(), help="the audit's folder"),
     "--seed": dict(type=int, default=1),
     "--cutcheck": dict(type=lambda name: Path(name).resolve(), default=CUTCHECK, help="the launcher"),
     "--short": dict(action="store_true", help="three nodes and five faults; times are reported but not judged"),
     "--faults": dict(type=int, help="how many (default: as many as there are kinds)"),
-    "--kinds": dict(nargs="+", choices=faults.KINDS, metavar="KIND", help="only these: " + " ".join(sorted(set(faults.KINDS)))),
+    "--kinds": dict(nargs="+", choices=DECKS["both"], metavar="KIND", help="only these: " + " ".join(sorted(set(DECKS["both"])))),
+    "--deck": dict(choices=DECKS, default="first", help="the kinds of faults.py (default), of more_faults.py, or of both"),
     "--nodes": dict(type=int, help="default: 5"),
+    "--keepers": dict(type=int, choices=(3, 5), default=3),
+    "--zones": dict(type=int, default=0, help="three or more"),
+    "--certify": dict(action="store_true", help="the nodes certify every verdict"),
+    "--expiry": dict(action="store_true", help="at the end, shorten the retention and see every run out"),
     "--pace": dict(type=float, default=1, help="stretches the clients' pauses"),
     "--patience": dict(type=float, default=180, help="seconds for all jobs to finish after the last fault"),
     "--server": dict(type=lambda urls: urls.split(","), required=True, metavar="URL,URL"),
@@ -101,10 +132,11 @@ OPTIONS = {
 }
 
 COMMANDS = {
-    run: "--seed --short --faults --kinds --nodes --pace --patience --dir --cutcheck",
+    run: "--seed --short --faults --kinds --deck --nodes --keepers --zones --certify --expiry --pace --patience --dir --cutcheck",
     prepare: "--dir --seed --cutcheck",
-    load: "--dir --server --credentials --seed --seconds --pace",
+    load: "--dir --server --credentials --seed --seconds --pace --cutcheck",
     close: "--dir --server --credentials --patience",
+    census: "--dir --copies listings",
     check: "dirs",
 }
 

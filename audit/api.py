@@ -2,10 +2,13 @@
 import http.client
 import json
 import ssl
+import subprocess
+import tempfile
 import time
 import urllib.parse
+from pathlib import Path
 
-from corpus import digest_of_logs
+from corpus import digest_of_logs, digest_of_verdicts
 from record import now, without_stats
 
 TIMEOUT_SECONDS = 20
@@ -15,7 +18,7 @@ class Door:
     """How to get in: the cluster's certificate and a token, where it has them."""
 
     def __init__(self, credentials=None, role="write"):
-        self.headers, self.tls = {}, None
+        self.credentials, self.headers, self.tls = credentials, {}, None
         if credentials:
             self.headers = {"Authorization": "Bearer " + (credentials / f"{role}.token").read_text().strip()}
             self.tls = ssl.create_default_context(cafile=credentials / "ca.pem")
@@ -68,6 +71,9 @@ class Api:
         try:
             if op == "logs" and status == 200:
                 entry["logs"] = digest_of_logs(content)
+            elif op == "proofs" and status == 200:
+                report = json.loads(content)
+                entry.update(proofs=digest_of_verdicts(report), running=any(v["status"] == "running" for v in report["verdicts"]))
             elif status and content:
                 entry["reply"] = without_stats(json.loads(content))
             elif content:
@@ -79,7 +85,7 @@ class Api:
     def put_suite(self, url, suite, text):
         return self._call("put_suite", url, "PUT", f"/v1/suites/{suite}", text.encode(), suite=suite, text=text)
 
-    def upload(self, url, run, sample, suite=None, batch=None, way=0, crawl_seconds=0, vanish_after=None):
+    def upload(self, url, run, sample, suite=None, batch=None, way=0, crawl_seconds=0, vanish_after=None, op="upload"):
         """`vanish_after` is the share of the tar that is sent before the connection is dropped."""
         body = tar = self.corpus.tar(sample, run, way)
         if vanish_after is not None:
@@ -88,7 +94,7 @@ class Api:
             body = _crawl(tar, crawl_seconds)
         parameters = urllib.parse.urlencode({key: value for key, value in (("suite", suite), ("batch", batch)) if value})
         facts = dict(run=run, sample=sample, suite=suite, batch=batch, whole=vanish_after is None)
-        return self._call("upload", url, "PUT", f"/v1/runs/{run}?{parameters}", body, {"Content-Length": len(tar)}, **facts)
+        return self._call(op, url, "PUT", f"/v1/runs/{run}?{parameters}", body, {"Content-Length": len(tar)}, **facts)
 
     def check(self, url, run, suite):
         return self._call("check", url, "PUT", f"/v1/runs/{run}/checks/{suite}", run=run, suite=suite)
@@ -96,8 +102,11 @@ class Api:
     def report(self, url, run, suite, wait=0, closing=False):
         return self._call("report", url, "GET", f"/v1/runs/{run}/checks/{suite}?wait={wait}", run=run, suite=suite, closing=closing)
 
+    def proofs(self, url, run, suite):
+        return self._call("proofs", url, "GET", f"/v1/runs/{run}/checks/{suite}?wait=2&proofs=true", run=run, suite=suite)
+
     def ask(self, url, run, query, expect, wait=0):
-        body = json.dumps({"query": query, "expect": expect}).encode()
+        body = json.dumps({"query": query, **({"expect": expect} if expect else {})}).encode()
         return self._call("ask", url, "POST", f"/v1/runs/{run}/queries?wait={wait}", body, run=run, query=query)
 
     def ask_again(self, url, run, query, location, wait=0, closing=False):
@@ -106,8 +115,11 @@ class Api:
     def logs(self, url, run, closing=False):
         return self._call("logs", url, "GET", f"/v1/runs/{run}/logs", run=run, closing=closing)
 
-    def delete(self, url, run):
-        return self._call("delete", url, "DELETE", f"/v1/runs/{run}", run=run)
+    def describe(self, url, run, op="describe"):
+        return self._call(op, url, "GET", f"/v1/runs/{run}", run=run)
+
+    def delete(self, url, run, op="delete"):
+        return self._call(op, url, "DELETE", f"/v1/runs/{run}", run=run)
 
     def check_batch(self, url, batch, suite):
         return self._call("check_batch", url, "PUT", f"/v1/batches/{batch}/checks/{suite}", batch=batch, suite=suite)
@@ -117,3 +129,20 @@ class Api:
 
     def cluster(self, url):
         return self._call("cluster", url, "GET", "/v1/cluster")
+
+    def submit(self, cutcheck, urls, run, sample, suite):
+        """The command line's client, which repeats its calls by itself. `status` is its exit code."""
+        start, secrets = now(), self.door.credentials
+        with tempfile.TemporaryDirectory() as scratch:
+            tar, toml = Path(scratch, run), Path(scratch, suite + ".toml")
+            tar.write_bytes(self.corpus.tar(sample, run))
+            toml.write_text(self.corpus.suites[suite])
+            command = ["timeout", "600", cutcheck, "submit", tar, "--suite", toml, "--server", ",".join(urls), "--wait", "--json"]
+            command += ["--cacert", secrets / "ca.pem", "--token-file", secrets / "write.token"] if secrets else []
+            done = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
+        entry = dict(op="submit", run=run, sample=sample, suite=suite, status=done.returncode, said=done.stderr[-300:])
+        try:
+            entry["reply"] = without_stats(json.loads(done.stdout))
+        except ValueError:
+            entry["printed"] = done.stdout[:200]
+        return self.record.write(**entry, start=start, end=now())

@@ -4,6 +4,8 @@ from history import FOREVER
 
 PROMISES = []
 
+GAVE_UP, SUBMITS_PATIENCE_SECONDS = 4, 60
+
 ANSWERS = {
     "put_suite": {200, 201, 409},
     "upload": {200, 201, 409, 422},
@@ -11,7 +13,10 @@ ANSWERS = {
     "check_batch": {202},
     "delete": {204},
     "cluster": {200},
-    **dict.fromkeys(["report", "ask", "ask_again", "logs", "summary"], {200, 404}),
+    **dict.fromkeys(["report", "ask", "ask_again", "logs", "summary", "proofs", "describe", "mortal_read"], {200, 404}),
+    "former_upload": {201},
+    "former_delete": {204},
+    "mortal_upload": {200, 201},
 }
 
 
@@ -27,7 +32,7 @@ def broken(history):
 
 @promise
 def no_trace_is_lost(history):
-    for call in history.calls("logs", "check", "ask"):
+    for call in history.calls("logs", "check", "ask", "describe"):
         if call["status"] == 404 and history.must_exist(call["run"], call):
             yield "404 after an acknowledgement", call
     downloaded = {call["run"] for call in history.calls("logs") if call["closing"] and call["status"] == 200}
@@ -178,9 +183,61 @@ def summaries_are_whole(history):
 
 @promise
 def deleted_runs_stay_deleted(history):
-    for call in history.calls("logs"):
+    for call in history.calls("logs", "report"):
         if call["status"] == 200 and history.deleted.get(call["run"], FOREVER) < call["start"]:
             yield "a deleted run is back", call
+    for deletion in history.calls("former_delete"):
+        for upload in history.attempts.get(deletion["run"], [])[:1]:
+            if upload["status"] in (200, 409):
+                yield "a deleted run still had its name", upload
+
+
+@promise
+def runs_are_kept_for_their_retention(history):
+    for retention in history.calls("retention"):
+        due = {}
+        for call in history.calls("mortal_upload", "mortal_read"):
+            gone = call["status"] == (404 if call["op"] == "mortal_read" else 201)
+            if gone and any(upload["end"] < call["start"] and call["end"] < until for upload, until in due.get(call["run"], ())):
+                yield f"gone within {retention['seconds']} s of an acknowledgement", call
+            if call["op"] == "mortal_upload" and call["status"] in ACKNOWLEDGED:
+                due.setdefault(call["run"], []).append((call, call["start"] + retention["seconds"]))
+
+
+@promise
+def runs_expire_and_leave_the_disks(history):
+    for sweep in history.calls("sweep"):
+        if sweep["listed"] != 0 or sweep["on_disk"]:
+            yield "expired, deleted or abandoned runs are still there", sweep
+
+
+@promise
+def proofs_are_the_verified_ones(history):
+    for call in history.calls("proofs"):
+        if call["status"] == 404 and history.jobs.get((call["run"], call["suite"]), FOREVER) < call["start"]:
+            yield "404 for an acknowledged job", call
+        if call["status"] == 200 and not call.get("running"):
+            if call.get("proofs", "") not in [sample["proofs"].get(call["suite"]) for sample in history.candidates(call["run"])]:
+                yield "not the local report with proofs, or `verify` did not confirm that in full", call
+
+
+@promise
+def submit_answers_as_check_does(history):
+    accepted = {}
+    for call in history.calls("submit", "describe"):
+        if call["op"] == "describe":
+            if call["status"] == 404 and accepted.get(call["run"], FOREVER) < call["start"]:
+                yield "404 for a run that was submitted", call
+        elif call["status"] != GAVE_UP:
+            sample = history.samples[call["sample"]]
+            if call["status"] != sample["exits"][call["suite"]]:
+                yield "the exit code is not that of a local check", call
+            elif call.get("reply") != dict(sample["reports"][call["suite"]], run=call["run"]):
+                yield "the report is not that of a local check", call
+            elif sample["kind"] != "broken":
+                accepted[call["run"]] = call["end"]
+        elif call["end"] - call["start"] < SUBMITS_PATIENCE_SECONDS:
+            yield "it gave up before its patience had run out", call
 
 
 @promise
@@ -206,6 +263,47 @@ def no_acknowledgement_without_a_majority(history):
                 tried_before = any(other["start"] < outage["start"] for other in history.attempts[upload["run"]])
                 if not tried_before:
                     yield f"acknowledged while {outage['why']}", upload
+
+
+@promise
+def no_majority_means_503(history):
+    for freeze in history.calls("freeze"):
+        for upload in history.calls("upload"):
+            within = freeze["start"] < upload["start"] and upload["end"] < freeze["end"]
+            if within and upload["url"] in freeze["awake"] and upload["whole"] and "Timeout" in upload.get("failure", ""):
+                yield "an upload got no answer while most keepers were frozen", upload
+
+
+@promise
+def bearable_faults_stop_nothing(history):
+    for spell in history.calls("bearable"):
+        calls = [call for call in history.calls("upload", "report") if spell["start"] < call["start"] and call["end"] < spell["end"]]
+        new = {call["run"] for call in calls if call["status"] == 201}
+        if not any(call["op"] == "report" and call["run"] in new and is_final(call) for call in calls):
+            yield f"no run was acknowledged and decided while {spell['why']}", spell
+
+
+@promise
+def sound_holders_keep_their_runs(history):
+    for survey in history.calls("holders"):
+        if survey["moved"]:
+            yield "runs left a holder that was never gone, and that at most one node could not call", survey
+
+
+@promise
+def copies_are_in_different_zones(history):
+    for survey in history.calls("zones"):
+        if survey["crowded"]:
+            yield "runs with fewer than three zones, before any fault", survey
+
+
+@promise
+def overload_is_refused(history):
+    for trial in history.calls("overload"):
+        if trial["taken"] > trial["limit"]:
+            yield f"more {trial['what']} were taken than the limit", trial
+        if trial["odd"] or not trial["survived"]:
+            yield f"too many {trial['what']} got something else than 503 with Retry-After", trial
 
 
 @promise

@@ -13,11 +13,11 @@ RUNS_A_BATCH = 25
 
 
 class Clients:
-    def __init__(self, api, urls, seed, pace=1.0):
+    def __init__(self, api, urls, seed, cutcheck, pace=1.0):
         """`urls` may change while the clients run. `pace` stretches their pauses."""
-        self.api, self.urls, self.seed, self.pace = api, urls, seed, pace
+        self.api, self.urls, self.seed, self.cutcheck, self.pace = api, urls, seed, cutcheck, pace
         self.corpus = api.corpus
-        self.acknowledged = []
+        self.acknowledged, self._deleted = [], []
         self._tars = collections.defaultdict(dict)
         self._numbers = itertools.count()
         self._stopping = threading.Event()
@@ -31,6 +31,8 @@ class Clients:
         habits += [(0.3, self.read), (0.3, self.read), (1, self.ask), (1, self.summarise), (1, self.upload_again), (2, self.race)]
         habits += [(2, self.upload_broken), (2, self.upload_badly), (6, self.upload_large), (12, self.search)]
         habits += [(4, self.check_again), (4, self.delete), (3, self.look_around)]
+        habits += [(4, self.prove), (2, self.ask_plainly), (1, self.describe), (2, self.reuse_a_name), (4, self.read_deleted)]
+        habits += [(30, self.search_further), (20, self.submit)]
         pool = ThreadPoolExecutor(len(habits))
         self._habits = [pool.submit(self._keep, *habit, random.Random(f"{self.seed} {n}")) for n, habit in enumerate(habits)]
 
@@ -156,6 +158,64 @@ class Clients:
         if self.api.upload(self._any(dice), **upload)["status"] in ACKNOWLEDGED:
             self._insist(lambda url: self.api.delete(url, upload["run"]), dice)
             self.api.logs(self._any(dice), upload["run"])
+            self._deleted.append(upload)
+
+    def read_deleted(self, dice):
+        """However long ago that was: an old disk may have brought its files back."""
+        if self._deleted:
+            old = dice.choice(self._deleted)
+            self.api.logs(self._any(dice), old["run"])
+            self.api.report(self._any(dice), old["run"], old["suite"])
+
+    def reuse_a_name(self, dice):
+        """Races the clean-up and the job of a deleted run with a new one of its name, which has the same bytes or other logs."""
+        former = {**self._fresh(dice, "small"), "batch": None}
+        if self.api.upload(self._any(dice), **former, op="former_upload")["status"] == 201:
+            self._stopping.wait(dice.choice([0, 0, 1]))
+            if self.api.delete(self._any(dice), former["run"], op="former_delete")["status"] == 204:
+                self._stopping.wait(dice.choice([0, 0, dice.uniform(0, 3)]))
+                self._upload(self._any(dice), **{**former, "sample": dice.choice([former["sample"], self.corpus.pick(dice, "small")])})
+
+    def prove(self, dice):
+        if (old := self._stored(dice)) and old["suite"] in self.corpus.samples[old["sample"]]["proofs"]:
+            self.api.proofs(self._any(dice), old["run"], old["suite"])
+
+    def ask_plainly(self, dice):
+        """Without `expect`, where the default is the suite's."""
+        if (old := self._stored(dice)) and old["batch"]:
+            local = dice.choice(self.corpus.samples[old["sample"]]["reports"][old["suite"]]["verdicts"])
+            if local["expect"] == ("never_held" if local["query"].startswith("possibly") else "held"):
+                self.api.ask(self._any(dice), old["run"], local["query"], None, wait=1)
+
+    def describe(self, dice):
+        if old := self._stored(dice):
+            self.api.describe(self._any(dice), old["run"])
+
+    def search_further(self, dice):
+        """A search runs out of budget, and is then asked for with a larger one."""
+        upload = self._fresh(dice, "hot")
+        enough, too_little = self._suites(upload["sample"])
+        if self._upload(self._any(dice), **{**upload, "suite": too_little})["status"] in ACKNOWLEDGED:
+            self.api.report(self._any(dice), upload["run"], too_little, wait=dice.choice([0, 10]))
+            self.api.check(self._any(dice), upload["run"], enough)
+
+    def submit(self, dice):
+        upload = self._fresh(dice, dice.choice(["small", "small", "large", "broken"]), "submitted")
+        self.api.submit(self.cutcheck, dice.sample(self.urls, 3), upload["run"], upload["sample"], upload["suite"])
+        self.api.describe(self._any(dice), upload["run"])
+
+    def see_through(self, url, dice):
+        upload = self._fresh(dice, "small")
+        if self._upload(url, **upload)["status"] in ACKNOWLEDGED:
+            self.api.report(url, upload["run"], upload["suite"], wait=3)
+
+    def crowd(self, url, dice):
+        """One of the many uploads that flood a node: sound, broken, or in conflict with a stored run."""
+        upload = self._fresh(dice, dice.choice(["large", "large", "small", "small", "broken"]))
+        if (old := self._stored(dice)) and dice.random() < 0.15:
+            self.api.upload(url, **{**upload, "run": old["run"], "batch": None})
+        else:
+            self._upload(url, **upload)
 
     def look_around(self, dice):
         self.api.cluster(self._any(dice))

@@ -31,6 +31,10 @@ budget = 1000
 """
 
 
+# Stops a hot run's searches part of the way, so that its own suite may go on from there.
+SMALL_BUDGET = "budget = 20_000_000\nexpect"
+
+
 def recipes(seed, short):
     """Each sample's kind, and its options for `cutcheck generate`."""
     dice = random.Random(seed)
@@ -44,33 +48,49 @@ def recipes(seed, short):
     return [(kind, f"--seed {dice.randrange(10**6)} --no-zstd {options}".split()) for kind, options in plan]
 
 
-def prepare(cutcheck, folder, seed, short):
+def prepare(cutcheck, folder, seed, short, flags=()):
     folder.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(min(4, len(os.sched_getaffinity(0)))) as pool:
-        made = pool.map(lambda plan: _make(cutcheck, folder, f"{plan[1][0]}{plan[0]}", *plan[1]), enumerate(recipes(seed, short)))
+        made = pool.map(lambda plan: _make(cutcheck, folder, flags, f"{plan[1][0]}{plan[0]}", *plan[1]), enumerate(recipes(seed, short)))
         samples = {sample["name"]: sample for sample in made}
     (folder / "samples.json").write_text(json.dumps(samples))
 
 
-def _make(cutcheck, folder, name, kind, options):
+def _make(cutcheck, folder, flags, name, kind, options):
     with tempfile.TemporaryDirectory() as scratch:
         run = Path(scratch, "run")
         subprocess.run([cutcheck, "generate", *options, "--out", run], check=True, capture_output=True)
         files = {path.name: path.read_bytes() for path in sorted(run.iterdir())}
         truth = json.loads(files.pop("expected.json"))
         suites = [files.pop("suite.toml", SECOND_SUITE.encode()).decode()] + [SECOND_SUITE] * (kind == "small")
+        suites += [suites[0].replace("expect", SMALL_BUDGET)] * (kind == "hot")
         (folder / f"{name}.0.tar").write_bytes(pack(files, "", level=1))
         (folder / f"{name}.1.tar").write_bytes(pack(dict(reversed(files.items())), "run/", level=2))
-        sample = {"name": name, "kind": kind, "options": options, "truth": truth, "suites": {}, "reports": {}}
+        sample = {"name": name, "kind": kind, "options": options, "truth": truth, "suites": {}, "reports": {}, "exits": {}, "proofs": {}}
         sample["logs"] = digest_of_logs((folder / f"{name}.0.tar").read_bytes())
         for text in suites:
             suite = "suite-" + hashlib.sha256(text.encode()).hexdigest()[:8]
             Path(scratch, suite).write_text(text)
-            command = [cutcheck, "check", folder / f"{name}.0.tar", "--suite", Path(scratch, suite), "--json", "--threads", "1"]
+            command = [cutcheck, "check", folder / f"{name}.0.tar", "--suite", Path(scratch, suite), "--json", "--threads", "1", *flags]
+            local = subprocess.run(command, capture_output=True)
             sample["suites"][suite] = text
-            sample["reports"][suite] = without_stats(json.loads(subprocess.run(command, capture_output=True).stdout))
+            sample["reports"][suite], sample["exits"][suite] = without_stats(json.loads(local.stdout)), local.returncode
+            if kind == "small" and text != SECOND_SUITE:
+                sample["proofs"][suite] = _verified_proofs(command, Path(scratch, "report.json"))
     sample["witnesses"] = [] if kind == "broken" else _confirmed_witnesses(files, sample["reports"].values())
     return sample
+
+
+def _verified_proofs(check_command, report):
+    """Stands for the local report with its proofs, if `cutcheck verify` confirms all of it."""
+    cutcheck, _, run, *_ = check_command
+    report.write_bytes(subprocess.run([*check_command, "--proofs"], capture_output=True).stdout)
+    refused = subprocess.run([cutcheck, "verify", "--strict", run, report], capture_output=True).returncode
+    return None if refused else digest_of_verdicts(json.loads(report.read_bytes()))
+
+
+def digest_of_verdicts(report):
+    return hashlib.sha256(json.dumps(without_stats(report["verdicts"]), sort_keys=True).encode()).hexdigest()[:16]
 
 
 def _confirmed_witnesses(files, reports):
@@ -118,3 +138,11 @@ class Corpus:
     def tar(self, sample, run, way=0):
         """The same logs packed in one of two ways. A note makes the bytes this run's own, to be known again on a disk."""
         return member(("", "run/")[way] + "note.txt", run.encode()) + self._tars[sample, way]
+
+    def fingerprints(self, uploads):
+        """For each run of these recorded uploads, the SHA-256 and size of each tar that may have been sent."""
+        tars = {}
+        for run, sample in {(upload["run"], upload["sample"]) for upload in uploads}:
+            for tar in self.tar(sample, run, 0), self.tar(sample, run, 1):
+                tars.setdefault(run, {})[hashlib.sha256(tar).hexdigest()] = len(tar)
+        return tars

@@ -18,7 +18,7 @@ verdict_decided verdict_replicated verdict_recorded checkpoint_replicated checkp
 SHORT = "kill partition_leader power_loss_of_all old_disk flipped_bits".split()
 LAID_OVER = "kill pause slow_disk clock_jump partition one_way_partition".split()
 ON_ONE_MACHINE = LAID_OVER + "power_loss full_disk failing_fsync empty_disk flipped_bits truncated_files".split()
-ON_THE_CLUSTER = """kill_leader kill_two kill_all pause_leader partition_leader bridged_leader power_loss_of_all machine_gone
+ON_THE_CLUSTER = """kill_leader kill_most kill_all pause_leader partition_leader bridged_leader power_loss_of_all machine_gone
 old_disk failing_fsync_of_most rolling_restart power_loss_in_recovery bad_disk_after_outage interrupted_catch_up""".split()
 KINDS = ON_ONE_MACHINE + ON_THE_CLUSTER + ["crash_point"] * 4
 HARM_A_DISK = "empty_disk old_disk flipped_bits truncated_files bad_disk_after_outage interrupted_catch_up".split()
@@ -35,6 +35,8 @@ def _stop_at_once(machines):
 
 
 class Faults:
+    may_be_overlaid = ON_ONE_MACHINE
+
     def __init__(self, lab, clients, seed):
         self.lab, self.clients, self.seed = lab, clients, seed
         self.dice, self.count = random.Random(seed), 0
@@ -48,7 +50,7 @@ class Faults:
             while self.count < count:
                 deck = deck or plan.sample(kinds, len(kinds))
                 kind, (first, second) = deck.pop(), plan.sample(self.lab.machines, 2)
-                self._overlaid = overlay and kind in ON_ONE_MACHINE and plan.random() < 0.6
+                self._overlaid = overlay and kind in self.may_be_overlaid and plan.random() < 0.6
                 other = beside.submit(self._inject, plan.choice(LAID_OVER), second, plan.uniform(0, 3)) if self._overlaid else None
                 self._inject(kind, first)
                 if other:
@@ -91,8 +93,11 @@ class Faults:
     def kill_leader(self, _):
         self.kill(self.lab.leader())
 
-    def kill_two(self, _):
-        self._kill_together(self.dice.sample(self.lab.keepers(), 2))
+    def _majority(self):
+        return self.dice.sample(self.lab.keepers(), len(self.lab.keepers()) // 2 + 1)
+
+    def kill_most(self, _):
+        self._kill_together(self._majority())
 
     def kill_all(self, _):
         self._kill_together(self.lab.machines)
@@ -113,9 +118,9 @@ class Faults:
     def pause_leader(self, _):
         self.pause(self.lab.leader())
 
-    def _cut(self, deaf, unheard):
+    def _cut(self, deaf, unheard, how="deaf"):
         for machine in deaf:
-            machine.deafen([other.address for other in unheard])
+            machine.deafen([other.address for other in unheard], how)
 
     def _isolate(self, *machines):
         self._cut(machines, self.lab.others(*machines))
@@ -196,31 +201,34 @@ class Faults:
         machine.start()
 
     def old_disk(self, _):
-        """The worst case: the stale keeper meets only one that lags, while the one that knows better is silent."""
-        stale, lagging, current = self.dice.sample(self.lab.keepers(), 3)
+        """The worst case: the stale keeper meets only those that lag, while those that know better are silent."""
+        stale, *rest = self.dice.sample(self.lab.keepers(), len(self.lab.keepers()))
+        lagging, current = rest[: len(rest) // 2], rest[len(rest) // 2 :]
         if not (stale.home / "old").exists() or self.dice.random() < 0.5:
             stale.copy_disk()
-        self._isolate(lagging)
+        self._isolate(*lagging)
         self._last()
-        current.pause()
+        for machine in current:
+            machine.pause()
         stale.stop()
         stale.replace_disk(with_old_copy=True)
         self._mend()
         stale.start()
         self._last()
-        current.resume()
+        for machine in current:
+            machine.resume()
 
     def bad_disk_after_outage(self, _):
-        """All stop while one keeper lags, and another comes back with less than it had: no running node can tell."""
-        bad, lagging = self.dice.sample(self.lab.keepers(), 2)
+        """All stop while a minority of keepers lags, and another comes back with less than it had: no running node can tell."""
+        bad, *lagging = self._majority()
         bad.copy_disk()
-        self._isolate(lagging)
+        self._isolate(*lagging)
         self._last()
         _stop_at_once(self.lab.machines)
         old = self.dice.random() < 0.5
         bad.replace_disk(with_old_copy=old)
         self._mend()
-        for machine in [bad, lagging, *self.lab.others(bad, lagging)]:
+        for machine in [bad, *lagging, *self.lab.others(bad, *lagging)]:
             machine.start()
             self._last(0, 3)
         return f"{bad.name} is {'old' if old else 'empty'}"

@@ -8,6 +8,24 @@ from clients import ACKNOWLEDGED
 
 SILENCE_BAR_SECONDS = 10
 
+# Without such an entry in the record, a promise has not been put to the test.
+TRIED_BY = {
+    "runs_are_kept_for_their_retention": "mortal_read",
+    "runs_expire_and_leave_the_disks": "sweep",
+    "proofs_are_the_verified_ones": "proofs",
+    "submit_answers_as_check_does": "submit",
+    "no_acknowledgement_without_a_majority": "outage",
+    "no_majority_means_503": "freeze",
+    "bearable_faults_stop_nothing": "bearable",
+    "sound_holders_keep_their_runs": "holders",
+    "copies_are_in_different_zones": "zones",
+    "overload_is_refused": "overload",
+    "copies_are_on_disk": "census",
+    "nodes_come_back": "census",
+    "attacks_are_repelled": "attack",
+    "uploads_resume_in_time": "down",
+}
+
 
 def longest_silence(acknowledged, start, end):
     """The longest time without an acknowledgement that began between `start` and `end`."""
@@ -52,6 +70,7 @@ def report(histories, timed):
     print("one machine down, until every other node acknowledges:", _spread([node for _, _, node in quiet]))
     for when in sorted({census["when"] for census in every("census") if census["wanted"] == 3}):
         print(f"three copies {when}:", _spread([c["end"] - c["start"] for c in every("census") if c["when"] == when]))
+    print("all runs expired and off the disks:", _spread([sweep["end"] - sweep["start"] for sweep in every("sweep")]))
 
     broken = collections.defaultdict(list)
     for history in histories:
@@ -59,6 +78,9 @@ def report(histories, timed):
             broken[name] += cases
     if timed:
         broken["uploads_resume_in_time"] = [(f"{took:.1f} s", down) for down, took, _ in quiet if took > SILENCE_BAR_SECONDS]
+    untried = [name for name, cases in broken.items() if not cases and name in TRIED_BY and not every(TRIED_BY[name])]
+    broken = {name: cases for name, cases in broken.items() if name not in untried}
+    print("not tried:", ", ".join(untried) or "nothing")
     for name, cases in broken.items():
         print(f"{'BROKEN' if cases else 'kept':6} {name}" + (f": {len(cases)} times" if cases else ""))
         for sentence, entry in cases[:3]:

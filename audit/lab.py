@@ -12,7 +12,6 @@ from api import Door
 from machine import HTTP_PORT, KEEPER_PORT, NETWORK, Machine, sh
 from record import now
 
-KEEPERS = 3
 PATIENCE_SECONDS = 120
 
 
@@ -35,7 +34,7 @@ def enter_namespaces():
 
 
 class Lab:
-    def __init__(self, cutcheck, folder, record, size):
+    def __init__(self, cutcheck, folder, record, size, keepers, zones, flags):
         self.cutcheck, self.folder, self.record = cutcheck, folder, record
         self.credentials, self.shim = folder / "credentials", folder / "shim.so"
         self.environment = {"CUTCHECK_JAVA_OPTS": "-Xmx1g -XX:ActiveProcessorCount=2 -XX:+UseSerialGC -XX:TieredStopAtLevel=1"}
@@ -43,8 +42,9 @@ class Lab:
         subprocess.run([cutcheck, "cluster", "credentials", "--dir", self.credentials], check=True, capture_output=True)
         self.door = Door(self.credentials)
         self._numbers = itertools.count(size)
-        self.machines = [Machine(self, number, keeper=number < KEEPERS) for number in range(size)]
+        self.machines = [Machine(self, number, number < keepers, zones and f"z{number % zones}") for number in range(size)]
         self.urls = [machine.url for machine in self.machines]
+        self.flags = list(flags)
         self._closed = threading.Event()
         self._supervisor = threading.Thread(target=self._supervise, daemon=True)
 
@@ -63,8 +63,8 @@ class Lab:
     def command(self, machine):
         keepers = ",".join(f"{keeper.address}:{KEEPER_PORT}" for keeper in self.keepers())
         options = f"--id {machine.name} --host {machine.address} --port {HTTP_PORT} --keepers {keepers} --keeper-port {KEEPER_PORT}"
-        options += " --cores 1 --checkpoint-every 1s"
-        return [self.cutcheck, "node", "--data", machine.data, "--credentials", self.credentials, *options.split()]
+        options += " --cores 1 --checkpoint-every 1s" + (f" --zone {machine.zone}" if machine.zone else "")
+        return [self.cutcheck, "node", "--data", machine.data, "--credentials", self.credentials, *options.split(), *self.flags]
 
     def _supervise(self):
         while not self._closed.wait(1):
@@ -90,7 +90,7 @@ class Lab:
 
     def replace(self, gone):
         """A new machine, with another name and address, takes the place of one that is gone for good."""
-        new, place = Machine(self, next(self._numbers), gone.keeper), self.machines.index(gone)
+        new, place = Machine(self, next(self._numbers), gone.keeper, gone.zone), self.machines.index(gone)
         self.machines[place], self.urls[place] = new, new.url
         new.flags = [f"--replace-keeper={gone.address}:{KEEPER_PORT}"] if gone.keeper else []
         new.start()
@@ -106,13 +106,17 @@ class Lab:
                     raise Stuck
                 time.sleep(0.25)
 
+    def copies(self, uploads, machines=None):
+        """For each run, the names of the machines whose disks have a good copy."""
+        sizes = {size for tars in uploads.values() for size in tars.values()}
+        disks = {machine.name: machine.contents(sizes) for machine in machines or self.machines}
+        return {run: {name for name, disk in disks.items() if not disk.isdisjoint(tars)} for run, tars in uploads.items()}
+
     def census(self, uploads, wanted, when, machines=None, patience_seconds=PATIENCE_SECONDS):
         """Looks at the disks until each of these runs has `wanted` good copies, and records how long that took."""
         start = now()
         while True:
-            sizes = {size for tars in uploads.values() for size in tars.values()}
-            disks = [machine.contents(sizes) for machine in machines or self.machines]
-            short = [run for run, tars in uploads.items() if sum(not disk.isdisjoint(tars) for disk in disks) < wanted]
+            short = [run for run, names in self.copies(uploads, machines).items() if len(names) < wanted]
             if not short or now() >= start + patience_seconds:
                 break
             time.sleep(0.5)

@@ -24,8 +24,8 @@ def sh(command, *arguments, stdin=None):
 
 
 class Machine:
-    def __init__(self, lab, number, keeper):
-        self.lab, self.keeper = lab, keeper
+    def __init__(self, lab, number, keeper, zone):
+        self.lab, self.keeper, self.zone = lab, keeper, zone
         self.name, self.address = f"m{number}", f"{NETWORK}.{number + 1}"
         self.url = f"https://{self.address}:{HTTP_PORT}"
         self.home = lab.folder / self.name
@@ -96,12 +96,12 @@ class Machine:
         with open(self.home / "knobs", "r+b") as file:
             file.write(struct.pack("3q", *self._knobs.values()))
 
-    def deafen(self, addresses, verb="add"):
-        """Silently drops what arrives from these addresses."""
-        sh(f"{self._inside} nft {verb} element ip faults deaf", "{" + ",".join(addresses) + "}")
+    def deafen(self, addresses, how="deaf"):
+        """Drops what arrives from these addresses. `how` names a set of the filter below."""
+        sh(f"{self._inside} nft add element ip faults {how}", "{" + ",".join(addresses) + "}")
 
     def hear_all(self):
-        sh(f"{self._inside} nft flush set ip faults deaf")
+        sh(f"{self._inside} nft -f -", stdin="".join(f"flush set ip faults {how}\n" for how in _WAYS_TO_DROP))
 
     def plug(self, state):
         """An unplugged machine can't even reset its connections."""
@@ -163,8 +163,12 @@ class Machine:
         shutil.rmtree(self.home / "old", ignore_errors=True)
 
 
-_FILTER = """table ip faults {
-  set deaf { type ipv4_addr; }
-  chain input { type filter hook input priority 0; ip saddr @deaf drop; }
+_WAYS_TO_DROP = {
+    "deaf": "drop",
+    "deaf_to_calls": f"tcp dport {HTTP_PORT} drop",
+    "refusing_calls": f"tcp dport {HTTP_PORT} reject with tcp reset",
+    "lossy": "numgen random mod 100 < 25 drop",
 }
-"""
+_FILTER = "add table ip faults\nadd chain ip faults input { type filter hook input priority 0; }\n" + "".join(
+    f"add set ip faults {how} {{ type ipv4_addr; }}\nadd rule ip faults input ip saddr @{how} {rule}\n" for how, rule in _WAYS_TO_DROP.items()
+)

@@ -13,6 +13,7 @@ RUNNING = {"name": "two", "query": QUERY, "status": "running"}
 REPORT = {"run": "r", "events": 2, "verdicts": [HELD]}
 PROBLEMS = [{"code": "truncated", "line": 3}]
 SAMPLE = dict(kind="small", truth={"two": "held"}, reports={"s": REPORT}, witnesses=[[QUERY, {"a": 1, "b": 1}]])
+SAMPLE.update(exits={"s": 1}, proofs={"s": "verified"})
 SAMPLES = {
     "good": dict(SAMPLE, name="good", logs="good logs"),
     "other": dict(SAMPLE, name="other", logs="other logs"),
@@ -54,6 +55,26 @@ SOUND = {
     "census": dict(op="census", wanted=3, when="at the end", short=[]),
     "attack": dict(op="attack", name="a stranger", repelled=True),
     "cluster": dict(op="cluster", status=200, reply={"alarms": []}),
+    "describe": dict(op="describe", run="r", status=200),
+    "report of deleted": dict(READ, op="report", run="d", status=404, **PROBLEM),
+    "proofs": dict(READ, op="proofs", proofs="verified", running=False),
+    "former": dict(op="former_delete", run="n", status=204),
+    "name reused": dict(UPLOAD, run="n", batch=None, status=503, **PROBLEM, **{"Retry-After": "1"}),
+    "submit": dict(op="submit", run="c", sample="good", suite="s", status=1, reply=dict(REPORT, run="c")),
+    "submitted": dict(op="describe", run="c", status=200),
+    "unheard": dict(UPLOAD, run="t", status=0, failure="TimeoutError()"),
+    "freeze": dict(op="freeze", awake=["u"]),
+    "bearable": dict(op="bearable", why="one was down", start=0),
+    "holders": dict(op="holders", moved={}),
+    "zones": dict(op="zones", crowded={}),
+    "overload": dict(op="overload", what="uploads", limit=2, taken=2, odd=[], survived=True),
+    "retention": dict(op="retention", seconds=2.7),
+    "mortal": dict(op="mortal_upload", run="m", status=201),
+    "young": dict(op="mortal_read", run="m", status=200),
+    "renewed": dict(op="mortal_upload", run="m", status=200),
+    "young again": dict(op="mortal_read", run="m", status=200),
+    "sweep": dict(op="sweep", listed=0, on_disk=[]),
+    "expired": dict(op="mortal_read", run="m", status=404, **PROBLEM),
     "last logs": dict(READ, op="logs", logs="good logs", closing=True),
     "last report": dict(READ, op="report", reply=REPORT, closing=True),
     "last ask": dict(op="ask_again", run="r", query=QUERY, status=200, reply=dict(HELD, name="query"), closing=True),
@@ -66,7 +87,7 @@ def saying(**changes):
 
 # For each promise, changes of one entry that break it.
 BREACHES = {
-    "no_trace_is_lost": [("logs", dict(status=404)), ("last logs", dict(status=503))],
+    "no_trace_is_lost": [("logs", dict(status=404)), ("last logs", dict(status=503)), ("describe", dict(status=404))],
     "logs_are_as_uploaded": [
         ("logs", dict(logs="other logs")),
         ("read vanished", dict(status=200, logs="good logs")),
@@ -119,7 +140,25 @@ BREACHES = {
         ("summary", dict(reply=summary("held", [], 0))),
         ("summary", dict(reply=summary("held", ["r"], 2))),
     ],
-    "deleted_runs_stay_deleted": [("read deleted", dict(status=200, logs="good logs"))],
+    "deleted_runs_stay_deleted": [
+        ("read deleted", dict(status=200, logs="good logs")),
+        ("report of deleted", dict(status=200, reply=REPORT)),
+        ("name reused", dict(status=200)),
+    ],
+    "runs_are_kept_for_their_retention": [("young", dict(status=404)), ("renewed", dict(status=201)), ("young again", dict(status=404))],
+    "runs_expire_and_leave_the_disks": [("sweep", dict(listed=1)), ("sweep", dict(listed=None)), ("sweep", dict(on_disk=["d"]))],
+    "proofs_are_the_verified_ones": [("proofs", dict(proofs="forged")), ("proofs", dict(status=404))],
+    "submit_answers_as_check_does": [
+        ("submit", dict(status=0)),
+        ("submit", dict(status=4)),
+        ("submit", dict(reply=dict(REPORT, run="c", verdicts=[RUNNING]))),
+        ("submitted", dict(status=404)),
+    ],
+    "no_majority_means_503": [("freeze", dict(start=0))],
+    "bearable_faults_stop_nothing": [("bearable", dict(start=5)), ("bearable", dict(end=13))],
+    "sound_holders_keep_their_runs": [("holders", dict(moved={"r": []}))],
+    "copies_are_in_different_zones": [("zones", dict(crowded={"r": []}))],
+    "overload_is_refused": [("overload", dict(taken=3)), ("overload", dict(odd=["500"])), ("overload", dict(survived=False))],
     "replies_follow_the_contract": [
         ("busy", dict(status=500)),
         ("busy", {"Content-Type": "text/html"}),
@@ -136,7 +175,7 @@ BREACHES = {
 
 
 def broken_by(changed=None, changes=None):
-    entries = {name: dict(copy.deepcopy(entry), start=at, end=at + 0.5) for at, (name, entry) in enumerate(SOUND.items())}
+    entries = {name: {"start": at, "end": at + 0.5, **copy.deepcopy(entry)} for at, (name, entry) in enumerate(SOUND.items())}
     entries.get(changed, {}).update(changes or {})
     return {name for name, cases in checker.broken(History(list(entries.values()), SAMPLES)).items() if cases}
 
