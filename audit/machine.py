@@ -1,4 +1,5 @@
 """One test host: a network namespace, an ext4 disk of its own, and a node that is restarted whenever it exits."""
+import contextlib
 import fcntl
 import hashlib
 import itertools
@@ -138,6 +139,14 @@ class Machine:
 
     def files(self):
         return [Path(folder, name) for folder, _, names in os.walk(self.data) for name in names]
+
+    @staticmethod
+    def bytes_in(files):
+        total = 0
+        for path in files:
+            with contextlib.suppress(FileNotFoundError):
+                total += path.stat().st_size
+        return total
 
     def contents(self, sizes):
         """The SHA-256 of each file that has one of these sizes. Where and under what name it lies is the node's affair."""

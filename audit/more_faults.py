@@ -20,6 +20,9 @@ restarts_with_one_down most_keepers_frozen zone_outage more_keepers unread_damag
 REPAIR_SECONDS = LEASE_SECONDS + 10
 SURVEYED_RUNS = 200
 
+# By docs/promises.md, damage is found within two of the scrubber's rounds and a rest.
+SCRUBBED_BYTES_A_SECOND, SCRUBBERS_REST_SECONDS, READING_AND_REPAIR_SECONDS = 8 << 20, 15, 30
+
 
 class MoreFaults(Faults):
     may_be_overlaid = ON_ONE_MACHINE + ["lossy_network", "flood"]
@@ -194,7 +197,10 @@ class MoreFaults(Faults):
             with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
                 os.pwrite(file.fileno(), bytes([(os.pread(file.fileno(), 1, 100) or b"0")[0] ^ 1]), 100)
                 os.fsync(file)
-        self.restore("after damage that nobody read")
+        round_seconds = machine.bytes_in(files) / SCRUBBED_BYTES_A_SECOND + len({path.parent for path in files}) / 1000
+        patience_seconds = 2 * round_seconds + SCRUBBERS_REST_SECONDS + READING_AND_REPAIR_SECONDS
+        self.lab.census(self.clients.tars(), 3, "after damage that nobody read", patience_seconds=patience_seconds)
+        return f"{patience_seconds:.0f} s allowed"
 
     def lost_reports(self, _):
         """Every disk loses all that it has of some runs, but for the logs."""
