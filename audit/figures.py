@@ -21,7 +21,7 @@ TRIED_BY = {
     "copies_are_in_different_zones": "zones",
     "overload_is_refused": "overload",
     "copies_are_on_disk": "census",
-    "nodes_come_back": "census",
+    "nodes_come_back": "lab",
     "attacks_are_repelled": "attack",
     "uploads_resume_in_time": "down",
 }
@@ -68,7 +68,7 @@ def report(histories, timed):
     quiet = [silence for history in histories for silence in silences(history)]
     print("one machine down, until an upload is acknowledged:", _spread([cluster for _, cluster, _ in quiet]))
     print("one machine down, until every other node acknowledges:", _spread([node for _, _, node in quiet]))
-    for when in sorted({census["when"] for census in every("census") if census["wanted"] == 3}):
+    for when in sorted({census["when"] for census in every("census") if census["wanted"] == 3 and census["start"] < census["end"]}):
         print(f"three copies {when}:", _spread([c["end"] - c["start"] for c in every("census") if c["when"] == when]))
     print("all runs expired and off the disks:", _spread([sweep["end"] - sweep["start"] for sweep in every("sweep")]))
 

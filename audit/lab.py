@@ -49,6 +49,7 @@ class Lab:
         self._supervisor = threading.Thread(target=self._supervise, daemon=True)
 
     def __enter__(self):
+        self.record.write(op="lab", end=now(), machines=len(self.machines), keepers=len(self.keepers()))
         for machine in self.machines:
             machine.start()
         self._supervisor.start()
