@@ -1,19 +1,23 @@
 #!/usr/bin/env python3
 """Measures a cluster of one-core nodes on this machine, each pinned to a core of its own.
 
-  bench/cluster.py [--nodes N] [--secure] [--seconds S] [--only cpu,adhoc,skew,kill] RUN...
+  bench/cluster.py [--nodes N] [--secure] [--seconds S] [--suite FILE] [--only cpu,adhoc,skew,kill] RUN...
 
   cpu    all the nodes' CPU for a run, against that of `cutcheck check` on one core
   adhoc  a conjunctive query on a run in no cache: against `zstd -t`, and under full load against idle
-  skew   throughput with 80% of the uploads sent to one node, against even traffic
+  skew   throughput with 80% of the uploads sent to one node, against even traffic before and after.
+         A suite of one cheap query is the harder test, as that node must then pass on more a second
   kill   at 70% load, what killing a node, and then the keepers' leader, adds to the slowest 1% of waits
 
-Each RUN is a folder of .zst logs; the first one's suite.toml is asked of all. They are uploaded over and
-over, under new names and with new hashes. Every report must equal the local one. Needs N + 2 cores.
+Each RUN is a folder of .zst logs; the first one's suite.toml is the default for all. They are uploaded over
+and over, under new names and with new hashes. Every report must equal the local one. Needs N + 2 cores.
 """
-import argparse, http.client, itertools, json, os, pathlib, random, shutil, signal, ssl, statistics
+import argparse, collections, http.client, itertools, json, os, pathlib, random, shutil, signal, ssl, statistics
 import subprocess, sys, tarfile, tempfile, threading, time
 from concurrent.futures import ThreadPoolExecutor
+
+# Runs a second; the nodes' CPU seconds a run; the part of the nodes' time left unused; the clients' cores.
+Pace = collections.namedtuple("Pace", "rate cpu idle clients")
 
 
 def pinned(cores, *command):
@@ -94,14 +98,17 @@ class Cluster:
 
 
 class Night:
-    def __init__(self, cluster, runs, expected, seconds):
+    def __init__(self, cluster, runs, suite, expected, seconds):
         self.cluster, self.expected, self.seconds, self.size = cluster, expected, seconds, len(cluster.nodes)
         self.tars = [b"".join(member(log.name, log.read_bytes()) for log in sorted(run.glob("*.zst"))) + bytes(1024) for run in runs]
         self.numbers, self.stored = itertools.count(), []
-        cluster.call(0, "PUT", "/v1/suites/night", [(runs[0] / "suite.toml").read_bytes()])
+        cluster.call(0, "PUT", "/v1/suites/night", [suite.read_bytes()])
 
     def any_node(self):
         return random.randrange(self.size)
+
+    def mostly_one_node(self):
+        return self.size - 1 if random.random() < 0.8 else random.randrange(self.size - 1)
 
     def decide(self, node):
         """One run from upload to last verdict. Returns its name."""
@@ -123,7 +130,7 @@ class Night:
             self.cluster.call(self.any_node(), "DELETE", f"/v1/runs/{self.stored.pop()}")
 
     def flat_out(self, choose, meanwhile=None):
-        """Runs a second, and the nodes' CPU seconds a run, with three runs open for each node."""
+        """The pace with three runs open for each node, once the first wave of them is through."""
         stop, finished = threading.Event(), []
 
         def client():
@@ -135,16 +142,18 @@ class Night:
         with ThreadPoolExecutor(3 * self.size) as pool:
             clients = [pool.submit(client) for _ in range(3 * self.size)]
             try:
-                time.sleep(5)
-                start = time.monotonic()
+                while len(finished) < len(clients) and not any(c.done() for c in clients):
+                    time.sleep(0.1)
+                start, used, own = time.monotonic(), self.cluster.cpu_seconds(), time.process_time()
                 meanwhile() if meanwhile else time.sleep(self.seconds)
-                end = time.monotonic()
+                end, used, own = time.monotonic(), self.cluster.cpu_seconds() - used, time.process_time() - own
             finally:
                 stop.set()
         [c.result() for c in clients]
         cpu = self.cluster.cpu_seconds() - cpu
         self.tidy()
-        return sum(start < t <= end for t in finished) / (end - start), cpu / len(finished)
+        seconds = end - start
+        return Pace(sum(start < t <= end for t in finished) / seconds, cpu / len(finished), 1 - used / seconds / self.size, own / seconds)
 
     def steady(self, rate, victim=None):
         """The slowest 1% of waits, each counted from when its run was due."""
@@ -188,13 +197,17 @@ def cpu_of(command):
 
 def measure(night, only, local_cpu, zstd_seconds):
     night.flat_out(night.any_node)  # Lets the compilers finish.
-    even, cpu = night.flat_out(night.any_node)
+    before = night.flat_out(night.any_node)
+    even, cpu = before.rate, before.cpu
     print(f"even: {even:.2f} runs/s, {3600 * even / night.size:.0f} runs an hour a core, {night.cluster.passed_on():.0%} passed on", flush=True)
     if "cpu" in only:
         print(f"cpu: {cpu:.2f} s a run, {local_cpu:.2f} s locally: ratio {cpu / local_cpu:.2f}", flush=True)
     if "skew" in only:
-        skewed, _ = night.flat_out(lambda: night.size - 1 if random.random() < 0.8 else random.randrange(night.size - 1))
-        print(f"skew: {skewed:.2f} runs/s: ratio {skewed / even:.2f}", flush=True)
+        skewed = [night.flat_out(night.mostly_one_node) for _ in range(2)]
+        after = night.flat_out(night.any_node)
+        for name, pace in zip(("even", "skewed", "skewed", "even"), (before, *skewed, after)):
+            print(f"  {name}: {pace.rate:.2f} runs/s, {pace.cpu:.2f} s a run, nodes {pace.idle:.0%} idle, clients {pace.clients:.1f} cores")
+        print(f"skew: ratio {sum(pace.rate for pace in skewed) / (before.rate + after.rate):.2f}", flush=True)
     if "adhoc" in only:
         query = next(v for v in night.expected[0] if v.get("method") == "linear")
         with ThreadPoolExecutor(night.size) as pool:
@@ -215,6 +228,7 @@ def main():
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--secure", action="store_true", help="with TLS and tokens")
     parser.add_argument("--seconds", type=int, default=20, help="of each measurement")
+    parser.add_argument("--suite", type=pathlib.Path)
     parser.add_argument("--only", default="cpu,adhoc,skew,kill")
     parser.add_argument("--dir", help="where the nodes' data goes")
     parser.add_argument("--port", type=int, default=7700)
@@ -224,7 +238,8 @@ def main():
     if len(cores) < options.nodes + 2:
         sys.exit(f"needs {options.nodes + 2} cores")
     subprocess.run([options.launcher, "--version"], check=True, stdout=subprocess.DEVNULL)
-    check = pinned(cores[:1], options.launcher, "check", *options.runs, "--suite", options.runs[0] / "suite.toml", "--json")
+    suite = options.suite or options.runs[0] / "suite.toml"
+    check = pinned(cores[:1], options.launcher, "check", *options.runs, "--suite", suite, "--json")
     local_cpu, reports = cpu_of(check)
     zstd_seconds, _ = cpu_of(pinned(cores[:1], "zstd", "-tq", *options.runs[0].glob("*.zst")))
     expected = [verdicts(json.loads(line)) for line in reports.splitlines()]
@@ -232,7 +247,7 @@ def main():
     cluster = Cluster(options, cores[: options.nodes], folder)
     os.sched_setaffinity(0, cores[options.nodes :])
     try:
-        night = Night(cluster, options.runs, expected, options.seconds)
+        night = Night(cluster, options.runs, suite, expected, options.seconds)
         measure(night, options.only.split(","), local_cpu / len(options.runs), zstd_seconds)
     finally:
         cluster.down()
