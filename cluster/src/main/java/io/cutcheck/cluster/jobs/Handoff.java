@@ -36,9 +36,11 @@ public final class Handoff {
   private record Bid(Member peer, long backlog) {}
 
   private final Peers peers;
+  private final Strain strain;
   private final Map<String, Path> offered = new ConcurrentHashMap<>();
 
-  Handoff(Peers peers) {
+  Handoff(Peers peers, Strain strain) {
+    this.strain = strain;
     this.peers = peers;
   }
 
@@ -61,6 +63,7 @@ public final class Handoff {
         }
         try {
           Member peer = best.get().peer();
+          strain.passingOn(Loader.cost(estimate));
           return Optional.of(
               peers.post(peer, "/peer/uploads", offer, Receipt.class, LONGEST_UPLOAD));
         } catch (IOException e) {
@@ -82,12 +85,16 @@ public final class Handoff {
     List<Member> asked = peers.sample(CHOICES);
     var answers = new LinkedBlockingQueue<Bid>();
     asked.forEach(peer -> Thread.startVirtualThread(() -> answers.add(bid(peer))));
-    long deadline = System.nanoTime() + ASK_LIMIT.toNanos();
+    long deadline = System.nanoTime() + ASK_TIMEOUT.toNanos();
     var bids = new ArrayList<Bid>();
     while (bids.size() < asked.size()) {
       Bid bid = answers.poll(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
       if (bid == null) {
         break;
+      }
+      if (bids.isEmpty()) {
+        // Silence from all of them says that this node is the slow one, so time counts from here.
+        deadline = System.nanoTime() + ASK_LIMIT.toNanos();
       }
       bids.add(bid);
     }

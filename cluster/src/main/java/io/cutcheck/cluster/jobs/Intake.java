@@ -37,6 +37,7 @@ public final class Intake {
   private final Validator validator;
   private final Recorder recorder;
   private final Handoff handoff;
+  private final Strain strain;
   private final MeterRegistry metrics;
 
   /** Work that was promised to peers and has not reached the gate yet. */
@@ -56,7 +57,8 @@ public final class Intake {
     this.gate = gate;
     this.validator = validator;
     this.recorder = recorder;
-    this.handoff = new Handoff(peers);
+    this.strain = new Strain(gate.cores(), System::nanoTime);
+    this.handoff = new Handoff(peers, strain);
     this.metrics = metrics;
   }
 
@@ -66,9 +68,15 @@ public final class Intake {
 
   /** What a new upload would wait behind here. */
   public long backlog() {
-    return peers.isWorker() && store.scratch().freeBytes() > 0
-        ? gate.load().backlog() + promised.get() / gate.cores()
-        : Long.MAX_VALUE;
+    return takesRuns() ? strain.stretch(queued()) : Long.MAX_VALUE;
+  }
+
+  private boolean takesRuns() {
+    return peers.isWorker() && store.scratch().freeBytes() > 0;
+  }
+
+  private long queued() {
+    return gate.load().backlog() + promised.get() / gate.cores();
   }
 
   /** Takes an upload from a client. */
@@ -144,7 +152,9 @@ public final class Intake {
   }
 
   private void requireRoom() throws Unavailable {
-    if (backlog() >= REFUSE_FROM || gate.load().waiting() >= MOST_WAITING_A_CORE * gate.cores()) {
+    if (!takesRuns()
+        || queued() >= REFUSE_FROM
+        || gate.load().waiting() >= MOST_WAITING_A_CORE * gate.cores()) {
       throw new Unavailable("the cluster has more uploads than it can take now");
     }
   }
