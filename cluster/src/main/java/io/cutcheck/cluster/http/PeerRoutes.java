@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The calls that nodes make to each other. They are no part of the public API. */
@@ -29,6 +30,7 @@ public record PeerRoutes(Store store, Jobs jobs) {
     routes.peer("POST", "/peer/scrub/{run}", this::scrub);
     routes.peer("GET", "/peer/backlog", call -> call.reply(200, jobs.intake().backlog()));
     routes.peer("POST", "/peer/uploads", this::upload);
+    routes.peer("GET", "/peer/uploads/{ticket}", this::offered);
     routes.peer("POST", "/peer/progress", this::progress);
     routes.peer("POST", "/peer/knock", Call::replyEmpty);
   }
@@ -39,18 +41,22 @@ public record PeerRoutes(Store store, Jobs jobs) {
       throw new Problem(400, "not a hash");
     }
     var blob = new Blob(call.name("hash"), call.number("bytes", 0));
-    Path file =
-        store
-            .disk()
-            .unchecked(run, blob)
-            .or(() -> jobs.intake().handoff().offered(run, blob))
-            .orElseThrow(() -> Problem.notFound("such file here"));
+    send(call, store.disk().unchecked(run, blob));
+  }
+
+  private void offered(Call call) throws IOException {
+    send(call, jobs.intake().handoff().offered(call.name("ticket")));
+  }
+
+  private static void send(Call call, Optional<Path> found) throws IOException {
+    Path file = found.orElseThrow(() -> Problem.notFound("such file here"));
     try (InputStream in = Files.newInputStream(file)) {
+      long bytes = Files.size(file);
       call.stream(
           "application/octet-stream",
-          Files.size(file),
+          bytes,
           out -> {
-            var buffer = new byte[(int) Math.min(BUFFER_BYTES, blob.bytes() + 1)];
+            var buffer = new byte[(int) Math.min(BUFFER_BYTES, bytes + 1)];
             for (int count; (count = in.read(buffer)) > 0; ) {
               out.write(buffer, 0, count);
             }

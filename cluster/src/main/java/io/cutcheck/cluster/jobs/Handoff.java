@@ -1,8 +1,10 @@
 package io.cutcheck.cluster.jobs;
 
-import io.cutcheck.cluster.catalog.Blob;
+import io.cutcheck.cluster.catalog.Unavailable;
 import io.cutcheck.cluster.coordination.Member;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.Arrival;
+import io.cutcheck.cluster.store.Scratch;
 import io.cutcheck.cluster.store.Spool;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes an upload on, unparsed, to the least busy of a few peers picked at random (Mitzenmacher's
+ * Passes an upload on, neither parsed nor hashed, to the least busy of a few peers picked at random (Mitzenmacher's
  * power of choices). No node knows everyone's load, and the cost is the same at any size.
  */
 public final class Handoff {
@@ -31,7 +33,7 @@ public final class Handoff {
   private static final Duration LONGEST_UPLOAD = Duration.ofMinutes(5);
 
   /** Asks a peer to take an upload, if its own backlog is still smaller than the sender's. */
-  public record Offer(Upload upload, String from, long backlog, long estimate) {}
+  public record Offer(Upload upload, String from, long bytes, long checksum, long backlog, long estimate) {}
 
   private record Bid(Member peer, long backlog) {}
 
@@ -45,17 +47,17 @@ public final class Handoff {
   }
 
   /** The tar of an upload that is on offer. */
-  public Optional<Path> offered(String run, Blob tar) {
-    return Optional.ofNullable(offered.get(run + "/" + tar.hash()));
+  public Optional<Path> offered(String ticket) {
+    return Optional.ofNullable(offered.get(ticket));
   }
 
   /** Empty if nobody took it, or if the one that did was not heard of again. */
-  Optional<Receipt> pass(Upload upload, Spool spool, long backlog, long estimate)
+  Optional<Receipt> pass(Upload upload, Arrival arrival, long backlog, long estimate)
       throws InterruptedException {
-    String key = upload.run() + "/" + upload.tar().hash();
-    offered.put(key, spool.file());
+    String key = ticket(upload);
+    offered.put(key, arrival.file());
     try {
-      var offer = new Offer(upload, peers.self().id(), backlog, estimate);
+      var offer = new Offer(upload, peers.self().id(), arrival.bytes(), arrival.checksum(), backlog, estimate);
       for (int round = 0; round < ROUNDS; round++) {
         Optional<Bid> best = bids().stream().min(Comparator.comparingLong(Bid::backlog));
         if (best.isEmpty() || !isWorthIt(backlog, best.get().backlog())) {
@@ -72,8 +74,20 @@ public final class Handoff {
       }
       return Optional.empty();
     } finally {
-      offered.remove(key, spool.file());
+      offered.remove(key, arrival.file());
     }
+  }
+
+  /** Gets the tar of a peer's offer. */
+  Spool fetch(Offer offer, Scratch scratch) throws IOException {
+    return peers.download(
+        peers.find(offer.from()).orElseThrow(() -> new Unavailable(offer.from() + " has left")),
+        "/peer/uploads/" + ticket(offer.upload()),
+        in -> scratch.passedOn(in, offer.bytes(), offer.checksum()));
+  }
+
+  private static String ticket(Upload upload) {
+    return Long.toHexString(upload.nonce());
   }
 
   /** The extra copy costs a twentieth of a run, and is only needed to keep a peer from idling. */

@@ -7,13 +7,13 @@ import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.Unavailable;
 import io.cutcheck.cluster.jobs.Handoff.Offer;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.Arrival;
 import io.cutcheck.cluster.store.Spool;
 import io.cutcheck.cluster.store.Store;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -80,17 +80,17 @@ public final class Intake {
   }
 
   /** Takes an upload from a client. */
-  public Receipt accept(Upload upload, Spool spool) throws IOException, InterruptedException {
+  public Receipt accept(Upload upload, Arrival arrival) throws IOException, InterruptedException {
     CrashPoint.UPLOAD_RECEIVED.reach();
     Receipt receipt;
     try {
-      receipt = route(upload, spool);
+      receipt = route(upload, arrival);
     } catch (RejectedRun e) {
       receipt = Receipt.rejected(upload.run(), e);
     }
     String outcome = receipt.kind().name().toLowerCase(Locale.ROOT);
     metrics.counter("cutcheck.uploads", "outcome", outcome).increment();
-    LOG.info("upload of {}, {} bytes: {}", upload.run(), upload.tar().bytes(), outcome);
+    LOG.info("upload of {}, {} bytes: {}", upload.run(), arrival.bytes(), outcome);
     if (receipt.kind() == Receipt.Kind.REJECTED && upload.batch() != null) {
       ObjectNode first = receipt.problems().get(0).deepCopy();
       first.remove("cycle");
@@ -101,23 +101,23 @@ public final class Intake {
     return receipt;
   }
 
-  private Receipt route(Upload upload, Spool spool)
+  private Receipt route(Upload upload, Arrival arrival)
       throws RejectedRun, IOException, InterruptedException {
     RunEntry run = catalog.runs().read(upload.run());
     if (run.exists()) {
-      return recorder.record(upload, spool, null);
+      return recorder.record(upload, arrival.hashed(), null);
     }
-    long estimate = validator.estimate(RunSource.of(upload.run(), spool.file()));
+    long estimate = validator.estimate(RunSource.of(upload.run(), arrival.file()));
     long backlog = backlog();
     if (backlog >= PASS_ON_FROM) {
-      Optional<Receipt> receipt = handoff.pass(upload, spool, backlog, estimate);
+      Optional<Receipt> receipt = handoff.pass(upload, arrival, backlog, estimate);
       if (receipt.isPresent()) {
         metrics.counter("cutcheck.uploads.passed.on").increment();
         return receipt.get();
       }
     }
     requireRoom();
-    return validateHere(upload, spool, estimate);
+    return validateHere(upload, arrival.hashed(), estimate);
   }
 
   /** Takes an upload from a busier peer. It is not passed on again. */
@@ -133,7 +133,7 @@ public final class Intake {
     Upload upload = offer.upload();
     Spool spool;
     try {
-      spool = store.copies().fetch(upload.run(), upload.tar(), List.of(offer.from()));
+      spool = handoff.fetch(offer, store.scratch());
     } finally {
       promised.addAndGet(-cost);
     }

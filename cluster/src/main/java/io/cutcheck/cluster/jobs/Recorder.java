@@ -83,7 +83,7 @@ final class Recorder {
           kept = true;
           CrashPoint.UPLOAD_KEPT.reach();
         }
-        RunEntry created = run.exists() ? run : create(run, upload, valid.trace(), check);
+        RunEntry created = run.exists() ? run : create(run, upload, spool, valid.trace(), check);
         if (created != null) {
           CrashPoint.UPLOAD_RECORDED.reach();
           if (reserved) {
@@ -105,13 +105,13 @@ final class Recorder {
   }
 
   /** Null if the catalog has changed since the entry was read. */
-  private RunEntry create(RunEntry run, Upload upload, Trace trace, CheckId check)
+  private RunEntry create(RunEntry run, Upload upload, Spool spool, Trace trace, CheckId check)
       throws IOException, InterruptedException {
-    List<String> holders = store.replicator().place(upload.run(), upload.tar());
+    List<String> holders = store.replicator().place(upload.run(), spool.blob());
     CrashPoint.UPLOAD_REPLICATED.reach();
     var record =
         new RunRecord(
-            upload.tar(),
+            spool.blob(),
             holders,
             upload.batch() == null ? List.of() : List.of(upload.batch()),
             trace.processNames().size(),
@@ -140,7 +140,7 @@ final class Recorder {
         throw new Unavailable(upload.run() + " was deleted during the upload");
       }
       RunRecord stored = run.record();
-      boolean identical = stored.trace().equals(upload.tar());
+      boolean identical = stored.trace().equals(spool.blob());
       if (!identical && (compared == null || !compared.trace().equals(stored.trace()))) {
         if (!validator.sameLogs(RunSource.of(upload.run(), file(upload, spool, kept)), run)) {
           return Receipt.of(Kind.CONFLICT);
@@ -185,7 +185,7 @@ final class Recorder {
     return kept
         ? store
             .disk()
-            .unchecked(upload.run(), upload.tar())
+            .unchecked(upload.run(), spool.blob())
             .orElseThrow(() -> Catalog.contended(upload.run()))
         : spool.file();
   }

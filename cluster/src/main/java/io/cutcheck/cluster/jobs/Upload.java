@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.jobs;
 
-import io.cutcheck.cluster.catalog.Blob;
 import io.cutcheck.cluster.catalog.Names;
 
 /**
@@ -10,7 +9,7 @@ import io.cutcheck.cluster.catalog.Names;
  * @param batch null if it joins none
  * @param nonce random, and the same on every node that this request passes through
  */
-public record Upload(String run, String suite, String batch, Blob tar, long nonce) {
+public record Upload(String run, String suite, String batch, long nonce) {
   public Upload {
     Names.require(run);
   }

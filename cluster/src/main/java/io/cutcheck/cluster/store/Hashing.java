@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -28,6 +29,11 @@ public final class Hashing {
 
   static Blob copy(InputStream in, OutputStream out, long maxBytes) throws IOException {
     MessageDigest digest = sha256();
+    long bytes = copyUnhashed(new DigestInputStream(in, digest), out, maxBytes);
+    return new Blob(HexFormat.of().formatHex(digest.digest()), bytes);
+  }
+
+  static long copyUnhashed(InputStream in, OutputStream out, long maxBytes) throws IOException {
     var buffer = new byte[BUFFER_BYTES];
     long total = 0;
     for (int count; (count = in.readNBytes(buffer, 0, buffer.length)) > 0; ) {
@@ -35,10 +41,9 @@ public final class Hashing {
       if (total > maxBytes) {
         throw new Spool.TooLarge(maxBytes);
       }
-      digest.update(buffer, 0, count);
       out.write(buffer, 0, count);
     }
-    return new Blob(HexFormat.of().formatHex(digest.digest()), total);
+    return total;
   }
 
   /** Copies a file but keeps back its last byte until the whole has proved sound. */

@@ -19,6 +19,10 @@ import java.util.stream.Stream;
 public final class Scratch {
   private static final long CHECK_ROOM_EVERY_BYTES = 1 << 20;
 
+  private interface Filler<T> {
+    T fill(Path file, OutputStream out) throws IOException;
+  }
+
   private final Path folder;
   private final FileStore volume;
   private final long reserveBytes;
@@ -59,25 +63,45 @@ public final class Scratch {
   /**
    * Takes in a new run. It may use a quarter of the reserve, but then only on its way to a peer.
    */
-  public Spool upload(InputStream in, long maxBytes) throws IOException {
-    return spool(in, maxBytes, reserveBytes - reserveBytes / 4);
+  public Arrival upload(InputStream in, long maxBytes) throws IOException {
+    var summed = new Summed(in);
+    return fill(
+        reserveBytes - reserveBytes / 4,
+        (file, out) -> {
+          long bytes = Hashing.copyUnhashed(summed, out, maxBytes);
+          return new Arrival(file, bytes, summed.checksum());
+        });
+  }
+
+  /** Takes in a peer's {@link Arrival}, and fails unless it is what the client sent there. */
+  public Spool passedOn(InputStream in, long bytes, long checksum) throws IOException {
+    var summed = new Summed(in);
+    return fill(
+        reserveBytes / 2,
+        (file, out) -> {
+          Blob blob = Hashing.copy(summed, out, bytes);
+          summed.require(bytes, checksum);
+          return new Spool(file, blob);
+        });
   }
 
   /** Takes in a file that work already acknowledged needs. It may use half of the reserve. */
   public Spool spool(InputStream in, long maxBytes) throws IOException {
-    return spool(in, maxBytes, reserveBytes / 2);
+    return fill(reserveBytes / 2, (file, out) -> new Spool(file, Hashing.copy(in, out, maxBytes)));
   }
 
-  private Spool spool(InputStream in, long maxBytes, long keepFree) throws IOException {
+  private <T> T fill(long keepFree, Filler<T> filler) throws IOException {
     Path file = folder.resolve("spool-" + names.incrementAndGet());
-    Blob blob = null;
+    boolean filled = false;
     try {
+      T result;
       try (OutputStream out = guarded(Files.newOutputStream(file), keepFree)) {
-        blob = Hashing.copy(in, out, maxBytes);
+        result = filler.fill(file, out);
       }
-      return new Spool(file, blob);
+      filled = true;
+      return result;
     } finally {
-      if (blob == null) {
+      if (!filled) {
         Files.deleteIfExists(file);
       }
     }

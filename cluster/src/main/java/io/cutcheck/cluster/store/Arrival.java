@@ -1,0 +1,29 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Blob;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * A client's tar in the scratch folder, not hashed yet: that is left to the node which keeps it.
+ * Until then a checksum, taken as the bytes came in, guards them. Closing it removes the file.
+ */
+public record Arrival(Path file, long bytes, long checksum) implements AutoCloseable {
+  /** The same file, with its hash. */
+  public Spool hashed() throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      var summed = new Summed(in);
+      Blob blob = Hashing.copy(summed, OutputStream.nullOutputStream(), bytes);
+      summed.require(bytes, checksum);
+      return new Spool(file, blob);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    Files.deleteIfExists(file);
+  }
+}
