@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class Handoff {
   private static final Logger LOG = LoggerFactory.getLogger(Handoff.class);
+
+  /** The backlog of a node that takes no runs, with room to add to it. */
+  static final long FULL = Long.MAX_VALUE / 2;
+
+  private static final long PASS_ON_FROM = 16;
   private static final int CHOICES = 4;
   private static final int ROUNDS = 2;
   private static final Duration ASK_LIMIT = Duration.ofMillis(300);
@@ -35,11 +41,14 @@ public final class Handoff {
   /** Asks a peer to take an upload, if its own backlog is still smaller than the sender's. */
   public record Offer(Upload upload, String from, long bytes, long checksum, long backlog, long estimate) {}
 
-  private record Bid(Member peer, long backlog) {}
+  private record Bid(Member peer, long backlog, long sentBefore) {}
 
   private final Peers peers;
   private final Strain strain;
   private final Map<String, Path> offered = new ConcurrentHashMap<>();
+
+  /** The cost of all that was ever offered to each peer. */
+  private final Map<String, Long> sent = new ConcurrentHashMap<>();
 
   Handoff(Peers peers, Strain strain) {
     this.strain = strain;
@@ -51,31 +60,58 @@ public final class Handoff {
     return Optional.ofNullable(offered.get(ticket));
   }
 
-  /** Empty if nobody took it, or if the one that did was not heard of again. */
-  Optional<Receipt> pass(Upload upload, Arrival arrival, long backlog, long estimate)
+  /**
+   * Empty if nobody took it, or if the one that did was not heard of again.
+   *
+   * @param backlog this node's, which in a burst changes while the peers are being asked
+   */
+  Optional<Receipt> pass(Upload upload, Arrival arrival, long estimate, LongSupplier backlog)
       throws InterruptedException {
-    String key = ticket(upload);
-    offered.put(key, arrival.file());
+    offered.put(ticket(upload), arrival.file());
     try {
-      var offer = new Offer(upload, peers.self().id(), arrival.bytes(), arrival.checksum(), backlog, estimate);
-      for (int round = 0; round < ROUNDS; round++) {
-        Optional<Bid> best = bids().stream().min(Comparator.comparingLong(Bid::backlog));
-        if (best.isEmpty() || !isWorthIt(backlog, best.get().backlog())) {
+      for (int round = 0; round < ROUNDS && backlog.getAsLong() >= PASS_ON_FROM; round++) {
+        List<Bid> bids = bids();
+        long own = backlog.getAsLong();
+        Optional<Member> peer = choose(bids, own, Loader.cost(estimate));
+        if (peer.isEmpty()) {
           break;
         }
+        var offer =
+            new Offer(upload, peers.self().id(), arrival.bytes(), arrival.checksum(), own, estimate);
         try {
-          Member peer = best.get().peer();
-          strain.passingOn(Loader.cost(estimate));
           return Optional.of(
-              peers.post(peer, "/peer/uploads", offer, Receipt.class, LONGEST_UPLOAD));
+              peers.post(peer.get(), "/peer/uploads", offer, Receipt.class, LONGEST_UPLOAD));
         } catch (IOException e) {
           LOG.debug("{} was not taken: {}", upload.run(), e.getMessage());
         }
       }
       return Optional.empty();
     } finally {
-      offered.remove(key, arrival.file());
+      offered.remove(ticket(upload));
     }
+  }
+
+  private synchronized Optional<Member> choose(List<Bid> bids, long backlog, long cost) {
+    Optional<Member> best =
+        bids.stream()
+            .min(Comparator.comparingLong(this::present))
+            .filter(bid -> isWorthIt(backlog, present(bid)))
+            .map(Bid::peer);
+    best.ifPresent(
+        peer -> {
+          sent.merge(peer.id(), cost, Long::sum);
+          strain.passingOn(cost);
+        });
+    return best;
+  }
+
+  /** A burst's uploads all hear the same bids, and would otherwise all go to the same peer. */
+  private long present(Bid bid) {
+    return bid.backlog() + sentTo(bid.peer()) - bid.sentBefore();
+  }
+
+  private long sentTo(Member peer) {
+    return sent.getOrDefault(peer.id(), 0L);
   }
 
   /** Gets the tar of a peer's offer. */
@@ -116,10 +152,11 @@ public final class Handoff {
   }
 
   private Bid bid(Member peer) {
+    long sentBefore = sentTo(peer);
     try {
-      return new Bid(peer, peers.get(peer, "/peer/backlog", Long.class, ASK_TIMEOUT));
+      return new Bid(peer, peers.get(peer, "/peer/backlog", Long.class, ASK_TIMEOUT), sentBefore);
     } catch (IOException e) {
-      return new Bid(peer, Long.MAX_VALUE);
+      return new Bid(peer, FULL, sentBefore);
     }
   }
 }

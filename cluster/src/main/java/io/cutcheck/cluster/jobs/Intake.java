@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,10 +26,13 @@ public final class Intake {
   private static final Logger LOG = LoggerFactory.getLogger(Intake.class);
 
   /** Backlogs are in MiB of trace for each core. A full-size run is about 200, and takes 2 s. */
-  private static final long PASS_ON_FROM = 16;
-
   private static final long REFUSE_FROM = 2000;
+
   private static final int MOST_WAITING_A_CORE = 128;
+
+  private interface Tar {
+    Spool get() throws IOException;
+  }
 
   private final Catalog catalog;
   private final Peers peers;
@@ -40,7 +44,7 @@ public final class Intake {
   private final Strain strain;
   private final MeterRegistry metrics;
 
-  /** Work that was promised to peers and has not reached the gate yet. */
+  /** Work that was taken on and has not reached the gate yet. */
   private final AtomicLong promised = new AtomicLong();
 
   Intake(
@@ -68,7 +72,7 @@ public final class Intake {
 
   /** What a new upload would wait behind here. */
   public long backlog() {
-    return takesRuns() ? strain.stretch(queued()) : Long.MAX_VALUE;
+    return takesRuns() ? strain.stretch(queued()) : Handoff.FULL;
   }
 
   private boolean takesRuns() {
@@ -108,47 +112,49 @@ public final class Intake {
       return recorder.record(upload, arrival.hashed(), null);
     }
     long estimate = validator.estimate(RunSource.of(upload.run(), arrival.file()));
-    long backlog = backlog();
-    if (backlog >= PASS_ON_FROM) {
-      Optional<Receipt> receipt = handoff.pass(upload, arrival, backlog, estimate);
-      if (receipt.isPresent()) {
-        metrics.counter("cutcheck.uploads.passed.on").increment();
-        return receipt.get();
-      }
+    Optional<Receipt> receipt = handoff.pass(upload, arrival, estimate, this::backlog);
+    if (receipt.isPresent()) {
+      metrics.counter("cutcheck.uploads.passed.on").increment();
+      return receipt.get();
     }
-    requireRoom();
-    return validateHere(upload, arrival.hashed(), estimate);
+    promise(estimate, _ -> true);
+    return validateHere(upload, estimate, arrival::hashed);
   }
 
   /** Takes an upload from a busier peer. It is not passed on again. */
   public Receipt accept(Offer offer) throws IOException, InterruptedException {
-    long cost = Loader.cost(offer.estimate());
-    synchronized (this) {
-      requireRoom();
-      if (!Handoff.isWorthIt(offer.backlog(), backlog())) {
-        throw new Unavailable("this node has become as busy");
-      }
-      promised.addAndGet(cost);
-    }
-    Upload upload = offer.upload();
-    Spool spool;
+    promise(offer.estimate(), backlog -> Handoff.isWorthIt(offer.backlog(), backlog));
     try {
-      spool = handoff.fetch(offer, store.scratch());
-    } finally {
-      promised.addAndGet(-cost);
-    }
-    try (spool) {
-      return validateHere(upload, spool, offer.estimate());
+      return validateHere(
+          offer.upload(), offer.estimate(), () -> handoff.fetch(offer, store.scratch()));
     } catch (RejectedRun e) {
-      return Receipt.rejected(upload.run(), e);
+      return Receipt.rejected(offer.upload().run(), e);
     }
   }
 
-  private Receipt validateHere(Upload upload, Spool spool, long estimate)
+  /** Adds an upload to the backlog at once, so that the next of a burst finds it there. */
+  private synchronized void promise(long estimate, LongPredicate atBacklog) throws Unavailable {
+    requireRoom();
+    if (!atBacklog.test(backlog())) {
+      throw new Unavailable("this node has become as busy");
+    }
+    promised.addAndGet(Loader.cost(estimate));
+  }
+
+  /** Makes good a promise. */
+  private Receipt validateHere(Upload upload, long estimate, Tar tar)
       throws RejectedRun, IOException, InterruptedException {
-    Validator.Valid valid = validator.read(RunSource.of(upload.run(), spool.file()), estimate);
-    CrashPoint.UPLOAD_VALIDATED.reach();
-    return recorder.record(upload, spool, valid);
+    Spool spool;
+    try {
+      spool = tar.get();
+    } finally {
+      promised.addAndGet(-Loader.cost(estimate));
+    }
+    try (spool) {
+      Validator.Valid valid = validator.read(RunSource.of(upload.run(), spool.file()), estimate);
+      CrashPoint.UPLOAD_VALIDATED.reach();
+      return recorder.record(upload, spool, valid);
+    }
   }
 
   private void requireRoom() throws Unavailable {
