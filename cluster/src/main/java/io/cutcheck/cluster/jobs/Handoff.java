@@ -2,6 +2,7 @@ package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.cluster.catalog.Unavailable;
 import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.jobs.Choice.Bid;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.Arrival;
 import io.cutcheck.cluster.store.Scratch;
@@ -10,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,8 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes an upload on, neither parsed nor hashed, to the least busy of a few peers picked at random (Mitzenmacher's
- * power of choices). No node knows everyone's load, and the cost is the same at any size.
+ * Passes an upload on, neither parsed nor hashed, to the least busy of a few peers picked at random
+ * (Mitzenmacher's power of choices). No node knows everyone's load, and the cost is the same at any
+ * size.
  */
 public final class Handoff {
   private static final Logger LOG = LoggerFactory.getLogger(Handoff.class);
@@ -39,16 +40,13 @@ public final class Handoff {
   private static final Duration LONGEST_UPLOAD = Duration.ofMinutes(5);
 
   /** Asks a peer to take an upload, if its own backlog is still smaller than the sender's. */
-  public record Offer(Upload upload, String from, long bytes, long checksum, long backlog, long estimate) {}
-
-  private record Bid(Member peer, long backlog, long sentBefore) {}
+  public record Offer(
+      Upload upload, String from, long bytes, long checksum, long backlog, long estimate) {}
 
   private final Peers peers;
   private final Strain strain;
   private final Map<String, Path> offered = new ConcurrentHashMap<>();
-
-  /** The cost of all that was ever offered to each peer. */
-  private final Map<String, Long> sent = new ConcurrentHashMap<>();
+  private final Choice choice = new Choice();
 
   Handoff(Peers peers, Strain strain) {
     this.strain = strain;
@@ -72,12 +70,14 @@ public final class Handoff {
       for (int round = 0; round < ROUNDS && backlog.getAsLong() >= PASS_ON_FROM; round++) {
         List<Bid> bids = bids();
         long own = backlog.getAsLong();
-        Optional<Member> peer = choose(bids, own, Loader.cost(estimate));
+        Optional<Member> peer = choice.pick(bids, own, Loader.cost(estimate));
         if (peer.isEmpty()) {
           break;
         }
+        strain.passingOn(Loader.cost(estimate));
         var offer =
-            new Offer(upload, peers.self().id(), arrival.bytes(), arrival.checksum(), own, estimate);
+            new Offer(
+                upload, peers.self().id(), arrival.bytes(), arrival.checksum(), own, estimate);
         try {
           return Optional.of(
               peers.post(peer.get(), "/peer/uploads", offer, Receipt.class, LONGEST_UPLOAD));
@@ -91,29 +91,6 @@ public final class Handoff {
     }
   }
 
-  private synchronized Optional<Member> choose(List<Bid> bids, long backlog, long cost) {
-    Optional<Member> best =
-        bids.stream()
-            .min(Comparator.comparingLong(this::present))
-            .filter(bid -> isWorthIt(backlog, present(bid)))
-            .map(Bid::peer);
-    best.ifPresent(
-        peer -> {
-          sent.merge(peer.id(), cost, Long::sum);
-          strain.passingOn(cost);
-        });
-    return best;
-  }
-
-  /** A burst's uploads all hear the same bids, and would otherwise all go to the same peer. */
-  private long present(Bid bid) {
-    return bid.backlog() + sentTo(bid.peer()) - bid.sentBefore();
-  }
-
-  private long sentTo(Member peer) {
-    return sent.getOrDefault(peer.id(), 0L);
-  }
-
   /** Gets the tar of a peer's offer. */
   Spool fetch(Offer offer, Scratch scratch) throws IOException {
     return peers.download(
@@ -124,11 +101,6 @@ public final class Handoff {
 
   private static String ticket(Upload upload) {
     return Long.toHexString(upload.nonce());
-  }
-
-  /** The extra copy costs a twentieth of a run, and is only needed to keep a peer from idling. */
-  static boolean isWorthIt(long backlog, long peersBacklog) {
-    return peersBacklog < backlog / 2;
   }
 
   private List<Bid> bids() throws InterruptedException {
@@ -152,7 +124,7 @@ public final class Handoff {
   }
 
   private Bid bid(Member peer) {
-    long sentBefore = sentTo(peer);
+    long sentBefore = choice.sentTo(peer);
     try {
       return new Bid(peer, peers.get(peer, "/peer/backlog", Long.class, ASK_TIMEOUT), sentBefore);
     } catch (IOException e) {

@@ -123,7 +123,7 @@ public final class Intake {
 
   /** Takes an upload from a busier peer. It is not passed on again. */
   public Receipt accept(Offer offer) throws IOException, InterruptedException {
-    promise(offer.estimate(), backlog -> Handoff.isWorthIt(offer.backlog(), backlog));
+    promise(offer.estimate(), backlog -> Choice.isWorthIt(offer.backlog(), backlog));
     try {
       return validateHere(
           offer.upload(), offer.estimate(), () -> handoff.fetch(offer, store.scratch()));

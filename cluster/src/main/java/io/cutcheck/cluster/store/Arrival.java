@@ -16,7 +16,7 @@ public record Arrival(Path file, long bytes, long checksum) implements AutoClose
   public Spool hashed() throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       var summed = new Summed(in);
-      Blob blob = Hashing.copy(summed, OutputStream.nullOutputStream(), bytes);
+      Blob blob = Hashing.copy(summed, OutputStream.nullOutputStream(), Long.MAX_VALUE);
       summed.require(bytes, checksum);
       return new Spool(file, blob);
     }
