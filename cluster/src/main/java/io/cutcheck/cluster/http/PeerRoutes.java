@@ -45,7 +45,12 @@ public record PeerRoutes(Store store, Jobs jobs) {
   }
 
   private void offered(Call call) throws IOException {
-    send(call, jobs.intake().handoff().offered(call.name("ticket")));
+    var source =
+        jobs.intake()
+            .handoff()
+            .offered(call.name("ticket"))
+            .orElseThrow(() -> Problem.notFound("such offer"));
+    call.stream("application/octet-stream", call.number("bytes", 0) + Long.BYTES, source::writeTo);
   }
 
   private static void send(Call call, Optional<Path> found) throws IOException {

@@ -4,11 +4,10 @@ import io.cutcheck.cluster.catalog.Unavailable;
 import io.cutcheck.cluster.coordination.Member;
 import io.cutcheck.cluster.jobs.Choice.Bid;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.store.Arrival;
 import io.cutcheck.cluster.store.Scratch;
 import io.cutcheck.cluster.store.Spool;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,12 +39,17 @@ public final class Handoff {
   private static final Duration LONGEST_UPLOAD = Duration.ofMinutes(5);
 
   /** Asks a peer to take an upload, if its own backlog is still smaller than the sender's. */
-  public record Offer(
-      Upload upload, String from, long bytes, long checksum, long backlog, long estimate) {}
+  public record Offer(Upload upload, String from, long bytes, long backlog, long estimate) {}
+
+  /** An upload's bytes, for the one peer that takes it. */
+  public interface Source {
+    /** Writes the tar, and then its checksum. */
+    void writeTo(OutputStream out) throws IOException;
+  }
 
   private final Peers peers;
   private final Strain strain;
-  private final Map<String, Path> offered = new ConcurrentHashMap<>();
+  private final Map<String, Source> offered = new ConcurrentHashMap<>();
   private final Choice choice = new Choice();
 
   Handoff(Peers peers, Strain strain) {
@@ -54,7 +58,7 @@ public final class Handoff {
   }
 
   /** The tar of an upload that is on offer. */
-  public Optional<Path> offered(String ticket) {
+  public Optional<Source> offered(String ticket) {
     return Optional.ofNullable(offered.get(ticket));
   }
 
@@ -63,9 +67,10 @@ public final class Handoff {
    *
    * @param backlog this node's, which in a burst changes while the peers are being asked
    */
-  Optional<Receipt> pass(Upload upload, Arrival arrival, long estimate, LongSupplier backlog)
+  Optional<Receipt> pass(
+      Upload upload, Source source, long bytes, long estimate, LongSupplier backlog)
       throws InterruptedException {
-    offered.put(ticket(upload), arrival.file());
+    offered.put(ticket(upload), source);
     try {
       for (int round = 0; round < ROUNDS && backlog.getAsLong() >= PASS_ON_FROM; round++) {
         List<Bid> bids = bids();
@@ -75,9 +80,7 @@ public final class Handoff {
           break;
         }
         strain.passingOn(Loader.cost(estimate));
-        var offer =
-            new Offer(
-                upload, peers.self().id(), arrival.bytes(), arrival.checksum(), own, estimate);
+        var offer = new Offer(upload, peers.self().id(), bytes, own, estimate);
         try {
           return Optional.of(
               peers.post(peer.get(), "/peer/uploads", offer, Receipt.class, LONGEST_UPLOAD));
@@ -95,8 +98,8 @@ public final class Handoff {
   Spool fetch(Offer offer, Scratch scratch) throws IOException {
     return peers.download(
         peers.find(offer.from()).orElseThrow(() -> new Unavailable(offer.from() + " has left")),
-        "/peer/uploads/" + ticket(offer.upload()),
-        in -> scratch.passedOn(in, offer.bytes(), offer.checksum()));
+        "/peer/uploads/" + ticket(offer.upload()) + "?bytes=" + offer.bytes(),
+        in -> scratch.passedOn(in, offer.bytes()));
   }
 
   private static String ticket(Upload upload) {

@@ -14,9 +14,15 @@ final class Summed extends InputStream {
   private final CRC32C high = new CRC32C();
   private final CRC32 low = new CRC32();
   private final InputStream in;
+  private final long mostBytes;
   private long bytes;
 
   Summed(InputStream in) {
+    this(in, Long.MAX_VALUE);
+  }
+
+  Summed(InputStream in, long mostBytes) {
+    this.mostBytes = mostBytes;
     this.in = new CheckedInputStream(new CheckedInputStream(in, high), low);
   }
 
@@ -28,7 +34,8 @@ final class Summed extends InputStream {
 
   @Override
   public int read(byte[] buffer, int from, int length) throws IOException {
-    int count = in.read(buffer, from, length);
+    int count =
+        bytes == mostBytes ? -1 : in.read(buffer, from, (int) Math.min(length, mostBytes - bytes));
     bytes += Math.max(0, count);
     return count;
   }

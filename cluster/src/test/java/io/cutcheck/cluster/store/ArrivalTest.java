@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -52,7 +53,9 @@ class ArrivalTest {
   }
 
   private Spool passOn(byte[] bytes) throws IOException {
-    return peer.passedOn(new ByteArrayInputStream(bytes), arrival.bytes(), arrival.checksum());
+    var wire =
+        ByteBuffer.allocate(bytes.length + Long.BYTES).put(bytes).putLong(arrival.checksum());
+    return peer.passedOn(new ByteArrayInputStream(wire.array()), arrival.bytes());
   }
 
   private byte[] flipped(int index) {
