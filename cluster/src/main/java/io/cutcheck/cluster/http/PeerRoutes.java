@@ -45,12 +45,7 @@ public record PeerRoutes(Store store, Jobs jobs) {
   }
 
   private void offered(Call call) throws IOException {
-    var source =
-        jobs.intake()
-            .handoff()
-            .offered(call.name("ticket"))
-            .orElseThrow(() -> Problem.notFound("such offer"));
-    call.stream("application/octet-stream", call.number("bytes", 0) + Long.BYTES, source::writeTo);
+    send(call, jobs.intake().handoff().offered(call.name("ticket")));
   }
 
   private static void send(Call call, Optional<Path> found) throws IOException {

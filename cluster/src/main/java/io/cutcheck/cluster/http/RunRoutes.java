@@ -9,6 +9,7 @@ import io.cutcheck.cluster.jobs.Receipt;
 import io.cutcheck.cluster.jobs.Upload;
 import io.cutcheck.cluster.peer.Wire;
 import io.cutcheck.cluster.security.Role;
+import io.cutcheck.cluster.store.Arrival;
 import io.cutcheck.cluster.store.Hashing;
 import io.cutcheck.cluster.store.Spool;
 import io.cutcheck.cluster.store.Store;
@@ -63,9 +64,9 @@ public final class RunRoutes {
       throw new Unavailable("this node has too many uploads open");
     }
     Receipt receipt;
-    try {
-      var upload = new Upload(run, suite, batch, ThreadLocalRandom.current().nextLong());
-      receipt = intake.accept(upload, call.body(), call.length(), mostTarBytes);
+    try (Arrival arrival = store.scratch().upload(call.body(), mostTarBytes)) {
+      long nonce = ThreadLocalRandom.current().nextLong();
+      receipt = intake.accept(new Upload(run, suite, batch, nonce), arrival);
     } catch (Spool.TooLarge e) {
       call.drainUpTo(0);
       throw tooLarge(run);

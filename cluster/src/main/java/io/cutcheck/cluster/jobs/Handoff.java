@@ -4,10 +4,11 @@ import io.cutcheck.cluster.catalog.Unavailable;
 import io.cutcheck.cluster.coordination.Member;
 import io.cutcheck.cluster.jobs.Choice.Bid;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.Arrival;
 import io.cutcheck.cluster.store.Scratch;
 import io.cutcheck.cluster.store.Spool;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,17 +40,12 @@ public final class Handoff {
   private static final Duration LONGEST_UPLOAD = Duration.ofMinutes(5);
 
   /** Asks a peer to take an upload, if its own backlog is still smaller than the sender's. */
-  public record Offer(Upload upload, String from, long bytes, long backlog, long estimate) {}
-
-  /** An upload's bytes, for the one peer that takes it. */
-  public interface Source {
-    /** Writes the tar, and then its checksum. */
-    void writeTo(OutputStream out) throws IOException;
-  }
+  public record Offer(
+      Upload upload, String from, long bytes, long checksum, long backlog, long estimate) {}
 
   private final Peers peers;
   private final Strain strain;
-  private final Map<String, Source> offered = new ConcurrentHashMap<>();
+  private final Map<String, Path> offered = new ConcurrentHashMap<>();
   private final Choice choice = new Choice();
 
   Handoff(Peers peers, Strain strain) {
@@ -58,7 +54,7 @@ public final class Handoff {
   }
 
   /** The tar of an upload that is on offer. */
-  public Optional<Source> offered(String ticket) {
+  public Optional<Path> offered(String ticket) {
     return Optional.ofNullable(offered.get(ticket));
   }
 
@@ -67,10 +63,9 @@ public final class Handoff {
    *
    * @param backlog this node's, which in a burst changes while the peers are being asked
    */
-  Optional<Receipt> pass(
-      Upload upload, Source source, long bytes, long estimate, LongSupplier backlog)
+  Optional<Receipt> pass(Upload upload, Arrival arrival, long estimate, LongSupplier backlog)
       throws InterruptedException {
-    offered.put(ticket(upload), source);
+    offered.put(ticket(upload), arrival.file());
     try {
       for (int round = 0; round < ROUNDS && backlog.getAsLong() >= PASS_ON_FROM; round++) {
         List<Bid> bids = bids();
@@ -80,7 +75,9 @@ public final class Handoff {
           break;
         }
         strain.passingOn(Loader.cost(estimate));
-        var offer = new Offer(upload, peers.self().id(), bytes, own, estimate);
+        var offer =
+            new Offer(
+                upload, peers.self().id(), arrival.bytes(), arrival.checksum(), own, estimate);
         try {
           return Optional.of(
               peers.post(peer.get(), "/peer/uploads", offer, Receipt.class, LONGEST_UPLOAD));
@@ -98,8 +95,8 @@ public final class Handoff {
   Spool fetch(Offer offer, Scratch scratch) throws IOException {
     return peers.download(
         peers.find(offer.from()).orElseThrow(() -> new Unavailable(offer.from() + " has left")),
-        "/peer/uploads/" + ticket(offer.upload()) + "?bytes=" + offer.bytes(),
-        in -> scratch.passedOn(in, offer.bytes()));
+        "/peer/uploads/" + ticket(offer.upload()),
+        in -> scratch.passedOn(in, offer.bytes(), offer.checksum()));
   }
 
   private static String ticket(Upload upload) {

@@ -14,10 +14,8 @@ import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
@@ -30,7 +28,6 @@ public final class Intake {
   /** Backlogs are in MiB of trace for each core. A full-size run is about 200, and takes 2 s. */
   private static final long REFUSE_FROM = 2000;
 
-  private static final long USUAL_GROWTH = 8;
   private static final int MOST_WAITING_A_CORE = 128;
 
   private interface Tar {
@@ -87,53 +84,23 @@ public final class Intake {
   }
 
   /** Takes an upload from a client. */
-  public Receipt accept(Upload upload, InputStream body, long length, long mostBytes)
-      throws IOException, InterruptedException {
-    Receipt receipt = relay(upload, body, length).orElse(null);
-    if (receipt == null) {
-      try (Arrival arrival = store.scratch().upload(body, mostBytes)) {
-        CrashPoint.UPLOAD_RECEIVED.reach();
-        receipt = route(upload, arrival);
-      } catch (RejectedRun e) {
-        receipt = Receipt.rejected(upload.run(), e);
-      }
+  public Receipt accept(Upload upload, Arrival arrival) throws IOException, InterruptedException {
+    CrashPoint.UPLOAD_RECEIVED.reach();
+    Receipt receipt;
+    try {
+      receipt = route(upload, arrival);
+    } catch (RejectedRun e) {
+      receipt = Receipt.rejected(upload.run(), e);
     }
     String outcome = receipt.kind().name().toLowerCase(Locale.ROOT);
     metrics.counter("cutcheck.uploads", "outcome", outcome).increment();
-    LOG.info("upload of {}, {} bytes: {}", upload.run(), length, outcome);
+    LOG.info("upload of {}, {} bytes: {}", upload.run(), arrival.bytes(), outcome);
     if (receipt.kind() == Receipt.Kind.REJECTED && upload.batch() != null) {
       ObjectNode first = receipt.problems().get(0).deepCopy();
       first.remove("cycle");
       first.put("message", "%.300s".formatted(first.path("message").asText()));
       var rejected = new Rejected(upload.run(), first, catalog.clock().now());
       catalog.batches().reject(upload.batch(), rejected);
-    }
-    return receipt;
-  }
-
-  /**
-   * A strained node streams an upload through. If the peer then fails, the client must repeat it.
-   */
-  private Optional<Receipt> relay(Upload upload, InputStream body, long length)
-      throws IOException, InterruptedException {
-    if (length <= 0 || strain.stretch(0) == 0) {
-      return Optional.empty();
-    }
-    var spent = new AtomicBoolean();
-    Handoff.Source source =
-        out -> {
-          if (spent.getAndSet(true)) {
-            throw new Unavailable("the offer is withdrawn");
-          }
-          Arrival.relay(body, out);
-        };
-    Optional<Receipt> receipt =
-        handoff.pass(
-            upload, source, length, USUAL_GROWTH * length, () -> spent.get() ? 0 : backlog());
-    if (receipt.isPresent()) {
-      metrics.counter("cutcheck.uploads.passed.on").increment();
-    } else if (spent.getAndSet(true)) {
-      throw new Unavailable("the node that this upload was passed to has failed");
     }
     return receipt;
   }
@@ -145,8 +112,7 @@ public final class Intake {
       return recorder.record(upload, arrival.hashed(), null);
     }
     long estimate = validator.estimate(RunSource.of(upload.run(), arrival.file()));
-    Optional<Receipt> receipt =
-        handoff.pass(upload, arrival::writeTo, arrival.bytes(), estimate, this::backlog);
+    Optional<Receipt> receipt = handoff.pass(upload, arrival, estimate, this::backlog);
     if (receipt.isPresent()) {
       metrics.counter("cutcheck.uploads.passed.on").increment();
       return receipt.get();

@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Blob;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -21,21 +20,6 @@ public record Arrival(Path file, long bytes, long checksum) implements AutoClose
       summed.require(bytes, checksum);
       return new Spool(file, blob);
     }
-  }
-
-  /** Writes the tar, and then its checksum. */
-  public void writeTo(OutputStream out) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      Hashing.copyUnhashed(in, out, bytes);
-    }
-    new DataOutputStream(out).writeLong(checksum);
-  }
-
-  /** The same for a tar that is still arriving, which then touches no disk here. */
-  public static void relay(InputStream in, OutputStream out) throws IOException {
-    var summed = new Summed(in);
-    Hashing.copyUnhashed(summed, out, Long.MAX_VALUE);
-    new DataOutputStream(out).writeLong(summed.checksum());
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Blob;
 import io.cutcheck.cluster.catalog.Unavailable;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -75,13 +74,13 @@ public final class Scratch {
   }
 
   /** Takes in a peer's {@link Arrival}, and fails unless it is what the client sent there. */
-  public Spool passedOn(InputStream in, long bytes) throws IOException {
-    var summed = new Summed(in, bytes);
+  public Spool passedOn(InputStream in, long bytes, long checksum) throws IOException {
+    var summed = new Summed(in);
     return fill(
         reserveBytes / 2,
         (file, out) -> {
           Blob blob = Hashing.copy(summed, out, bytes);
-          summed.require(bytes, new DataInputStream(in).readLong());
+          summed.require(bytes, checksum);
           return new Spool(file, blob);
         });
   }

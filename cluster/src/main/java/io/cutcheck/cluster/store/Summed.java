@@ -14,15 +14,9 @@ final class Summed extends InputStream {
   private final CRC32C high = new CRC32C();
   private final CRC32 low = new CRC32();
   private final InputStream in;
-  private final long mostBytes;
   private long bytes;
 
   Summed(InputStream in) {
-    this(in, Long.MAX_VALUE);
-  }
-
-  Summed(InputStream in, long mostBytes) {
-    this.mostBytes = mostBytes;
     this.in = new CheckedInputStream(new CheckedInputStream(in, high), low);
   }
 
@@ -34,8 +28,7 @@ final class Summed extends InputStream {
 
   @Override
   public int read(byte[] buffer, int from, int length) throws IOException {
-    int count =
-        bytes == mostBytes ? -1 : in.read(buffer, from, (int) Math.min(length, mostBytes - bytes));
+    int count = in.read(buffer, from, length);
     bytes += Math.max(0, count);
     return count;
   }

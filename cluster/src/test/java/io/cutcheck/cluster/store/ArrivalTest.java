@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -53,9 +52,7 @@ class ArrivalTest {
   }
 
   private Spool passOn(byte[] bytes) throws IOException {
-    var wire =
-        ByteBuffer.allocate(bytes.length + Long.BYTES).put(bytes).putLong(arrival.checksum());
-    return peer.passedOn(new ByteArrayInputStream(wire.array()), arrival.bytes());
+    return peer.passedOn(new ByteArrayInputStream(bytes), arrival.bytes(), arrival.checksum());
   }
 
   private byte[] flipped(int index) {
