@@ -39,9 +39,19 @@ public final class Handoff {
   private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration LONGEST_UPLOAD = Duration.ofMinutes(5);
 
-  /** Asks a peer to take an upload, if its own backlog is still smaller than the sender's. */
+  /**
+   * Asks a peer to take an upload, if its own backlog is still smaller than the sender's.
+   *
+   * @param strained whether the sender passes on so much that it had better hold no new copies
+   */
   public record Offer(
-      Upload upload, String from, long bytes, long checksum, long backlog, long estimate) {}
+      Upload upload,
+      String from,
+      long bytes,
+      long checksum,
+      long backlog,
+      long estimate,
+      boolean strained) {}
 
   private final Peers peers;
   private final Strain strain;
@@ -77,7 +87,13 @@ public final class Handoff {
         strain.passingOn(Loader.cost(estimate));
         var offer =
             new Offer(
-                upload, peers.self().id(), arrival.bytes(), arrival.checksum(), own, estimate);
+                upload,
+                peers.self().id(),
+                arrival.bytes(),
+                arrival.checksum(),
+                own,
+                estimate,
+                strain.isFelt());
         try {
           return Optional.of(
               peers.post(peer.get(), "/peer/uploads", offer, Receipt.class, LONGEST_UPLOAD));

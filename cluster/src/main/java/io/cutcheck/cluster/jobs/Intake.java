@@ -123,6 +123,9 @@ public final class Intake {
 
   /** Takes an upload from a busier peer. It is not passed on again. */
   public Receipt accept(Offer offer) throws IOException, InterruptedException {
+    if (offer.strained()) {
+      store.replicator().spare(offer.from());
+    }
     promise(offer.estimate(), backlog -> Choice.isWorthIt(offer.backlog(), backlog));
     try {
       return validateHere(

@@ -38,6 +38,10 @@ final class Strain {
     return backlog + (long) ((backlog + RUN) * Math.max(0, mibASecond - RUN) / STEP);
   }
 
+  boolean isFelt() {
+    return stretch(0) > 0;
+  }
+
   private void fade() {
     long now = nanos.getAsLong();
     mibASecond *= Math.exp((atNanos - now) / 1e9 / MEMORY_SECONDS);

@@ -3,8 +3,10 @@ package io.cutcheck.cluster.store;
 import io.cutcheck.cluster.coordination.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Chooses further holders for a run: in zones that have none yet where there are such, and
@@ -38,8 +40,18 @@ final class Placement {
     return candidates;
   }
 
-  /** Those that have just failed a call come last. */
+  /** The same, but one that is to be spared comes up only if no other will do, or for its zone. */
+  static List<Member> candidates(List<Member> chosen, List<Member> ranked, Set<String> spared) {
+    Comparator<Member> sparedLast = Comparator.comparing(member -> spared.contains(member.id()));
+    return candidates(chosen, ranked.stream().sorted(sparedLast).toList());
+  }
+
   static List<Member> candidates(Peers peers, String run, List<Member> chosen) {
-    return peers.trustedFirst(candidates(chosen, Peers.rank(run, peers.workers())));
+    return candidates(peers, run, chosen, Set.of());
+  }
+
+  /** Those that have just failed a call come last. */
+  static List<Member> candidates(Peers peers, String run, List<Member> chosen, Set<String> spared) {
+    return peers.trustedFirst(candidates(chosen, Peers.rank(run, peers.workers()), spared));
   }
 }

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.store;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.Blob;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.Unavailable;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -25,6 +28,7 @@ import java.util.stream.Stream;
 public final class Replicator {
   private static final Duration HEDGE_AFTER = Duration.ofMillis(1500);
   private static final Duration LONGEST_COPY = Duration.ofMinutes(10);
+  private static final Duration SPARE_FOR = Duration.ofSeconds(10);
   private static final Duration SECOND_TRY = Duration.ofSeconds(20);
 
   private record Answer(Member node, Throwable failure) {}
@@ -33,6 +37,8 @@ public final class Replicator {
   private final Copies copies;
   private final Backlog backlog;
   private final int wanted;
+  private final Cache<String, Boolean> spared =
+      Caffeine.newBuilder().expireAfterWrite(SPARE_FOR).executor(Runnable::run).build();
 
   Replicator(Peers peers, Copies copies, Backlog backlog, int wanted) {
     this.peers = peers;
@@ -49,11 +55,16 @@ public final class Replicator {
     return wanted / 2 + 1;
   }
 
+  /** For a while, new runs' copies go elsewhere if they can: the node has other bytes to move. */
+  public void spare(String node) {
+    spared.put(node, true);
+  }
+
   /** Finds holders for a new run, whose trace this node has just kept. This node comes first. */
   public List<String> place(String run, Blob trace) throws IOException, InterruptedException {
     List<Member> self = List.of(peers.self());
     var nodes = new ArrayList<>(self);
-    nodes.addAll(Placement.candidates(peers, run, self));
+    nodes.addAll(Placement.candidates(peers, run, self, Set.copyOf(spared.asMap().keySet())));
     List<String> first = nodes.stream().limit(wanted).map(Member::id).toList();
     var request = new Hold(run, List.of(trace), first, true);
     return gather(request, nodes, true).stream()
