@@ -15,6 +15,7 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [pairs-and-clocks](pairs-and-clocks.md) | two intervals at once: walks first, clocks last |
 | | [sums](sums.md) | bound first, and solve flows only where the bound allows |
 | | [definitely](definitely.md) | conjunctions with no clocks, and a schedule in linear time |
+| | [beyond the classes](beyond-the-classes.md) | bottlenecks that every schedule passes, schedules led by flows, and splits by value |
 | | [search](search.md) | the bounded search, for what no fast method decides |
 | | [spreading-a-search](spreading-a-search.md) | units that divide themselves, and a ledger that keeps it exact |
 | trusting | [proofs](proofs.md) | what a proof holds, and whether to check every one |

@@ -27,7 +27,7 @@ smallest `or`, then a blend of its sums. What is still open gets a few schedules
 rebuild the same search from the query alone.
 
 `definitely`: either end; the local conjuncts; a single interval; an intermediate value; never possible; a steered schedule;
-a stronger conjunction of locals (every process at its best, or as good as at a witness); the search.
+a stronger conjunction of locals (every process at its best, or as good as at a witness); [four more](beyond-the-classes.md); the search.
 
 ## What failed, and wrong guesses
 
