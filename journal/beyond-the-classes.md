@@ -38,6 +38,7 @@ takes about 3 s of CPU, where the search gave up after about 2.
 | method | idea | decides, for example |
 | --- | --- | --- |
 | `pivot` | take in turn each value of the process that many others are compared with; those comparisons become local | a majority is three batches behind the leader; all agree |
+| `shallow` | where three nested process names are too many to write out, drop what needs the third, and see if the rest is never true (or avoidable) | two holders, and a third process that has heard of both |
 | `span` | two flows give a sum's true range. Fold what that settles, and split on a sum with at most four values | credits times holders |
 
 Four smaller changes, each for a query that took over 10 s, gave up or ran out of memory:
@@ -62,13 +63,13 @@ Four smaller changes, each for a query that took over 10 s, gave up or ran out o
 
 ## What it costs, and what is left
 
-The yardstick's suite reaches none of the six methods. A query that they don't settle now takes some seconds longer to reach
+The yardstick's suite reaches none of the seven methods. A query that they don't settle now takes some seconds longer to reach
 its search: a pivot whose cases each need a slice is the worst, at three to five times the search's own time.
 
 `gate` has a proof that the checker confirms in full, and `valley` a schedule. For `first` that holds when the predicate is a
-band. Otherwise, and for `few`, `pivot` and `span`, the checker must find its own way, and on a large run the proof may declare
+band. Otherwise, and for `few`, `pivot`, `span` and `shallow`, the checker must find its own way, and on a large run the proof may declare
 a [gap](../docs/proofs.md#gaps).
 
 Still `incomplete`: thresholds in the open band; `definitely` of an exact sum that moves in larger steps; four sums each near
-their peak; a count over all pairs; three nested loops over 512 processes with a body that reads all three; and `pairs` with
+their peak; a count over all pairs; three nested loops over 512 processes that the outer two don't rule out; and `pairs` with
 a body that reads both at 4,096. The last two are too large to write out, and would need a planner that does not.

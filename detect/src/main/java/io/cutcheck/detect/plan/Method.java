@@ -6,6 +6,7 @@ import java.util.stream.Collectors;
 
 /** The ways to decide a query short of a search, each with what it does. */
 enum Method {
+  SHALLOW("leaves out the conditions that need a third nested process"),
   SLICE("keeps only the cuts at which the regular part is true"),
   PIVOT("takes in turn each value of a process that many others are compared with"),
   SPAN("finds the least and the greatest value of each sum by a flow"),

@@ -2,6 +2,7 @@ package io.cutcheck.detect.plan;
 
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.bind.Binder;
+import io.cutcheck.detect.bind.Shallow;
 import io.cutcheck.detect.formula.Allowance;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.Parts;
@@ -39,8 +40,24 @@ public final class Planner {
     try {
       return attempt(query, new Workbench(trace, sums, false)).get();
     } catch (Allowance.Exceeded _) {
-      return new Plan.TooLarge(); // to bind, or to compile for the schedules that precede a search
+      // Too large to bind, or to compile for the schedules that precede a search.
+      return Shallow.of(query.predicate())
+          .flatMap(weaker -> ruledOut(new Query(query.text(), query.modality(), weaker)))
+          .<Plan>map(Plan.Decided::new)
+          .orElse(new Plan.TooLarge());
     }
+  }
+
+  /** What is never true, or can be avoided, makes the same so of all that implies it. */
+  private Optional<Decision> ruledOut(Query weaker) {
+    String by = Method.SHALLOW + "+";
+    return switch (plan(weaker)) {
+      case Plan.Decided(Decision.NeverHeld(String method, String coverage, var proof)) ->
+          Optional.of(new Decision.NeverHeld(by + method, coverage, proof));
+      case Plan.Decided(Decision.Avoidable(String method, var schedule)) ->
+          Optional.of(new Decision.Avoidable(by + method, schedule));
+      default -> Optional.empty();
+    };
   }
 
   /** What comes back may still try schedules. By then the workbench's memory is free for them. */
