@@ -41,12 +41,13 @@ for the budget. The rival was removed.
 | `dc00a6f` | 15 billion | 52, 51, 54 | 9.3, 9.5, 10.0 | 5.7, 5.4, 5.4 |
 | `71ce5c3`: a third as many units | 20 billion | 75, 77, 79 | 7.1, 7.3, 11.3 | 10.6, 10.6, 7.1 (the host was short of CPU) |
 | `53a26d0`: the owner books at once | 50 billion | 143, 176, 171 | 13.9, 20.2, 13.8 | 10.3, 8.7, 12.4 |
+| `e0f16f5`: helpers are let go | 50 billion | 197, 164, 148 | 14.7, 11.9, 10.7 | **13.4, 13.8, 13.9** |
 
 The wrong guess in the first version was that units could grow slowly. That made 3,500 of them, most small,
 and the owner's one core had to make a call for each. Now a unit is a sixteenth of the steps spent, up to 33
 million, and a long queue is divided more sparingly.
 
-I blamed the rest on the machine's virtual cores, which was the second wrong guess. On 16 separate machines the speed-ups
+At 10.3, 8.7 and 12.4 I blamed the rest on the machine's virtual cores, which was the second wrong guess. On 16 separate machines the speed-ups
 were 13.9, 8.6 and 8.6: a search took either its best time or 5 s more. The third wrong guess was the checkpoint, which comes
 every 5 s. The cause was another 5 s. When a search ended, the threads that fed the helpers woke, and struck them off the
 list before the owner had gone through it to dismiss them. So all 15 waited for units until they gave the owner up for dead, and
@@ -91,7 +92,8 @@ It is spread by parts of its frontier, and all rows pass through the owner, whic
 | **parts by range; sorted and packed by the worker** (`0df32c8`) | the repeats that arose in different parts, at a byte or two; the owner reads only a chunk's ends | 20 s | **5.1, 8.2, 7.2** |
 | helpers keep their parts and send to each other | nothing | not built: a lost helper would lose state, and no longer just time | |
 
-The last column of the second row is `bench/spread.sh definitely` on separate machines: 54, 77 and 83 s against 10.6, 9.5 and 11.4.
+The second row's speed-ups are on separate machines, with the runs of `bench/spread.sh definitely`: 54, 77 and 83 s against 10.6, 9.5
+and 11.4. That benchmark itself, on one machine and without TLS, gave 9.0, 10.3 and 11.1.
 A hash scatters a cut's parents, so no worker can see a repeat. In sorted order most parents are neighbours. The prices:
 
 - Rows no longer say where they came from, so the way back reads every level again. That is a small part of the way there.
@@ -101,3 +103,17 @@ A hash scatters a cut's parents, so no worker can see a repeat. In sorted order 
   where it had taken 2. Rows of several words are now merged by index.
 
 It stays short of 16 because every level ends in a barrier, and the first and last levels have few parts.
+
+## Fifty machines
+
+At `e0f16f5`, with TLS and five keepers, which don't search. In the last column four owners were killed just after their first
+checkpoint, and ten other nodes, a keeper among them, at random. All three ways gave the same report, witness and text included.
+
+| | one thread (another, busy machine) | 45 workers | with crashes |
+| --- | --- | --- | --- |
+| 100 billion cuts, `never_held` | 360 s | 12.9 s | 12.3 s |
+| a needle among as many | 64 s | 4.5 s | 3.0 s |
+| a budget that runs out at 60 billion steps | 220 s | 7.2 s | 8.7 s |
+| `definitely`, a wall | 143 s | 18.8 s | 28.5 s |
+
+The nodes were cold in the middle column. `definitely` gains nothing beyond about 16 workers: presumably the owner's one core is then the limit.
