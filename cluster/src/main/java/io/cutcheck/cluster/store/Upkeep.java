@@ -8,8 +8,6 @@ import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.Repair.State;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
@@ -22,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
   private static final int REPAIRERS = 2;
-  private static final long SCRUB_BYTES_A_SECOND = 8 << 20;
+
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(15);
   private static final Duration RETRY = Duration.ofSeconds(5);
 
@@ -67,7 +65,7 @@ final class Upkeep {
       chores.repeat("repair", Duration.ZERO, () -> review(backlog.take()));
     }
     chores.repeat("patrol", Duration.ofSeconds(1), this::patrol);
-    chores.repeat("scrub", SHORTEST_ROUND, this::scrub);
+    chores.repeat("scrub", Duration.ZERO, new Scrubber(disk)::stint);
     chores.repeat("sample", Duration.ofSeconds(5), this::sample);
   }
 
@@ -140,13 +138,5 @@ final class Upkeep {
       backlog.schedule(names.get(ThreadLocalRandom.current().nextInt(names.size())), QUIET);
     }
     Thread.sleep(SAMPLE_PAUSE_A_NODE.multipliedBy(peers.all().size()));
-  }
-
-  private void scrub() throws InterruptedException {
-    var names = new ArrayList<>(disk.runs());
-    Collections.shuffle(names);
-    for (String run : names) {
-      Thread.sleep(1 + 1000 * disk.scrub(run) / SCRUB_BYTES_A_SECOND);
-    }
   }
 }
