@@ -3,7 +3,7 @@
 **Problem.** A run counts only if all its queries are decided. We wrote 230 more questions that an engineer might ask of a
 full-size run. Nearly all those in the known classes were fine, however spelled. But of 149 chosen to be awkward, 33 ended
 `incomplete` on a yardstick run, 21 of them `definitely` of something that is no conjunction of local conditions. That is
-NP-hard in general, so what follows is sound, but may find nothing. Now 9 of the 149 are left.
+NP-hard in general, so what follows is sound, but may find nothing. Now 8 of the 149 are left.
 
 ## Definitely
 
@@ -13,7 +13,7 @@ can't get past 128 replicas that may each be ahead or behind. Now these come fir
 | method | idea | decides, for example |
 | --- | --- | --- |
 | `first` | when an unavoidable part first becomes true, a sum has only just passed its bound, or a process has just entered a state. Ask whether the rest can be false then | `count(paused) in [10, 11, 12]` |
-| `gate` | every schedule passes certain boxes of cuts. Guess one, and ask `possibly` whether the predicate can be false in it | a barrier `and` at most one holder; a zone's balances fall by 22,000 |
+| `gate` | every schedule passes certain boxes of cuts. Guess one, and ask `possibly` whether the predicate can be false in it | a barrier `and` a payment in flight; a zone's balances fall by 22,000 |
 | `valley` | halve the schedule again and again, each time through the cut that a flow finds lightest | credits on their way can stay under 8,000 |
 | `few` | search only the disjuncts of the 2 to 8 processes that block the dead end | some replica is two batches ahead of another |
 
@@ -63,7 +63,8 @@ Four smaller changes, each for a query that took over 10 s, gave up or ran out o
 
 ## What it costs, and what is left
 
-The yardstick's suite reaches none of the seven methods. A query that they don't settle now takes some seconds longer to reach
+The yardstick's suite reaches none of the seven methods: six runs took a median 12.7 s of CPU before and after, eight times
+each on a busy machine. A query that they don't settle now takes some seconds longer to reach
 its search: a pivot whose cases each need a slice is the worst, at three to five times the search's own time.
 
 `gate` has a proof that the checker confirms in full, and `valley` a schedule. For `first` that holds when the predicate is a
