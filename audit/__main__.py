@@ -20,7 +20,7 @@ from api import Api, Door
 from history import History
 
 CUTCHECK = Path(__file__).resolve().parent.parent / "cutcheck"
-DECKS = {"first": faults.KINDS, "second": more_faults.KINDS, "both": faults.KINDS + more_faults.KINDS}
+DECKS = {"first": faults.KINDS, "second": more_faults.KINDS, "both": faults.KINDS + more_faults.KINDS + more_faults.ONLY_WITH_BOTH}
 
 
 def _history(folder):

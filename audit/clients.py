@@ -32,7 +32,7 @@ class Clients:
         habits += [(2, self.upload_broken), (2, self.upload_badly), (6, self.upload_large), (12, self.search)]
         habits += [(4, self.check_again), (4, self.delete), (3, self.look_around)]
         habits += [(4, self.prove), (2, self.ask_plainly), (1, self.describe), (2, self.reuse_a_name), (4, self.read_deleted)]
-        habits += [(30, self.search_further), (20, self.submit)]
+        habits += [(30, self.search_further), (20, self.submit), (20, lambda dice: self.search(dice, kind="wall"))]
         pool = ThreadPoolExecutor(len(habits))
         self._habits = [pool.submit(self._keep, *habit, random.Random(f"{self.seed} {n}")) for n, habit in enumerate(habits)]
 
@@ -88,9 +88,9 @@ class Clients:
         upload = self._fresh(dice, "large")
         self._insist(lambda url: self._upload(url, **upload), dice)
 
-    def search(self, dice, url=None):
+    def search(self, dice, url=None, kind="hot"):
         """Starts a long search, and watches it from every node for a while."""
-        upload = self._fresh(dice, "hot")
+        upload = self._fresh(dice, kind)
         if self._upload(url or self._any(dice), **upload)["status"] in ACKNOWLEDGED:
             for _ in range(20):
                 if self._stopping.wait(0.5) or is_final(self.api.report(self._any(dice), upload["run"], upload["suite"], wait=1)):
@@ -133,7 +133,7 @@ class Clients:
                 self.api.report(self._any(dice), old["run"], old["suite"], wait=dice.choice([0, 0, 1]))
 
     def ask(self, dice):
-        if (old := self._stored(dice)) and self.corpus.samples[old["sample"]]["kind"] != "hot":
+        if (old := self._stored(dice)) and self.corpus.samples[old["sample"]]["kind"] not in ("hot", "wall"):
             local = dice.choice(self.corpus.samples[old["sample"]]["reports"][old["suite"]]["verdicts"])
             asked = self.api.ask(self._any(dice), old["run"], local["query"], local["expect"], wait=dice.choice([0, 2]))
             if "Location" in asked:

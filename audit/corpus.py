@@ -2,6 +2,7 @@
 import gzip
 import hashlib
 import io
+import itertools
 import json
 import os
 import random
@@ -36,7 +37,7 @@ SMALL_BUDGET = "budget = 20_000_000\nexpect"
 
 
 def recipes(seed, short):
-    """Each sample's kind, and its options for `cutcheck generate`."""
+    """Each sample's kind, and its options for `cutcheck generate` or for `wall`."""
     dice = random.Random(seed)
     shapes = ["payments"] * 2 if short else ["payments"] * 5 + ["lopsided", "chain", "silent"]
     plan = [("small", f"--shape {s} --processes {dice.randint(6, 16)} --events {dice.randint(1500, 4000)}") for s in shapes]
@@ -45,7 +46,27 @@ def recipes(seed, short):
         plan.append(("hot", f"--shape hot --processes 8 --events 2000 --cuts {10**7 if short else 5 * 10**7} {needle}"))
     for code in dice.sample(BROKEN, 2) if short else BROKEN:
         plan.append(("broken", f"--broken {code} --processes 6 --events 1500"))
-    return [(kind, f"--seed {dice.randrange(10**6)} --no-zstd {options}".split()) for kind, options in plan]
+    generated = [(kind, f"--seed {dice.randrange(10**6)} --no-zstd {options}".split()) for kind, options in plan]
+    return generated + [("wall", [dice.randrange(10**6), 4 if short else 6])]
+
+
+def wall(seed, steps):
+    """A run whose `definitely` needs a search. Its sum climbs by 1 or 2, so it can't jump two values in a row, but for a hole."""
+    dice = random.Random(seed)
+    climbs = {f"n{n}": list(itertools.accumulate(dice.choice([1, 2]) for _ in range(steps))) for n in range(8)}
+    hole = {name: climb[steps // 2 - 1] for name, climb in climbs.items()}
+    climbs["n0"][steps // 2 :] = [hole["n0"] + 2 * n for n in range(1, steps - steps // 2 + 1)]  # The way out of the hole.
+    in_wall = f"(sum(p.x for p in procs) + {1000 - sum(hole.values())}) // 2 % 100 == 0"
+    in_hole = " and ".join(f'proc("{name}").x == {x}' for name, x in hole.items())
+    suite = f"[wall]\nquery = 'definitely {in_wall}'\nexpect = 'held'\nbudget = 10_000_000_000\n"
+    suite += f"[hole]\nquery = 'definitely {in_wall} and not ({in_hole})'\nexpect = 'avoidable'\n"
+    files = {f"{name}.jsonl": "".join(f'{{"set":{{"x":{x}}}}}\n' for x in climb).encode() for name, climb in climbs.items()}
+    return {**files, "suite.toml": suite.encode(), "expected.json": b'{"wall": "held", "hole": "avoidable"}'}
+
+
+def _generated(cutcheck, options, run):
+    subprocess.run([cutcheck, "generate", *options, "--out", run], check=True, capture_output=True)
+    return {path.name: path.read_bytes() for path in sorted(run.iterdir())}
 
 
 def prepare(cutcheck, folder, seed, short, flags=()):
@@ -58,9 +79,7 @@ def prepare(cutcheck, folder, seed, short, flags=()):
 
 def _make(cutcheck, folder, flags, name, kind, options):
     with tempfile.TemporaryDirectory() as scratch:
-        run = Path(scratch, "run")
-        subprocess.run([cutcheck, "generate", *options, "--out", run], check=True, capture_output=True)
-        files = {path.name: path.read_bytes() for path in sorted(run.iterdir())}
+        files = wall(*options) if kind == "wall" else _generated(cutcheck, options, Path(scratch, "run"))
         truth = json.loads(files.pop("expected.json"))
         suites = [files.pop("suite.toml", SECOND_SUITE.encode()).decode()] + [SECOND_SUITE] * (kind == "small")
         suites += [suites[0].replace("expect", SMALL_BUDGET)] * (kind == "hot")

@@ -12,15 +12,17 @@ from concurrent.futures import ThreadPoolExecutor
 
 import overload
 from faults import LEASE_SECONDS, ON_ONE_MACHINE, Faults
+from lab import PATIENCE_SECONDS
 from record import now
 
 KINDS = """broken_links broken_links loss_with_broken_links severed_links lossy_network flapping minority_of_keepers
 restarts_with_one_down most_keepers_frozen zone_outage more_keepers unread_damage lost_reports flood flood overload""".split()
+ONLY_WITH_BOTH = ["flood_and_loss"] * 2
 
 REPAIR_SECONDS = LEASE_SECONDS + 10
 SURVEYED_RUNS = 200
 
-# By docs/promises.md, damage is found within two of the scrubber's rounds and a rest.
+# By docs/promises.md, damage is found within one of the scrubber's rounds and a rest.
 SCRUBBED_BYTES_A_SECOND, SCRUBBERS_REST_SECONDS, READING_AND_REPAIR_SECONDS = 8 << 20, 15, 30
 
 
@@ -198,7 +200,8 @@ class MoreFaults(Faults):
                 os.pwrite(file.fileno(), bytes([(os.pread(file.fileno(), 1, 100) or b"0")[0] ^ 1]), 100)
                 os.fsync(file)
         round_seconds = machine.bytes_in(files) / SCRUBBED_BYTES_A_SECOND + len({path.parent for path in files}) / 1000
-        patience_seconds = 2 * round_seconds + SCRUBBERS_REST_SECONDS + READING_AND_REPAIR_SECONDS
+        bare_seconds = round_seconds + READING_AND_REPAIR_SECONDS
+        patience_seconds = max(min(PATIENCE_SECONDS, bare_seconds + SCRUBBERS_REST_SECONDS), bare_seconds)
         self.lab.census(self.clients.tars(), 3, "after damage that nobody read", patience_seconds=patience_seconds)
         return f"{patience_seconds:.0f} s allowed"
 
@@ -227,6 +230,18 @@ class MoreFaults(Faults):
 
         with ThreadPoolExecutor(24) as pool:
             list(pool.map(crowd, [random.Random(self.dice.random()) for _ in range(24)]))
+
+    def flood_and_loss(self, machine):
+        """While it passes uploads on, two machines are struck in turn: its peers, or itself."""
+        with ThreadPoolExecutor(1) as beside:
+            flood = beside.submit(self.flood, machine)
+            struck = [self.dice.choice([machine, *self.dice.sample(self.lab.others(machine), 2)]) for _ in range(2)]
+            for victim in struck:
+                self._last(1, 3)
+                with self._without_power([victim]):
+                    self._last(0, 2)
+            flood.result()
+        return " ".join(victim.name for victim in struck)
 
     def overload(self, machine):
         overload.exceed_limits(self.lab, self.clients.corpus, machine, f"endless-{self.count}")
