@@ -56,9 +56,28 @@ About 130 new queries were asked of full-size runs. These got general rules (one
 - Wrong guesses: lifting a quotient can't overflow, since its edge lies within the dividend's range; the search's
   wrapping arithmetic is sound; 40 nested slices fit in the heap (though they take 90 s).
 
+## A second hunt: the level search, and the methods beyond the classes
+
+Both were read and then attacked by someone who had not written them. No wrong or differing verdict was found.
+
+- **The level search.** 12,500 searches agreed with brute force. Most ran on a copy with tiny chunks, parts and words,
+  so that 4,100 had several parts. 16,500 were resumed from a random checkpoint with fresh workers; these, and threads,
+  gave the same bytes as a plain search.
+- **The [new methods](beyond-the-classes.md).** A million verdicts on small runs agreed with brute force, a quarter of
+  them with values scaled by up to 2^60. Those of the new methods were also certified.
+- A wrong `held` from a gate needs a formula that is avoidable although the greedy schedules failed, and on small runs
+  they seldom fail. So 440,000 of the million came from a copy in which they always do, guesses skip their samples, and
+  the new methods go first.
+- On runs of 60 to 40,000 events, 33,700 thresholds were bisected, each on a fresh checker and on a used one. Plain
+  search finished for 6,100 of the new methods' verdicts, and never disagreed.
+- Twelve bugs were planted to test the hunt itself. Four escaped at first, in `Relations` and `Shallow`. Generators were
+  written for those shapes, and then all were caught.
+
 ## Still open
 
 - Aggregates are written out, so some end as `incomplete` whatever the budget: `pairs` with a body that reads both
   values at 4,096 processes, three nested process names at 512, and the spread (`max - min`) or a self-join of a message
   field with about a million different values. Scoring messages in the pair sweep, as states are, would fix the spread.
 - Non-linear terms over all pairs of 512 processes spend 20 to 30 s in planning and trial schedules before the search.
+- A unit of the level search is never smaller than a chunk, of up to 64 cuts. With 4,096 processes that all matter, its
+  outcome is then some 150 MB: too large to come back from a helper, and four threads run out of 768 MiB. One thread fits.
