@@ -29,5 +29,6 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [stored-form](stored-form.md) | runs are stored as they were uploaded |
 | speed | [start-up-and-memory](start-up-and-memory.md) | the JVM's settings, and the launcher |
 | | [one-core](one-core.md) | less copying and compiling, and a node's collector |
+| | [hot-node](hot-node.md) | when most uploads go to one node; what else a node spends, warm and cold |
 | | [scale](scale.md) | the climb from 12 machines to 1,000 |
 | showing | [page](page.md) | a picture that survives two million events |

@@ -40,7 +40,7 @@ the quiet machine has not been asked again. Next to try: have a node check a sma
 is ready. A leader's death with no cold node about has not been measured by itself.
 
 On the final code the quiet machine gave 5.0, 4.9 and 7.6 s, within the bar; the skewed night fell to 0.87, 0.77 and 0.79
-([docs/performance.md](../docs/performance.md)).
+([docs/performance.md](../docs/performance.md)); [hot-node](hot-node.md) has the cause.
 
 ## Passing uploads on
 
