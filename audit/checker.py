@@ -288,6 +288,8 @@ def sound_holders_keep_their_runs(history):
     for survey in history.calls("holders"):
         if survey["moved"]:
             yield "runs left a holder that was never gone, and that at most one node could not call", survey
+        if not 0 < survey["runs"] == survey["compared"]:
+            yield "the holders could not be learned", survey
 
 
 @promise
@@ -302,6 +304,8 @@ def overload_is_refused(history):
     for trial in history.calls("overload"):
         if trial["taken"] > trial["limit"]:
             yield f"more {trial['what']} were taken than the limit", trial
+        if trial["taken"] < 0.9 * trial["limit"]:
+            yield f"{trial['what']} were refused well before the limit", trial
         if trial["odd"] or not trial["survived"]:
             yield f"too many {trial['what']} got something else than 503 with Retry-After", trial
 

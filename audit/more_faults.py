@@ -62,7 +62,11 @@ class MoreFaults(Faults):
 
     def _holders(self, runs):
         def of(run):
-            return set(self.clients.api.describe(random.choice(self.lab.urls), run).get("reply", {}).get("holders", ()))
+            for _ in range(10):
+                if holders := self.clients.api.describe(random.choice(self.lab.urls), run).get("reply", {}).get("holders"):
+                    return set(holders)
+                time.sleep(0.5)
+            return None
 
         with ThreadPoolExecutor(4) as pool:
             return {run: holders for run, holders in zip(runs, pool.map(of, runs)) if holders}
@@ -83,7 +87,8 @@ class MoreFaults(Faults):
             self._mend()
         after = self._holders(settled)
         moved = {run: [sorted(settled[run]), sorted(new)] for run, new in after.items() if settled[run] - new - replaceable}
-        self.lab.record.write(op="holders", end=now(), runs=len(settled), count=len(moved), moved=dict(list(moved.items())[:5]))
+        counts = dict(runs=len(settled), compared=len(after), count=len(moved))
+        self.lab.record.write(op="holders", end=now(), **counts, moved=dict(list(moved.items())[:5]))
         self.restore("after links were mended")
         return detail
 
