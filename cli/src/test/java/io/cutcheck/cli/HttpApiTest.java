@@ -193,6 +193,24 @@ class HttpApiTest {
   }
 
   @Test
+  void defaultsAndTheOrderOfKeysMakeNoNewQuestion() throws Exception {
+    Sample.of(folder, "respelled", 6).upload(a);
+    String plain = placeOfQuestion("");
+    assertThat(placeOfQuestion(", 'expect': 'never_held', 'budget': 1000000000, 'unset': {}"))
+        .isEqualTo(plain);
+    assertThat(placeOfQuestion(", 'unset': {'u': 0, 'v': false}"))
+        .isEqualTo(placeOfQuestion(", 'unset': {'v': false, 'u': 0}"))
+        .isNotEqualTo(plain);
+    assertThat(placeOfQuestion(", 'expect': 'held'")).isNotEqualTo(plain);
+    assertThat(placeOfQuestion(", 'budget': 7")).isNotEqualTo(plain);
+  }
+
+  private static String placeOfQuestion(String moreKeys) throws Exception {
+    String body = ("{'query': 'possibly true'" + moreKeys + "}").replace('\'', '"');
+    return a.post("/v1/runs/respelled/queries?wait=100", body).is(200).header("Location");
+  }
+
+  @Test
   void aBatchIsAskedANewSuite() throws Exception {
     for (int i = 0; i < 4; i++) {
       a.put("/v1/runs/member-" + i + "?batch=night", Sample.of(folder, "member-" + i, i).bytes())

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.jobs.Orders;
 import io.cutcheck.cluster.jobs.Reports;
@@ -12,6 +13,7 @@ import io.cutcheck.cluster.security.Role;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.QueryError;
+import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
@@ -19,6 +21,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** A run's checks against suites, and its ad-hoc queries. */
@@ -94,13 +97,31 @@ public record CheckRoutes(Lookup lookup, Orders orders, Reports reports) {
       if (suite.getBytes(UTF_8).length > Orders.MAX_QUESTION_BYTES) {
         throw new Problem(413, "an ad-hoc query may have " + Orders.MAX_QUESTION_BYTES + " bytes");
       }
-      Suite.parse(suite);
-      return suite;
+      return withoutDefaults(sorted, Suite.parse(suite).questions().getFirst());
     } catch (QueryError e) {
       throw pointingAt(e);
     } catch (SuiteError e) {
       throw new Problem(422, e.getMessage());
     }
+  }
+
+  /** The text names the question, so it must be the same however the body put it. */
+  private static String withoutDefaults(Map<String, JsonNode> keys, Question asked)
+      throws IOException {
+    var table = new TreeMap<String, Object>(keys);
+    if (asked.expect() == Question.of(asked.name(), asked.query()).expect()) {
+      table.remove("expect");
+    }
+    if (asked.budget().equals(OptionalLong.of(CheckOptions.DEFAULT_BUDGET))) {
+      table.remove("budget");
+    }
+    table.remove("unset");
+    if (!asked.unset().isEmpty()) {
+      var unset = new TreeMap<String, JsonNode>();
+      keys.get("unset").forEachEntry(unset::put);
+      table.put("unset", unset);
+    }
+    return TOML.writeValueAsString(Map.of("query", table));
   }
 
   static Problem pointingAt(QueryError e) {
