@@ -28,9 +28,6 @@ final class Servers implements AutoCloseable {
   private static final Duration SHUN = Duration.ofSeconds(5);
   private static final Duration LONGEST_CALL = Duration.ofMinutes(30);
 
-  /** Servers that have never answered are more likely misspelt than restarting. */
-  private static final Duration FIRST_CONTACT = Duration.ofSeconds(20);
-
   private final List<URI> urls;
   private final String token;
   private final Duration patience;
@@ -38,7 +35,6 @@ final class Servers implements AutoCloseable {
   private final AtomicInteger turn =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 20));
   private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
-  private volatile boolean everAnswered;
 
   /** The first failure since a call was last served, or null. */
   private final AtomicReference<Long> failingSinceNanos = new AtomicReference<>();
@@ -69,7 +65,7 @@ final class Servers implements AutoCloseable {
       try {
         HttpResponse<byte[]> response = exchange(server, method, path, body);
         int status = response.statusCode();
-        everAnswered = true;
+
         if (status < 500 && status != 408 && status != 429) {
           failingSinceNanos.set(null);
           return response;
@@ -87,9 +83,7 @@ final class Servers implements AutoCloseable {
       }
       long now = System.nanoTime();
       long failing = now - failingSinceNanos.updateAndGet(since -> since == null ? now : since);
-      long limit =
-          Math.min(patience.toNanos(), everAnswered ? Long.MAX_VALUE : FIRST_CONTACT.toNanos());
-      boolean dead = failing > limit && attempt >= Math.min(urls.size(), 3);
+      boolean dead = failing > patience.toNanos() && attempt >= Math.min(urls.size(), 3);
       if (dead || now - start > Math.max(patience.toNanos(), LONGEST_CALL.toNanos())) {
         throw failure;
       }

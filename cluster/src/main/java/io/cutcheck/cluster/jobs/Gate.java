@@ -112,6 +112,14 @@ public final class Gate {
     return ticket;
   }
 
+  /** Runs {@code inLine} as the work takes its place: no {@link #load} comes between the two. */
+  synchronized Ticket enter(
+      Priority priority, long memoryBytes, long cost, Duration limit, Runnable inLine)
+      throws Unavailable, InterruptedException {
+    inLine.run();
+    return enter(priority, memoryBytes, cost, limit);
+  }
+
   public synchronized Load load() {
     List<Ticket> ordinary = tickets.stream().filter(t -> isOrdinary(t.priority)).toList();
     int waiting = count(t -> t.waiting);

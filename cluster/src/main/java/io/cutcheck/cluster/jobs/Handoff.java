@@ -32,7 +32,8 @@ public final class Handoff {
   /** The backlog of a node that takes no runs, with room to add to it. */
   static final long FULL = Long.MAX_VALUE / 2;
 
-  private static final long PASS_ON_FROM = 16;
+  static final long PASS_ON_FROM = 16;
+
   private static final int CHOICES = 4;
   private static final int ROUNDS = 2;
   private static final Duration ASK_LIMIT = Duration.ofMillis(300);

@@ -80,7 +80,9 @@ public final class Intake {
   }
 
   private long queued() {
-    return gate.load().backlog() + promised.get() / gate.cores();
+    // In this order, an upload that is just reaching the gate is counted twice, and never missed.
+    long notAtTheGate = promised.get() / gate.cores();
+    return notAtTheGate + gate.load().backlog();
   }
 
   /** Takes an upload from a client. */
@@ -112,12 +114,14 @@ public final class Intake {
       return recorder.record(upload, arrival.hashed(), null);
     }
     long estimate = validator.estimate(RunSource.of(upload.run(), arrival.file()));
-    Optional<Receipt> receipt = handoff.pass(upload, arrival, estimate, this::backlog);
-    if (receipt.isPresent()) {
-      metrics.counter("cutcheck.uploads.passed.on").increment();
-      return receipt.get();
+    if (!promise(estimate, backlog -> backlog < Handoff.PASS_ON_FROM)) {
+      Optional<Receipt> receipt = handoff.pass(upload, arrival, estimate, this::backlog);
+      if (receipt.isPresent()) {
+        metrics.counter("cutcheck.uploads.passed.on").increment();
+        return receipt.get();
+      }
+      promise(estimate, _ -> true);
     }
-    promise(estimate, _ -> true);
     return validateHere(upload, estimate, arrival::hashed);
   }
 
@@ -126,7 +130,9 @@ public final class Intake {
     if (offer.strained()) {
       store.replicator().spare(offer.from());
     }
-    promise(offer.estimate(), backlog -> Choice.isWorthIt(offer.backlog(), backlog));
+    if (!promise(offer.estimate(), backlog -> Choice.isWorthIt(offer.backlog(), backlog))) {
+      throw new Unavailable("this node has become as busy");
+    }
     try {
       return validateHere(
           offer.upload(), offer.estimate(), () -> handoff.fetch(offer, store.scratch()));
@@ -135,28 +141,28 @@ public final class Intake {
     }
   }
 
-  /** Adds an upload to the backlog at once, so that the next of a burst finds it there. */
-  private synchronized void promise(long estimate, LongPredicate atBacklog) throws Unavailable {
-    requireRoom();
+  /** Looks at the backlog and adds to it in one step, so that the next of a burst sees more. */
+  private synchronized boolean promise(long estimate, LongPredicate atBacklog) throws Unavailable {
     if (!atBacklog.test(backlog())) {
-      throw new Unavailable("this node has become as busy");
+      return false;
     }
+    requireRoom();
     promised.addAndGet(Loader.cost(estimate));
+    return true;
   }
 
-  /** Makes good a promise. */
+  /** Makes good a promise, which counts until the upload has its place at the gate. */
   private Receipt validateHere(Upload upload, long estimate, Tar tar)
       throws RejectedRun, IOException, InterruptedException {
-    Spool spool;
-    try {
-      spool = tar.get();
-    } finally {
-      promised.addAndGet(-Loader.cost(estimate));
-    }
-    try (spool) {
-      Validator.Valid valid = validator.read(RunSource.of(upload.run(), spool.file()), estimate);
+    var owed = new AtomicLong(Loader.cost(estimate));
+    Runnable settle = () -> promised.addAndGet(-owed.getAndSet(0));
+    try (Spool spool = tar.get()) {
+      var source = RunSource.of(upload.run(), spool.file());
+      Validator.Valid valid = validator.read(source, estimate, settle);
       CrashPoint.UPLOAD_VALIDATED.reach();
       return recorder.record(upload, spool, valid);
+    } finally {
+      settle.run();
     }
   }
 

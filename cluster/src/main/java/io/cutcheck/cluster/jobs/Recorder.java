@@ -76,7 +76,8 @@ final class Recorder {
         }
         if (valid == null) {
           var source = RunSource.of(upload.run(), spool.file());
-          return record(upload, spool, validator.read(source, validator.estimate(source)));
+          return record(
+              upload, spool, validator.read(source, validator.estimate(source), () -> {}));
         }
         if (!kept) {
           store.disk().keep(upload.run(), spool);

@@ -35,12 +35,12 @@ final class Validator {
     return Traces.estimateMemory(source, limits);
   }
 
-  Valid read(RunSource source, long estimate)
+  Valid read(RunSource source, long estimate, Runnable inLine)
       throws RejectedRun, IOException, InterruptedException {
     long memory = SLACK_BYTES + 2 * estimate;
     if (memory < limits.memoryBytes()) {
       try {
-        return read(source, memory, Loader.cost(estimate));
+        return read(source, memory, Loader.cost(estimate), inLine);
       } catch (RejectedRun e) {
         // It may only have beaten the estimate. The verdict on it is the full limit's to give.
         if (e.problems().stream().noneMatch(this::mayBeForMemory)) {
@@ -48,7 +48,7 @@ final class Validator {
         }
       }
     }
-    return read(source, limits.memoryBytes(), Loader.cost(estimate));
+    return read(source, limits.memoryBytes(), Loader.cost(estimate), inLine);
   }
 
   /** A bomb takes seconds to reach the limit on bytes, and need not do so twice. */
@@ -57,9 +57,9 @@ final class Validator {
         && !problem.message().contains("decompressed bytes");
   }
 
-  private Valid read(RunSource source, long memory, long cost)
+  private Valid read(RunSource source, long memory, long cost, Runnable inLine)
       throws RejectedRun, IOException, InterruptedException {
-    Gate.Ticket ticket = gate.enter(Priority.ORDINARY, memory, cost, LONGEST_WAIT);
+    Gate.Ticket ticket = gate.enter(Priority.ORDINARY, memory, cost, LONGEST_WAIT, inLine);
     Trace trace = null;
     try {
       trace = work(_ -> Traces.read(source, limits.withMemoryBytes(memory)));
