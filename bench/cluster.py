@@ -7,7 +7,8 @@
   adhoc  a conjunctive query on a run in no cache: against `zstd -t`, and under full load against idle
   skew   throughput with 80% of the uploads sent to one node, against even traffic before and after.
          A suite of one cheap query is the harder test, as that node must then pass on more a second
-  kill   at 70% load, what killing a node, and then the keepers' leader, adds to the slowest 1% of waits
+  kill   at 70% load, what killing the keepers' leader adds to the slowest 1% of waits. Then the same for
+         another node and for the next leader, each 5 s after the last victim's return
 
 Each RUN is a folder of .zst logs; the first one's suite.toml is the default for all. They are uploaded over
 and over, under new names and with new hashes. Every report must equal the local one. Needs N + 2 cores.
@@ -217,9 +218,12 @@ def measure(night, only, local_cpu, zstd_seconds):
         print(f"adhoc: {idle:.2f} s idle, {idle / zstd_seconds:.1f} x zstd -t; {loaded[0]:.2f} s loaded: ratio {loaded[0] / idle:.2f}", flush=True)
     if "kill" in only:
         calm = night.steady(0.7 * even)
+        alone = night.steady(0.7 * even, night.cluster.leader())
+        # From here on, the node that was killed before has only just restarted, and is slow.
         other = night.steady(0.7 * even, (night.cluster.leader() - 1) % night.size)
         leader = night.steady(0.7 * even, night.cluster.leader())
-        print(f"kill: slowest 1% {calm:.1f} s; a node adds {other - calm:.1f} s, the leader {leader - calm:.1f} s")
+        print(f"kill: slowest 1% {calm:.1f} s; the leader adds {alone - calm:.1f} s")
+        print(f"kill, just after a restart: a node adds {other - calm:.1f} s, the leader {leader - calm:.1f} s")
 
 
 def main():
