@@ -28,6 +28,10 @@ Seeds are for `python3 audit run`. A seed repeats the faults and their order, no
 | 4 | `--seed 12`, fda5d84 | A node that was being stopped answered a slow, sound upload with 400, which no client repeats | 6a89947; `JobFaultsTest.aNodeThatIsStoppedInMidUploadDoesNotBlameTheClient` |
 | 5 | `--seed 14 --nodes 4`, 44791b8 | Repair stopped. A node lost power with its peers' calls to it open, and was back before its session ended, so they waited on. For the three minutes watched, 1,066 runs counted as lacking a copy, and four really had two. I first blamed a pause that came just after | d94a193; `PeersTest`. The seed has since passed twice |
 | 6 | `--seed 12 --faults 110`, 3cf6ed2 | After a full outage a keeper came back empty. It fetched its 3,000 runs at 22 a second, which took 135 s where the audit allows 120; for most of that time `under_replicated` was 0 | 5a815dc: holders compare their file counts, and a node counts what it owes and fetches eight at a time; `DurabilityTest.copiesThatWereLostInAnOutageOfAllAreMissed`. The seed has since passed twice; at that fault all were ready within 14 s |
+| 7 | `--seed 41 --nodes 7 --keepers 5 --zones 3 --deck second`, 79a6c14 | One node that could not call its peers had sound holders replaced: up to 37 of 200 runs in half a minute, on seed 44. Known from [1,000 machines](scale.md); the audit had no such fault until then | 9e462f1; `RepairTest` |
+| 8 | `--seed 45 --deck second`, 79a6c14 | The scrubber took 154 s to find a flipped bit in 630 MB, where the audit allows 120. It shuffled each round, so damage could wait for two | 2c4fee3; the audit's `unread_damage` |
+| 9 | `--seed 47`, 80d7135 | An ad-hoc query was `running` a second after it had been `held`: with its default `expect` spelt out, it counted as another question | 3defaf4 |
+| 10 | `--seed 11` and `12`, 3defaf4 | `submit`, started in an outage of all, gave up after 22 s of its 60 s of patience. An undocumented 20 s applied until some node had answered | 9471d6b; the audit's `submit_answers_as_check_does` |
 
 Two oddities in the logs remain unexplained. ZooKeeper reported a digest mismatch three times, each just after a keeper had
 rejoined; it is taken for a false alarm from a fuzzy snapshot, but the trees were never compared. And a TLS connection to a
@@ -69,7 +73,62 @@ without some ad-hoc verdicts.
 
 ## The audit of release 1.0
 
-Repeated on the final code, **1a4b4b3**, by someone who wrote neither the cluster nor the audit. Each seed was run once on it.
+On the final code, **9471d6b**, by someone who wrote none of the product. The promises were listed afresh first, which added
+the second deck of faults, expiry, proofs, `submit`, reused names and searches for `definitely`. Each seed was run once on this commit.
+
+| cluster | options of `audit run` | faults | runs acknowledged | broken promises |
+| --- | --- | --- | --- | --- |
+| 5 nodes on one machine | `--seed 11` | 110 | 5,938 | none |
+| 5 nodes | `--seed 12` | 110 | 5,805 | none |
+| 4 nodes | `--seed 14` | 110 | 4,096 | none |
+| 5 nodes, growing to five keepers | `--seed 45 --deck second` | 34 | 5,429 | none |
+| 6 nodes | `--seed 47`; floods, overload, broken links and seven kinds of the first deck | 41 | 4,134 | none |
+| 9 nodes, five keepers, three zones | `--seed 51 --deck both --pace 1.5` | 56 | 7,246 | none |
+| 6 nodes, five keepers | `--seed 52 --certify --expiry`; faults of keepers, and floods | 16 | 1,737 | none |
+| 24 separate one-core machines, five keepers | `audit load`, seeds 21 and 22 | 23 | 9,758 | none |
+
+That is **500 faults and 44,143 runs, with no trace or job lost, no verdict wrong or changed, and every job finished.** The 477 on one
+machine include all 42 kinds and all twelve crash points, and were followed by 2,123 attacks, all repelled.
+
+The separate machines had nine power losses (three of all), ten partitions, a pause, and three machines destroyed, two of them keepers.
+One keeper came back empty under its name, and `--replace-keeper` replaced the other. The disks were listed after each power loss of
+all and at the end: every run had two copies, and at the end three. Nothing was attacked there, and overload, expiry, zones, the choice
+of holders and the time to be ready were not judged. [Much else is not audited](../audit/PROMISES.md#promised-but-not-audited-here).
+Above 24 nodes there is only one trial, on the earlier e33776d: 52 nodes on one machine kept every promise through 14 faults.
+
+| with one machine down, until | one machine, six audits on 20 cores | separate machines |
+| --- | --- | --- |
+| an upload is acknowledged (bar: 10 s) | worst 5.9 s of 63; each seed's median 0.6 to 1.3 s | median 0.6 s, worst 3.9 s of 14 |
+| every other node acknowledges | worst 13.8 s, next 8.7 s | worst 10.3 s, next 8.1 s; most nodes' clients pause for up to 6 s |
+| three copies are back, if it is gone for good | worst 67 s; each seed's median 31 to 49 s | 43, 32 and 36 s, by `under_replicated` |
+
+The second row leaves out figures that count a machine which another fault had taken away: 31 s on seed 47, and up to 210 s on the
+separate machines. The 13.8 s was not looked into. The third leaves out seed 45, whose repairs began before the clock did. After a
+power loss of all 24, uploads were acknowledged 14 to 18 s after the nodes were started. Damage that nobody read was repaired in 39 s
+at most. With a retention of 30 s, the last file had left the disks 52 s after the last upload.
+
+After a power loss of all, `under_replicated` says far too much for a while. In the round before, it began at 771, while the disks had
+three copies of all but one of 5,418 runs. It errs on the safe side; the cause was not looked for.
+
+That round, on 3defaf4, had the same plan. It found bug 10 and nothing else, in 410 faults and 30,133 runs; seeds 45 and 51 were ended
+before their last read, since the code was about to change.
+
+**A limit was loosened, and then restored.** When bug 8 broke the 120 s, the slow scrubber was at first documented, and the limit raised
+to match. That was the wrong way round: the scrubber was fixed, and the 120 s came back. The limit is now lower for small stores, and
+higher only where one round at the documented rate takes over 90 s. Seed 45 was then repeated on 3d4c8f8 with the very audit that had
+failed, its workload and its flat 120 s: the two repairs took 41 and 88 s. Its row above has the later, heavier workload.
+
+Four new probes were corrected after they had failed. Someone who had not written them read these changes, and found two checks that
+could pass on nothing, which 39f26d1 mends.
+
+- `submit` names a run after its file, `.tar` included.
+- A refused upload gets its 503 only once its body has been sent, so the probe now finishes each body.
+- All readers were waiting on a dead machine while 99 uploads were acknowledged. Bearable faults now have a client of their own.
+- A holder that two nodes can't call may be replaced, by the rule that came with the fix of bug 7.
+
+## The audit of 1a4b4b3
+
+With the first deck only, and by someone who wrote neither the cluster nor the audit. Each seed was run once on it.
 
 | cluster | faults | runs acknowledged | broken promises |
 | --- | --- | --- | --- |
@@ -82,7 +141,7 @@ Repeated on the final code, **1a4b4b3**, by someone who wrote neither the cluste
 That is **355 faults and 14,369 runs, with no trace or job lost, no verdict wrong or changed, and every job finished.** The 338 on
 one machine include all 27 kinds and all twelve crash points, and were followed by 1,127 attacks, all repelled. The separate machines
 had six power losses (two of all five), nine partitions, and two machines destroyed, a keeper among them; there the disks were not
-searched, and nothing was attacked. [Much else is not audited](../audit/PROMISES.md#promised-but-not-audited-here), above all any cluster of more than five.
+searched, and nothing was attacked. No cluster had more than five nodes.
 Just before, seeds 12 and 14 had passed on 51dafe4 too, with 110 faults each and 7,258 runs.
 
 | with one machine down, until | one machine, four audits at once | separate machines |
