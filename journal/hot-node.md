@@ -90,3 +90,9 @@ A new node's first six full-size runs, in CPU seconds, three trials side by side
 
 The first trial made a warm-up look like a bargain, and the other two took that back. Being cold costs about 4 s once in a
 node's life, and nothing cheap reliably wins more than half a second of it. **Left as it is.**
+
+## The race had two more gaps
+
+On a busy machine `aBusyNodePassesUploadsOn` then failed once: the node kept all twelve uploads. We did not replay it, but the code
+had two gaps that allow it. An upload looked at the backlog and joined it in two steps, and it left the backlog after hashing, a moment
+before it stood in line at the gate. In a new JVM a whole burst can wait in either gap for one class to load. Since `9471d6b` each is one step.

@@ -39,8 +39,20 @@ On 7 nodes that took the figure from 12.9 s to 10.2 s, once each, on a machine a
 the quiet machine has not been asked again. Next to try: have a node check a small generated run before it says that it
 is ready. A leader's death with no cold node about has not been measured by itself.
 
-On the final code the quiet machine gave 5.0, 4.9 and 7.6 s, within the bar; the skewed night fell to 0.87, 0.77 and 0.79
+At `1a4b4b3` the quiet machine gave 5.0, 4.9 and 7.6 s, within the bar; the skewed night fell to 0.87, 0.77 and 0.79
 ([docs/performance.md](../docs/performance.md)); [hot-node](hot-node.md) has the cause.
+
+## A cold node
+
+With longer windows and a higher rate the figure came back: 11.4, 9.6 and 5.6 s at `3defaf4`. I suspected the new keeper code.
+A repeat with logs, on a busy machine, had all sessions back after 1.2 s, and one wait of 12.1 s. That upload was 2.5 s old when
+the leader died, and ended on the node that had restarted 5 s before, and had just been elected. There the check alone took 3.6 s,
+where a warm node takes 0.7.
+
+So the benchmark measured two faults at once. It now also kills the leader with no cold node about, before the other two kills, which
+it keeps. At `ee14593` the leader by itself adds 2.9, 1.6 and 0.7 s, and just after a restart 5.3, 3.9 and 5.1. Nothing was done
+about cold nodes between the two commits, so **over 10 s remains possible**. Warming up costs seconds at every start, and mostly did not
+help ([hot-node](hot-node.md)). Not tried: a cold node could report a larger backlog, so that peers pass it less.
 
 ## Passing uploads on
 
