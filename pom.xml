@@ -21,6 +21,7 @@
     <module>detect</module>
     <module>verify</module>
     <module>generate</module>
+    <module>importer</module>
     <module>check</module>
     <module>view</module>
     <module>cluster</module>
@@ -43,6 +44,11 @@
       <dependency>
         <groupId>io.cutcheck</groupId>
         <artifactId>cutcheck-query</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-importer</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

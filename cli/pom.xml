@@ -14,6 +14,10 @@
       <artifactId>cutcheck-cluster</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-importer</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>

@@ -2,10 +2,10 @@ package io.cutcheck.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cutcheck.trace.importing.ImportError;
-import io.cutcheck.trace.importing.Imported;
-import io.cutcheck.trace.importing.Otlp;
-import io.cutcheck.trace.importing.ShiViz;
+import io.cutcheck.importer.ImportException;
+import io.cutcheck.importer.ImportResult;
+import io.cutcheck.importer.OtlpImporter;
+import io.cutcheck.importer.ShiVizImporter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -35,20 +35,20 @@ final class ImportCommand {
         description = "A new folder. Several executions get a folder each inside it.")
     private Path out;
 
-    abstract Imported read() throws ImportError, IOException;
+    abstract ImportResult read() throws ImportException, IOException;
 
     @Override
     public Integer call() throws IOException {
       OutputFolder.requireEmpty(out);
-      Imported imported;
+      ImportResult imported;
       try {
         imported = read();
-      } catch (ImportError e) {
+      } catch (ImportException e) {
         throw new UsageError(Text.printable(e.getMessage()));
       }
       PrintWriter err = spec.commandLine().getErr();
       imported.notes().forEach(note -> err.println("note: " + Text.printable(note)));
-      for (Imported.Run run : imported.runs()) {
+      for (ImportResult.ImportedRun run : imported.runs()) {
         Path folder = imported.runs().size() == 1 ? out : out.resolve(run.name());
         run.writeTo(folder);
         spec.commandLine()
@@ -84,17 +84,17 @@ final class ImportCommand {
         description =
             "Matches one event, as in JavaScript, with the groups host and clock. Other named"
                 + " groups become variables. Default: GoVector's.")
-    private String pattern = ShiViz.GOVECTOR_PATTERN;
+    private String pattern = ShiVizImporter.GOVECTOR_PATTERN;
 
     @Option(
         names = "--delimiter",
         paramLabel = "REGEX",
         description = "Parts executions; its group trace names the next. Default: ${DEFAULT-VALUE}")
-    private String delimiter = ShiViz.USUAL_DELIMITER;
+    private String delimiter = ShiVizImporter.USUAL_DELIMITER;
 
     @Override
-    Imported read() throws ImportError, IOException {
-      return ShiViz.read(file.toString(), text(file), pattern, delimiter);
+    ImportResult read() throws ImportException, IOException {
+      return ShiVizImporter.read(file.toString(), text(file), pattern, delimiter);
     }
   }
 
@@ -108,12 +108,12 @@ final class ImportCommand {
     private List<Path> files;
 
     @Override
-    Imported read() throws ImportError, IOException {
+    ImportResult read() throws ImportException, IOException {
       Map<String, String> texts = new LinkedHashMap<>();
       for (Path file : files) {
         texts.put(file.toString(), text(file));
       }
-      return Otlp.read(texts);
+      return OtlpImporter.read(texts);
     }
   }
 }

@@ -23,12 +23,14 @@ class ArchitectureTest {
   void modulesKnowOnlyThoseBeforeThem() {
     var modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String module :
-        "trace query detect verify generate testkit check view cluster cli".split(" ")) {
+        "trace query detect verify generate importer testkit check view cluster cli".split(" ")) {
       modules = modules.layer(module).definedBy("io.cutcheck." + module + "..");
     }
     modules
         .whereLayer("trace")
         .mayNotAccessAnyLayer()
+        .whereLayer("importer")
+        .mayOnlyAccessLayers("trace")
         .whereLayer("query")
         .mayOnlyAccessLayers("trace")
         .whereLayer("detect")

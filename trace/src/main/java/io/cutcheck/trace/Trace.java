@@ -6,6 +6,12 @@ import java.util.SortedMap;
 
 /** A valid run as an immutable, columnar partial order. Safe to share between threads. */
 public final class Trace {
+  /**
+   * A variable that the importers give to every process. It says that the run's messages only stand
+   * for known order and are not the system's real ones. It is in the logs so that copies keep it.
+   */
+  public static final String INFERRED_MESSAGES = "cutcheck.inferred_messages";
+
   private final List<String> processNames;
   private final Events events;
   private final Messages messages;

@@ -9,7 +9,7 @@ import io.cutcheck.query.Near;
 import io.cutcheck.query.Query;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
-import io.cutcheck.trace.importing.Imported;
+import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -108,7 +108,7 @@ final class Warnings {
 
   private void visitAggregate(Expr.Aggregate aggregate, Place place) {
     if (aggregate.domain() instanceof Domain.InFlight
-        && names.trace().variables().containsKey(Imported.INFERRED_MESSAGES)) {
+        && names.trace().variables().containsKey(Trace.INFERRED_MESSAGES)) {
       found.add(
           "this run was imported, and its messages only stand for known order: real ones may be"
               + " missing, so an answer about inflight can't be trusted");

@@ -1,10 +1,11 @@
-package io.cutcheck.trace.importing;
+package io.cutcheck.importer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,20 +18,20 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * A run being put together. A value is a {@link Long}, {@link Boolean} or {@link String}; a
+ * Builds the logs of an imported run. A value is a {@link Long}, {@link Boolean} or {@link String}; a
  * variable that is given values of several types becomes a string.
  */
-final class RunDraft {
-  static final class Event {
-    private final Process process;
+final class RunBuilder {
+  static final class EventBuilder {
+    private final LogBuilder process;
     private final ObjectNode line = JsonNodeFactory.instance.objectNode();
     private final Map<String, Object> changes = new LinkedHashMap<>();
 
-    private Event(Process process) {
+    private EventBuilder(LogBuilder process) {
       this.process = process;
     }
 
-    Event set(String variable, Object value) {
+    EventBuilder set(String variable, Object value) {
       changes.put(variable, value);
       return this;
     }
@@ -41,40 +42,40 @@ final class RunDraft {
     }
   }
 
-  static final class Process {
-    private final Event init = new Event(this);
-    private final List<Event> events = new ArrayList<>();
+  static final class LogBuilder {
+    private final EventBuilder init = new EventBuilder(this);
+    private final List<EventBuilder> events = new ArrayList<>();
     private String name;
 
-    Event init() {
+    EventBuilder init() {
       return init;
     }
 
-    Event addEvent() {
-      events.add(new Event(this));
+    EventBuilder addEvent() {
+      events.add(new EventBuilder(this));
       return events.getLast();
     }
   }
 
-  private record Link(Event from, Event to) {}
+  private record OrderEdge(EventBuilder from, EventBuilder to) {}
 
-  private final Map<String, Process> processes = new TreeMap<>();
-  private final List<Link> links = new ArrayList<>();
+  private final Map<String, LogBuilder> processes = new TreeMap<>();
+  private final List<OrderEdge> links = new ArrayList<>();
 
-  Process process(String name) {
-    return processes.computeIfAbsent(name, _ -> new Process());
+  LogBuilder process(String name) {
+    return processes.computeIfAbsent(name, _ -> new LogBuilder());
   }
 
   /** Orders two events by a message. */
-  void link(Event from, Event to) {
-    links.add(new Link(from, to));
+  void link(EventBuilder from, EventBuilder to) {
+    links.add(new OrderEdge(from, to));
   }
 
-  /** The run, once the ordinary reader has accepted it. */
-  Imported.Run finish(String name, List<String> notes) throws ImportError, IOException {
+  /** Writes the logs as text, and checks them with the ordinary reader. */
+  ImportResult.ImportedRun finish(String name, List<String> notes) throws ImportException, IOException {
     nameProcesses(notes);
     int sent = 0;
-    for (Link link : links) {
+    for (OrderEdge link : links) {
       String id = "m" + ++sent;
       link.from()
           .line
@@ -88,25 +89,25 @@ final class RunDraft {
     SortedMap<String, String> logs = new TreeMap<>();
     processes.values().forEach(process -> logs.put(process.name + ".jsonl", text(process, types)));
     try {
-      return new Imported.Run(
+      return new ImportResult.ImportedRun(
           name, logs, Traces.read(RunSource.ofLogs(name, logs)).events().count());
     } catch (RejectedRun rejected) {
-      throw new ImportError(
+      throw new ImportException(
           "the imported run would be rejected: " + rejected.problems().getFirst());
     }
   }
 
   /** Names that are legal as they stand go first, so that they keep them. */
   private void nameProcesses(List<String> notes) {
-    SafeNames names = new SafeNames();
+    NameSanitizer names = new NameSanitizer();
     List<String> changed = new ArrayList<>();
     processes.keySet().stream()
-        .sorted(Comparator.comparing(original -> !new SafeNames().claim(original).equals(original)))
+        .sorted(Comparator.comparing(original -> !new NameSanitizer().claim(original).equals(original)))
         .forEach(
             original -> {
-              Process process = processes.get(original);
+              LogBuilder process = processes.get(original);
               process.name = names.claim(original);
-              process.init.set(Imported.INFERRED_MESSAGES, true);
+              process.init.set(Trace.INFERRED_MESSAGES, true);
               if (!process.name.equals(original)) {
                 changed.add("\"" + original + "\" is " + process.name);
               }
@@ -120,8 +121,8 @@ final class RunDraft {
 
   private Map<String, Class<?>> types() {
     Map<String, Class<?>> types = new HashMap<>();
-    for (Process process : processes.values()) {
-      List<Event> all = new ArrayList<>(process.events);
+    for (LogBuilder process : processes.values()) {
+      List<EventBuilder> all = new ArrayList<>(process.events);
       all.add(process.init);
       all.forEach(
           event ->
@@ -135,16 +136,16 @@ final class RunDraft {
     return types;
   }
 
-  private static String text(Process process, Map<String, Class<?>> types) {
+  private static String text(LogBuilder process, Map<String, Class<?>> types) {
     StringBuilder log =
         new StringBuilder("{\"init\":").append(values(process.init, types)).append("}\n");
-    for (Event event : process.events) {
+    for (EventBuilder event : process.events) {
       log.append(event.line.<JsonNode>set("set", values(event, types))).append('\n');
     }
     return log.append("{\"end\":").append(process.events.size()).append("}\n").toString();
   }
 
-  private static ObjectNode values(Event event, Map<String, Class<?>> types) {
+  private static ObjectNode values(EventBuilder event, Map<String, Class<?>> types) {
     ObjectNode values = JsonNodeFactory.instance.objectNode();
     event.changes.forEach(
         (variable, value) -> {

@@ -1,4 +1,4 @@
-package io.cutcheck.trace.importing;
+package io.cutcheck.importer;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,15 +9,9 @@ import java.util.Map;
 import java.util.SortedMap;
 
 /** What an importer made: one run or several, and notes on what it skipped or assumed. */
-public record Imported(List<Run> runs, List<String> notes) {
-  /**
-   * Every imported process has this variable. It says that the run's messages stand for known order
-   * and are not the system's real ones. It lies in the logs so that no copy can lose it.
-   */
-  public static final String INFERRED_MESSAGES = "cutcheck.inferred_messages";
-
+public record ImportResult(List<ImportedRun> runs, List<String> notes) {
   /** A valid run, as the text of each log by its file name. The name suits a folder. */
-  public record Run(String name, SortedMap<String, String> logs, int events) {
+  public record ImportedRun(String name, SortedMap<String, String> logs, int events) {
     public void writeTo(Path folder) throws IOException {
       Files.createDirectories(folder);
       for (Map.Entry<String, String> log : logs.entrySet()) {

@@ -1,4 +1,4 @@
-package io.cutcheck.trace.importing;
+package io.cutcheck.importer;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * Imports OpenTelemetry traces in OTLP's JSON encoding. A service instance is a process; a span's
  * start, its events and its end are that process's events.
  */
-public final class Otlp {
+public final class OtlpImporter {
   private static final String ASSUMED_ORDER =
       "order assumed: within a service instance, by its own timestamps; between instances, a span"
           + " starts after its parent and the spans it links to have started, and a server span"
@@ -36,24 +36,24 @@ public final class Otlp {
     END_AT_ONCE
   }
 
-  private record Moment(long nanos, Phase phase, Span span, JsonNode source) {}
+  private record Moment(long nanos, Phase phase, OtlpSpan span, JsonNode source) {}
 
-  private final Map<String, Span> spans = new LinkedHashMap<>();
-  private final Map<String, RunDraft.Event> starts = new HashMap<>();
-  private final Map<String, RunDraft.Event> ends = new HashMap<>();
-  private final RunDraft draft = new RunDraft();
+  private final Map<String, OtlpSpan> spans = new LinkedHashMap<>();
+  private final Map<String, RunBuilder.EventBuilder> starts = new HashMap<>();
+  private final Map<String, RunBuilder.EventBuilder> ends = new HashMap<>();
+  private final RunBuilder builder = new RunBuilder();
   private final List<String> notes = new ArrayList<>(List.of(ASSUMED_ORDER));
 
-  private Otlp() {}
+  private OtlpImporter() {}
 
   /** Makes one run of all the files, each being one export request or several, as JSON Lines. */
-  public static Imported read(Map<String, String> fileNameToText) throws ImportError, IOException {
-    Otlp importer = new Otlp();
+  public static ImportResult read(Map<String, String> fileNameToText) throws ImportException, IOException {
+    OtlpImporter importer = new OtlpImporter();
     for (Map.Entry<String, String> file : fileNameToText.entrySet()) {
       importer.parse(file.getKey(), file.getValue());
     }
     if (importer.spans.isEmpty()) {
-      throw new ImportError(
+      throw new ImportException(
           String.join(", ", fileNameToText.keySet())
               + ": no spans; expected OTLP's JSON, with \"resourceSpans\"");
     }
@@ -61,10 +61,10 @@ public final class Otlp {
     importer.addLinks();
     importer.notes.add(
         "spans don't show what was sent, so this can't answer questions about inflight");
-    return new Imported(List.of(importer.draft.finish("otlp", importer.notes)), importer.notes);
+    return new ImportResult(List.of(importer.builder.finish("otlp", importer.notes)), importer.notes);
   }
 
-  private void parse(String file, String text) throws ImportError, IOException {
+  private void parse(String file, String text) throws ImportException, IOException {
     try (JsonParser parser = JSON.createParser(text)) {
       while (parser.nextToken() != null) {
         int line = parser.currentLocation().getLineNr();
@@ -74,15 +74,15 @@ public final class Otlp {
         }
       }
     } catch (JsonProcessingException e) {
-      throw new ImportError(
+      throw new ImportException(
           file,
           e.getLocation() == null ? 1 : e.getLocation().getLineNr(),
           "not JSON: " + e.getOriginalMessage());
     }
   }
 
-  private void collect(JsonNode resource, String file, int line) throws ImportError {
-    Map<String, Object> about = Span.attributes(resource.path("resource"));
+  private void collect(JsonNode resource, String file, int line) throws ImportException {
+    Map<String, Object> about = OtlpSpan.attributes(resource.path("resource"));
     String service = about.getOrDefault("service.name", "unknown_service").toString();
     Stream<String> keys =
         about.containsKey("service.instance.id")
@@ -96,17 +96,17 @@ public final class Otlp {
     for (JsonNode scope :
         resource.path(resource.has("scopeSpans") ? "scopeSpans" : "instrumentationLibrarySpans")) {
       for (JsonNode json : scope.path("spans")) {
-        Span span = new Span(json, process, service);
+        OtlpSpan span = new OtlpSpan(json, process, service);
         if (json.path("spanId").asText().isEmpty()
             || !json.has("endTimeUnixNano")
             || span.end() < span.start()) {
-          throw new ImportError(
+          throw new ImportException(
               file, line, "span " + span.id() + " has no id, has no end, or ends before it starts");
         }
         // Exporters retry, so the same span twice is no fault.
-        Span earlier = spans.putIfAbsent(span.id(), span);
+        OtlpSpan earlier = spans.putIfAbsent(span.id(), span);
         if (earlier != null && !earlier.equals(span)) {
-          throw new ImportError(file, line, "two different spans have the id " + span.id());
+          throw new ImportException(file, line, "two different spans have the id " + span.id());
         }
       }
     }
@@ -114,7 +114,7 @@ public final class Otlp {
 
   private void addEvents() {
     List<Moment> moments = new ArrayList<>();
-    for (Span span : spans.values()) {
+    for (OtlpSpan span : spans.values()) {
       moments.add(new Moment(span.start(), Phase.START, span, span.json()));
       for (JsonNode event : span.json().path("events")) {
         long nanos = Math.clamp(event.path("timeUnixNano").asLong(), span.start(), span.end());
@@ -140,24 +140,24 @@ public final class Otlp {
   /** At one instant, outer spans start first and end last. */
   private int nesting(Moment moment) {
     int depth = 0;
-    for (Span span = moment.span(); span != null && depth <= spans.size(); depth++) {
+    for (OtlpSpan span = moment.span(); span != null && depth <= spans.size(); depth++) {
       span = spans.get(span.parent());
     }
     return moment.phase() == Phase.START ? depth : -depth;
   }
 
   private void addEvent(Moment moment, Map<List<String>, Long> counters) {
-    Span span = moment.span();
-    RunDraft.Process process = draft.process(span.process());
+    OtlpSpan span = moment.span();
+    RunBuilder.LogBuilder process = builder.process(span.process());
     process.init().set("service", span.service()).set("open_spans", 0L).set("errors", 0L);
-    RunDraft.Event event = process.addEvent();
+    RunBuilder.EventBuilder event = process.addEvent();
     event.line().put("ts", moment.nanos() / NANOS_A_MILLI).putObject("meta").put("span", span.id());
     Map<String, Long> steps = new LinkedHashMap<>();
     switch (moment.phase()) {
       case START -> {
         starts.put(span.id(), event);
         event.line().put("label", "start " + span.name());
-        Span.attributes(span.json()).forEach(event::set);
+        OtlpSpan.attributes(span.json()).forEach(event::set);
         process.init().set("open." + span.name(), 0L);
         steps.put("open_spans", 1L);
         steps.put("open." + span.name(), 1L);
@@ -171,7 +171,7 @@ public final class Otlp {
       }
       case INSIDE, INSIDE_AT_ONCE -> {
         event.line().put("label", moment.source().path("name").asText());
-        Span.attributes(moment.source()).forEach(event::set);
+        OtlpSpan.attributes(moment.source()).forEach(event::set);
       }
     }
     steps.forEach(
@@ -181,18 +181,18 @@ public final class Otlp {
 
   private void addLinks() {
     int missing = 0;
-    for (Span span : spans.values()) {
+    for (OtlpSpan span : spans.values()) {
       for (String id :
           Stream.concat(Stream.ofNullable(span.parent()), span.links().stream())
               .distinct()
               .toList()) {
-        Span cause = spans.get(id);
+        OtlpSpan cause = spans.get(id);
         if (cause == null) {
           missing++;
         } else if (!cause.process().equals(span.process())) {
-          draft.link(starts.get(id), starts.get(span.id()));
+          builder.link(starts.get(id), starts.get(span.id()));
           if (id.equals(span.parent()) && cause.waitedFor(span)) {
-            draft.link(ends.get(span.id()), ends.get(id));
+            builder.link(ends.get(span.id()), ends.get(id));
           }
         }
       }

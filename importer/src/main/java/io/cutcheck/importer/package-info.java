@@ -1,2 +1,2 @@
 /** Turns other tools' logs into runs: vector-clock logs and OpenTelemetry traces. */
-package io.cutcheck.trace.importing;
+package io.cutcheck.importer;

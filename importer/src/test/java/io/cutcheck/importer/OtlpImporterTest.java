@@ -1,4 +1,4 @@
-package io.cutcheck.trace.importing;
+package io.cutcheck.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,13 +10,13 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class OtlpTest {
+class OtlpImporterTest {
   private static final String CALL = span("c1", "", "\"SPAN_KIND_CLIENT\"", 1_000, 1_100, "");
 
   @Test
   void aCallOrdersBothEndsWhateverTheClocksSay() throws Exception {
     Trace trace =
-        ShiVizTest.trace(
+        ShiVizImporterTest.trace(
             read(export("web", CALL) + export("db", span("s1", "c1", "2", 5, 55, ""))));
     assertThat(trace.processNames()).containsExactly("db@1", "web@1");
     assertThat(links(trace)).containsExactly("db@1:2 to web@1:2", "web@1:1 to db@1:1");
@@ -29,7 +29,7 @@ class OtlpTest {
         List.of(
             export("web", CALL) + export("db", span("s1", "c1", "2", 5, 500, "")),
             export("web", failed) + export("db", span("s1", "c1", "2", 5, 55, "")))) {
-      assertThat(links(ShiVizTest.trace(read(input)))).containsExactly("web@1:1 to db@1:1");
+      assertThat(links(ShiVizImporterTest.trace(read(input)))).containsExactly("web@1:1 to db@1:1");
     }
   }
 
@@ -45,12 +45,12 @@ class OtlpTest {
             """
             ,"events":[{"timeUnixNano":"1000","name":"locked","attributes":[{"key":"lock.id","value":{"intValue":"9"}}]}]\
             """);
-    Imported imported =
+    ImportResult imported =
         read(
             export(
                 "web",
                 inner + "," + CALL + "," + CALL + "," + span("n1", "gone", "1", 1_100, 1_200, "")));
-    Trace trace = ShiVizTest.trace(imported);
+    Trace trace = ShiVizImporterTest.trace(imported);
     Variable open = trace.variables().get("open_spans");
     assertThat(IntStream.rangeClosed(0, 7).mapToLong(state -> open.valueAt(0, state)))
         .containsExactly(0L, 1L, 2L, 2L, 1L, 0L, 1L, 0L);
@@ -109,7 +109,7 @@ class OtlpTest {
         .formatted(service, spans);
   }
 
-  private static Imported read(String text) throws Exception {
-    return Otlp.read(Map.of("t.json", text));
+  private static ImportResult read(String text) throws Exception {
+    return OtlpImporter.read(Map.of("t.json", text));
   }
 }

@@ -1,4 +1,4 @@
-package io.cutcheck.trace.importing;
+package io.cutcheck.importer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.LinkedHashMap;
@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 
 /** One span in OTLP's JSON encoding, where a number may be a string and an enum may be a name. */
-record Span(JsonNode json, String process, String service) {
+record OtlpSpan(JsonNode json, String process, String service) {
   String id() {
     return id(json, "spanId");
   }
@@ -38,7 +38,7 @@ record Span(JsonNode json, String process, String service) {
   }
 
   /** Whether this is a call that evidently lasted until the other span had served it. */
-  boolean waitedFor(Span served) {
+  boolean waitedFor(OtlpSpan served) {
     return is(json.path("kind"), 3, "SPAN_KIND_CLIENT")
         && is(served.json.path("kind"), 2, "SPAN_KIND_SERVER")
         && !failed()

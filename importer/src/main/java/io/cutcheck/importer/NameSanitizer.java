@@ -1,11 +1,11 @@
-package io.cutcheck.trace.importing;
+package io.cutcheck.importer;
 
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
 
-/** Hands out distinct names that follow the rule for process names, each near the one asked for. */
-final class SafeNames {
+/** Turns any text into a distinct, legal process name that resembles it. */
+final class NameSanitizer {
   private static final int LONGEST_STEM = 120;
 
   /** In lower case, as some file systems can't tell cases apart. */

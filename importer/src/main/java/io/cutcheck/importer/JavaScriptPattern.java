@@ -1,4 +1,4 @@
-package io.cutcheck.trace.importing;
+package io.cutcheck.importer;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,7 +12,7 @@ import java.util.regex.PatternSyntaxException;
  * A regular expression as a browser reads it, with the multiline flag, as ShiViz sets it. Java
  * differs in bare braces, in what group names may hold, in character classes and in odd escapes.
  */
-final class JsPattern {
+final class JavaScriptPattern {
   private static final Pattern QUANTIFIER = Pattern.compile("\\{\\d+(,\\d*)?}");
   private static final Pattern GROUP = Pattern.compile("\\(\\?P?<([^=!>][^>]*)>");
   private static final Pattern BACKREFERENCE = Pattern.compile("\\\\k<([^>]+)>");
@@ -23,7 +23,7 @@ final class JsPattern {
   private final Pattern pattern;
   private int at;
 
-  JsPattern(String source) throws ImportError {
+  JavaScriptPattern(String source) throws ImportException {
     this.source = source;
     StringBuilder java = new StringBuilder();
     while (at < source.length()) {
@@ -32,7 +32,7 @@ final class JsPattern {
     try {
       pattern = Pattern.compile(java.toString(), Pattern.MULTILINE | Pattern.UNIX_LINES);
     } catch (PatternSyntaxException e) {
-      throw new ImportError(
+      throw new ImportException(
           "the pattern " + source + " is no regular expression: " + e.getDescription());
     }
   }

@@ -1,4 +1,4 @@
-package io.cutcheck.trace.importing;
+package io.cutcheck.importer;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ShiVizTest {
+class ShiVizImporterTest {
   private static final int HOSTS = 4;
   private static final String ONE_LINE = "(?<host>\\S+) (?<clock>{.*})";
 
@@ -48,7 +48,7 @@ class ShiVizTest {
 
   @Test
   void groupsBecomeTypedVariablesAndHostsGetLegalNames() throws Exception {
-    Imported imported =
+    ImportResult imported =
         read(
             """
             starting up
@@ -68,7 +68,7 @@ class ShiVizTest {
 
   @Test
   void eachExecutionIsARun() throws Exception {
-    Imported imported =
+    ImportResult imported =
         read(
             """
             === first try ===
@@ -79,9 +79,9 @@ class ShiVizTest {
             """,
             ONE_LINE);
     assertThat(imported.runs())
-        .extracting(Imported.Run::name)
+        .extracting(ImportResult.ImportedRun::name)
         .containsExactly("first_try", "p.._second");
-    assertThat(imported.runs()).extracting(Imported.Run::events).containsExactly(1, 2);
+    assertThat(imported.runs()).extracting(ImportResult.ImportedRun::events).containsExactly(1, 2);
   }
 
   @ParameterizedTest
@@ -102,7 +102,7 @@ class ShiVizTest {
           """)
   void saysWhereALogIsWrong(String log, String message) {
     assertThatThrownBy(() -> read(log.replace(';', '\n'), ONE_LINE))
-        .isInstanceOf(ImportError.class)
+        .isInstanceOf(ImportException.class)
         .hasMessageContaining(message);
   }
 
@@ -120,7 +120,7 @@ class ShiVizTest {
           a(?<!b)(?<=a) a
           """)
   void readsPatternsAsJavaScriptDoes(String pattern, String text) throws Exception {
-    assertThat(new JsPattern(pattern).matcher(text).matches()).isTrue();
+    assertThat(new JavaScriptPattern(pattern).matcher(text).matches()).isTrue();
   }
 
   /** Each event's line, with a vector clock worked out from the trace's messages. */
@@ -153,11 +153,11 @@ class ShiVizTest {
         .collect(joining(",", "h" + host + " {", "}"));
   }
 
-  private static Imported read(String text, String pattern) throws Exception {
-    return ShiViz.read("app.log", text, pattern, ShiViz.USUAL_DELIMITER);
+  private static ImportResult read(String text, String pattern) throws Exception {
+    return ShiVizImporter.read("app.log", text, pattern, ShiVizImporter.USUAL_DELIMITER);
   }
 
-  static Trace trace(Imported imported) throws Exception {
+  static Trace trace(ImportResult imported) throws Exception {
     return Traces.read(RunSource.ofLogs("imported", imported.runs().getFirst().logs()));
   }
 }

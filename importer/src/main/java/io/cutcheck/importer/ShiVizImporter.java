@@ -1,4 +1,4 @@
-package io.cutcheck.trace.importing;
+package io.cutcheck.importer;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Imports the vector-clock logs that ShiViz reads and GoVector writes. */
-public final class ShiViz {
+public final class ShiVizImporter {
   public static final String GOVECTOR_PATTERN = "(?<host>\\S*) (?<clock>{.*})\\n(?<event>.*)";
   public static final String USUAL_DELIMITER = "^=== (?<trace>.*) ===$";
 
@@ -30,7 +30,7 @@ public final class ShiViz {
 
   private final String file;
   private final String text;
-  private final JsPattern pattern;
+  private final JavaScriptPattern pattern;
   private final int[] lineEnds;
   private final List<Integer> skippedLines = new ArrayList<>();
 
@@ -41,19 +41,19 @@ public final class ShiViz {
    * @param pattern matches one event, with the groups {@code host} and {@code clock}
    * @param delimiter matches what parts executions; its group {@code trace} names the next
    */
-  public static Imported read(String file, String text, String pattern, String delimiter)
-      throws ImportError, IOException {
+  public static ImportResult read(String file, String text, String pattern, String delimiter)
+      throws ImportException, IOException {
     try {
-      return new ShiViz(file, text, new JsPattern(pattern)).executions(new JsPattern(delimiter));
+      return new ShiVizImporter(file, text, new JavaScriptPattern(pattern)).executions(new JavaScriptPattern(delimiter));
     } catch (StackOverflowError e) {
-      throw new ImportError(
+      throw new ImportException(
           file + ": the pattern repeats a group too often for this text; write [^]* for (.|\\n)*");
     }
   }
 
-  private ShiViz(String file, String text, JsPattern pattern) throws ImportError {
+  private ShiVizImporter(String file, String text, JavaScriptPattern pattern) throws ImportException {
     if (!pattern.groupNames().containsAll(List.of("host", "clock"))) {
-      throw new ImportError("the pattern needs the groups (?<host>...) and (?<clock>...)");
+      throw new ImportException("the pattern needs the groups (?<host>...) and (?<clock>...)");
     }
     this.file = file;
     this.text = text.replace("\r\n", "\n").replaceFirst("\\A\uFEFF", "");
@@ -62,25 +62,25 @@ public final class ShiViz {
         IntStream.range(0, this.text.length()).filter(at -> this.text.charAt(at) == '\n').toArray();
   }
 
-  private Imported executions(JsPattern delimiter) throws ImportError, IOException {
+  private ImportResult executions(JavaScriptPattern delimiter) throws ImportException, IOException {
     List<MatchResult> delimiters =
         delimiter.matcher(text).results().filter(found -> found.end() > found.start()).toList();
-    List<Imported.Run> runs = new ArrayList<>();
+    List<ImportResult.ImportedRun> runs = new ArrayList<>();
     List<String> notes = new ArrayList<>();
-    SafeNames names = new SafeNames();
+    NameSanitizer names = new NameSanitizer();
     for (int index = 0; index <= delimiters.size(); index++) {
       MatchResult before = index == 0 ? null : delimiters.get(index - 1);
       int end = index == delimiters.size() ? text.length() : delimiters.get(index).start();
-      ClockedEvents events = events(before == null ? 0 : before.end(), end);
+      VectorClockLog events = events(before == null ? 0 : before.end(), end);
       if (!events.isEmpty()) {
         String title = before == null ? null : delimiter.group(before, "trace");
         String name =
             title == null || title.isBlank() ? "execution-" + (runs.size() + 1) : title.strip();
-        runs.add(events.toDraft().finish(names.claim(name), notes));
+        runs.add(events.toRun().finish(names.claim(name), notes));
       }
     }
     if (runs.isEmpty()) {
-      throw new ImportError(file + ": the pattern matches nothing");
+      throw new ImportException(file + ": the pattern matches nothing");
     }
     if (!skippedLines.isEmpty()) {
       notes.add(
@@ -90,11 +90,11 @@ public final class ShiViz {
     notes.add(
         "clocks hide any message that tells its receiver nothing new, so this can't answer"
             + " questions about inflight");
-    return new Imported(runs, notes);
+    return new ImportResult(runs, notes);
   }
 
-  private ClockedEvents events(int start, int end) throws ImportError {
-    ClockedEvents events = new ClockedEvents(file);
+  private VectorClockLog events(int start, int end) throws ImportException {
+    VectorClockLog events = new VectorClockLog(file);
     int read = start;
     for (Matcher match = pattern.matcher(text).region(start, end);
         match.find();
@@ -107,10 +107,10 @@ public final class ShiViz {
   }
 
   /** Real logs have other output between their events, but a skipped clock is a lost event. */
-  private void skip(int start, int end) throws ImportError {
+  private void skip(int start, int end) throws ImportException {
     Matcher clock = LIKE_A_CLOCK.matcher(text).region(start, end);
     if (clock.find()) {
-      throw new ImportError(
+      throw new ImportException(
           file,
           lineAt(clock.start()),
           "the pattern does not match this text, which has a clock: " + clock.group());
@@ -121,7 +121,7 @@ public final class ShiViz {
     }
   }
 
-  private ClockedEvents.Entry entry(MatchResult match) throws ImportError {
+  private VectorClockLog.ClockedEvent entry(MatchResult match) throws ImportException {
     int line = lineAt(match.start());
     Map<String, Object> variables = new LinkedHashMap<>();
     for (String name : pattern.groupNames()) {
@@ -133,13 +133,13 @@ public final class ShiViz {
     String host = pattern.group(match, "host");
     String clock = pattern.group(match, "clock");
     if (host == null || clock == null) {
-      throw new ImportError(file, line, "the pattern matches here without a host or a clock");
+      throw new ImportException(file, line, "the pattern matches here without a host or a clock");
     }
-    return new ClockedEvents.Entry(
+    return new VectorClockLog.ClockedEvent(
         host, clock(clock, line), line, pattern.group(match, "event"), variables);
   }
 
-  private Map<String, Long> clock(String source, int line) throws ImportError {
+  private Map<String, Long> clock(String source, int line) throws ImportException {
     try {
       // Some loggers write the clock inside a string, with its quotes escaped.
       JsonNode json =
@@ -151,10 +151,10 @@ public final class ShiViz {
         return clock;
       }
     } catch (JsonProcessingException e) {
-      throw new ImportError(
+      throw new ImportException(
           file, line, "the clock " + source + " is not JSON: " + e.getOriginalMessage());
     }
-    throw new ImportError(file, line, "the clock " + source + " is not an object of counts");
+    throw new ImportException(file, line, "the clock " + source + " is not an object of counts");
   }
 
   /** Only text that the value spells back exactly, so that a mixed variable loses nothing. */

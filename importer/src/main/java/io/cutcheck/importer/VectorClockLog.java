@@ -1,4 +1,4 @@
-package io.cutcheck.trace.importing;
+package io.cutcheck.importer;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -7,12 +7,12 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The events of one execution, from which the fewest messages that give the same order as their
- * vector clocks are recovered: an event receives from each event that it newly knows of, unless
- * another such event already knew of that one.
+ * The events of one execution, each with a vector clock. Converts the clocks into the fewest
+ * messages that give the same order: an event receives from each event that its clock newly counts,
+ * unless another of those already counts that one.
  */
-final class ClockedEvents {
-  record Entry(
+final class VectorClockLog {
+  record ClockedEvent(
       String host, Map<String, Long> clock, int line, String label, Map<String, Object> variables) {
     long knows(String other) {
       return clock.getOrDefault(other, 0L);
@@ -24,13 +24,13 @@ final class ClockedEvents {
   }
 
   private final String file;
-  private final Map<String, List<Entry>> byHost = new TreeMap<>();
+  private final Map<String, List<ClockedEvent>> byHost = new TreeMap<>();
 
-  ClockedEvents(String file) {
+  VectorClockLog(String file) {
     this.file = file;
   }
 
-  void add(Entry entry) {
+  void add(ClockedEvent entry) {
     byHost.computeIfAbsent(entry.host(), _ -> new ArrayList<>()).add(entry);
   }
 
@@ -38,31 +38,31 @@ final class ClockedEvents {
     return byHost.isEmpty();
   }
 
-  RunDraft toDraft() throws ImportError {
-    RunDraft draft = new RunDraft();
-    Map<String, List<RunDraft.Event>> events = new TreeMap<>();
+  RunBuilder toRun() throws ImportException {
+    RunBuilder builder = new RunBuilder();
+    Map<String, List<RunBuilder.EventBuilder>> events = new TreeMap<>();
     for (String host : byHost.keySet()) {
       sortByOwnClock(byHost.get(host));
-      RunDraft.Process process = draft.process(host);
+      RunBuilder.LogBuilder process = builder.process(host);
       process.init().set("host", host);
       events.put(
           host,
           byHost.get(host).stream().map(entry -> describe(entry, process.addEvent())).toList());
     }
-    for (List<Entry> entries : byHost.values()) {
+    for (List<ClockedEvent> entries : byHost.values()) {
       for (int index = 0; index < entries.size(); index++) {
-        Entry entry = entries.get(index);
-        for (Entry sender : senders(entry, index == 0 ? null : entries.get(index - 1))) {
-          draft.link(
+        ClockedEvent entry = entries.get(index);
+        for (ClockedEvent sender : senders(entry, index == 0 ? null : entries.get(index - 1))) {
+          builder.link(
               events.get(sender.host()).get((int) sender.number() - 1),
               events.get(entry.host()).get(index));
         }
       }
     }
-    return draft;
+    return builder;
   }
 
-  private static RunDraft.Event describe(Entry entry, RunDraft.Event event) {
+  private static RunBuilder.EventBuilder describe(ClockedEvent entry, RunBuilder.EventBuilder event) {
     if (entry.label() != null) {
       event.line().put("label", entry.label());
     }
@@ -71,10 +71,10 @@ final class ClockedEvents {
     return event;
   }
 
-  private void sortByOwnClock(List<Entry> entries) throws ImportError {
-    entries.sort(Comparator.comparingLong(Entry::number));
+  private void sortByOwnClock(List<ClockedEvent> entries) throws ImportException {
+    entries.sort(Comparator.comparingLong(ClockedEvent::number));
     for (int index = 0; index < entries.size(); index++) {
-      Entry entry = entries.get(index);
+      ClockedEvent entry = entries.get(index);
       if (entry.number() == 0) {
         throw error(entry, "the clock does not count this event's own host, \"%s\"", entry.host());
       }
@@ -99,11 +99,11 @@ final class ClockedEvents {
     }
   }
 
-  private List<Entry> senders(Entry entry, Entry previous) throws ImportError {
+  private List<ClockedEvent> senders(ClockedEvent entry, ClockedEvent previous) throws ImportException {
     if (previous != null) {
       requireCovers(entry, previous);
     }
-    List<Entry> news = new ArrayList<>();
+    List<ClockedEvent> news = new ArrayList<>();
     for (String host : entry.clock().keySet()) {
       long number = entry.knows(host);
       if (!host.equals(entry.host()) && number > (previous == null ? 0 : previous.knows(host))) {
@@ -115,7 +115,7 @@ final class ClockedEvents {
               number,
               host);
         }
-        Entry sender = byHost.get(host).get((int) number - 1);
+        ClockedEvent sender = byHost.get(host).get((int) number - 1);
         if (sender.knows(entry.host()) >= entry.number()) {
           throw error(
               entry,
@@ -134,7 +134,7 @@ final class ClockedEvents {
         .toList();
   }
 
-  private void requireCovers(Entry later, Entry earlier) throws ImportError {
+  private void requireCovers(ClockedEvent later, ClockedEvent earlier) throws ImportException {
     for (String host : earlier.clock().keySet()) {
       if (later.knows(host) < earlier.knows(host)) {
         throw error(
@@ -149,7 +149,7 @@ final class ClockedEvents {
     }
   }
 
-  private ImportError error(Entry entry, String format, Object... arguments) {
-    return new ImportError(file, entry.line(), format.formatted(arguments));
+  private ImportException error(ClockedEvent entry, String format, Object... arguments) {
+    return new ImportException(file, entry.line(), format.formatted(arguments));
   }
 }
