@@ -83,7 +83,22 @@
       </dependency>
       <dependency>
         <groupId>io.cutcheck</groupId>
-        <artifactId>cutcheck-cluster</artifactId>
+        <artifactId>cutcheck-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-night</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-local</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,16 +1,16 @@
-import io.cutcheck.cluster.catalog.Blob;
+import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.Change;
+import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.Claim;
+import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.Lane;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
-import io.cutcheck.cluster.local.Ports;
+import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.security.Credentials;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
@@ -51,7 +51,7 @@ final class Catalogs {
   private static final int PHASE_SECONDS = 20;
 
   private final Path folder;
-  private final int port = Ports.freeBlock(4 * KEEPERS);
+  private final int port = FreePorts.freeBlock(4 * KEEPERS);
   private final Process[] keepers = new Process[KEEPERS];
   private final List<Coordination> nodes = new ArrayList<>();
   private final List<Catalog> catalogs = new ArrayList<>();
@@ -148,13 +148,13 @@ final class Catalogs {
     catalog.open();
     for (int from = 0; from < RUNS; from += 100) {
       List<String> names = IntStream.range(from, from + 100).mapToObj(Catalogs::runName).toList();
-      List<Change> changes = new ArrayList<>();
+      List<RunTransaction> changes = new ArrayList<>();
       for (RunEntry run : catalog.runs().readAll(names)) {
         CheckId check = new CheckId(run.name(), "nightly");
         changes.add(
             catalog.change(run).put(record("night-" + from / NIGHT)).add(check, finished()));
       }
-      Change.commitTogether(changes);
+      RunTransaction.commitTogether(changes);
     }
     uploads.set(RUNS);
     return catalog.runs().count() + " are there";
@@ -217,7 +217,7 @@ final class Catalogs {
     int node = ThreadLocalRandom.current().nextInt(NODES);
     Catalog catalog = catalogs.get(node);
     CheckId id = new CheckId(runName(uploads.getAndIncrement()), "nightly");
-    Claim claim = new Claim(nodeName(node), Lane.values()[0], 0, null);
+    JobClaim claim = new JobClaim(nodeName(node), Lane.values()[0], 0, null);
     catalog.catchUp();
     catalog.clock().now();
     for (RunEntry run; !(run = catalog.runs().read(id.run())).exists(); ) {

@@ -11,7 +11,19 @@
   <dependencies>
     <dependency>
       <groupId>io.cutcheck</groupId>
-      <artifactId>cutcheck-cluster</artifactId>
+      <artifactId>cutcheck-node</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-night</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-local</artifactId>
     </dependency>
     <dependency>
       <groupId>io.cutcheck</groupId>

@@ -1,9 +1,9 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.cluster.local.ClusterSpec;
 import io.cutcheck.cluster.local.LocalCluster;
 import io.cutcheck.cluster.local.LocalNode;
-import io.cutcheck.cluster.local.Plan;
-import io.cutcheck.cluster.local.Probe;
+import io.cutcheck.cluster.local.ReadinessProbe;
 import io.cutcheck.cluster.security.Credentials;
 import io.cutcheck.cluster.security.Role;
 import java.io.IOException;
@@ -79,8 +79,8 @@ final class ClusterCommand {
       Optional<LocalCluster> old =
           LocalCluster.existsIn(folder) ? Optional.of(LocalCluster.read(folder)) : Optional.empty();
       try {
-        Plan plan =
-            new Plan(
+        ClusterSpec plan =
+            new ClusterSpec(
                 folder,
                 nodes != null ? nodes : old.map(c -> c.nodes().size()).orElse(3),
                 port != null ? port : old.map(c -> c.urls().getFirst().getPort()).orElse(7700),
@@ -102,7 +102,7 @@ final class ClusterCommand {
     public Integer call() throws IOException, InterruptedException {
       LocalCluster cluster = LocalCluster.read(folder);
       ExitCode exit = ExitCode.OK;
-      try (Probe probe = new Probe(cluster.readCredentials())) {
+      try (ReadinessProbe probe = new ReadinessProbe(cluster.readCredentials())) {
         for (LocalNode node : cluster.nodes()) {
           Optional<ProcessHandle> process = node.process();
           boolean ready = process.isPresent() && probe.isReady(node.url());

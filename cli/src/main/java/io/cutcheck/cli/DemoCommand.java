@@ -1,7 +1,7 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.local.LocalCluster;
-import io.cutcheck.cluster.local.Ports;
 import io.cutcheck.generate.Claim;
 import io.cutcheck.generate.GeneratedRun;
 import io.cutcheck.generate.Generator;
@@ -69,7 +69,7 @@ final class DemoCommand implements Callable<Integer> {
 
   private int submit(Path folder, Path run, Path suite) throws IOException {
     Path cluster = folder.resolve("cluster");
-    int port = Ports.freeBlock(NODES);
+    int port = FreePorts.freeBlock(NODES);
     if (type("cluster", "up", "--nodes", NODES, "--dir", cluster, "--port", port) != 0) {
       return ExitCode.FAILED.number();
     }

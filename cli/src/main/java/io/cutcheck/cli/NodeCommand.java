@@ -3,12 +3,12 @@ package io.cutcheck.cli;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.Node;
 import io.cutcheck.cluster.NodeSettings;
-import io.cutcheck.cluster.catalog.Names;
+import io.cutcheck.cluster.common.FreePorts;
+import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
 import io.cutcheck.cluster.coordination.CoordinationOptions;
 import io.cutcheck.cluster.jobs.CrashPoint;
 import io.cutcheck.cluster.jobs.Jobs;
-import io.cutcheck.cluster.local.Ports;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.StoreSettings;
 import java.io.IOException;
@@ -148,7 +148,7 @@ final class NodeCommand implements Callable<Integer> {
     NodeCommand command = new NodeCommand();
     command.port = port;
     command.copies = 1;
-    String keeperPort = "" + Ports.freeBlock(KEEPER_PORTS);
+    String keeperPort = "" + FreePorts.freeBlock(KEEPER_PORTS);
     CommandLine.populateCommand(command, "--data=" + data, "--keeper-port", keeperPort);
     command.limits = limits;
     return command.settings();
@@ -161,7 +161,7 @@ final class NodeCommand implements Callable<Integer> {
       Optional.ofNullable(System.getenv("CUTCHECK_CRASH_AT")).ifPresent(CrashPoint::arm);
       CoordinationOptions place = coordination.resolve(data, port);
       if (place.id().contains("/") || place.id().contains(",") || place.id().startsWith(".")) {
-        Names.require(place.id());
+        NameRule.require(place.id());
       }
       return new NodeSettings(
           data,

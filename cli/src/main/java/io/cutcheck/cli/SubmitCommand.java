@@ -3,10 +3,10 @@ package io.cutcheck.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutcheck.cluster.catalog.Names;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.ClusterException;
 import io.cutcheck.cluster.client.Upload;
+import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.jobs.Loader;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.RunResult;
@@ -141,8 +141,8 @@ final class SubmitCommand implements Callable<Integer> {
     var names = new ArrayList<>(runs.stream().map(path -> Inputs.run(path).name()).toList());
     Optional.ofNullable(batch).ifPresent(names::add);
     for (String name : names) {
-      if (!Names.isValid(name)) {
-        throw new UsageError(name + ": on a cluster, a name must match " + Names.RULE);
+      if (!NameRule.isValid(name)) {
+        throw new UsageError(name + ": on a cluster, a name must match " + NameRule.RULE);
       }
     }
   }

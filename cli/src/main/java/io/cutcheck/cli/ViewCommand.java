@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutcheck.cluster.Node;
 import io.cutcheck.cluster.NodeSettings;
-import io.cutcheck.cluster.catalog.Names;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.Upload;
-import io.cutcheck.cluster.local.Ports;
+import io.cutcheck.cluster.common.FreePorts;
+import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.RunResult;
 import java.io.IOException;
@@ -65,7 +65,7 @@ final class ViewCommand implements Callable<Integer> {
     Path data = Files.createTempDirectory("cutcheck-view");
     try {
       NodeSettings settings =
-          NodeCommand.alone(data, port == 0 ? Ports.freeBlock(1) : port, limits);
+          NodeCommand.alone(data, port == 0 ? FreePorts.freeBlock(1) : port, limits);
       try (Node node = new Node(settings)) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, data)));
         node.catchUp();
@@ -86,7 +86,7 @@ final class ViewCommand implements Callable<Integer> {
     for (Path run : runs) {
       String own = Inputs.run(run).name();
       String stem = own.substring(0, Math.min(own.length(), LONGEST_NAME));
-      stem = Names.isValid(stem) ? stem : "run-" + stem.replaceAll("[^A-Za-z0-9_.-]", "_");
+      stem = NameRule.isValid(stem) ? stem : "run-" + stem.replaceAll("[^A-Za-z0-9_.-]", "_");
       named.put(named.containsKey(stem) ? stem + "@" + (named.size() + 1) : stem, run);
     }
     return named;

@@ -9,7 +9,11 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The house rules: data moves one way, and each module knows only what its job needs. */
@@ -98,14 +102,19 @@ class ArchitectureTest {
   }
 
   @Test
-  void everyPackageSaysWhatItIsFor() {
+  void everyPackageSaysWhatItIsFor() throws IOException {
+    List<Path> roots = sourceRoots();
     assertThat(PRODUCT.stream().map(JavaClass::getPackageName).distinct())
         .allSatisfy(
             name -> {
-              String module = name.split("\\.")[2];
-              Path sources = Ran.REPOSITORY.resolve(module).resolve("src/main/java");
-              assertThat(sources.resolve(name.replace('.', '/')).resolve("package-info.java"))
-                  .exists();
+              String file = name.replace('.', '/') + "/package-info.java";
+              assertThat(roots).as(file).anyMatch(root -> Files.exists(root.resolve(file)));
             });
+  }
+
+  private static List<Path> sourceRoots() throws IOException {
+    try (Stream<Path> folders = Files.walk(Ran.REPOSITORY, 2)) {
+      return folders.map(folder -> folder.resolve("src/main/java")).toList();
+    }
   }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.cutcheck.cluster.local.Ports;
+import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.testkit.Eventually;
 import io.cutcheck.testkit.Machine;
 import io.cutcheck.testkit.RandomRuns;
@@ -40,7 +40,7 @@ class ClusterCommandTest {
 
   @Test
   void aNodeRestartedByItsCommandIsStoppedTooAndTheClusterComesBackWithItsData() throws Exception {
-    int port = Ports.freeBlock(4);
+    int port = FreePorts.freeBlock(4);
     Ran up = up(3, port);
     assertThat(up.exit()).as(up.err()).isZero();
     JsonNode node =
@@ -93,7 +93,7 @@ class ClusterCommandTest {
 
   @Test
   void aFailedStartSaysWhyAndLeavesNothingRunning() throws Exception {
-    int port = Ports.freeBlock(3);
+    int port = FreePorts.freeBlock(3);
     try (var _ = new ServerSocket(port + 2, 1, InetAddress.getLoopbackAddress())) {
       assertThat(up(3, port).err()).contains("port " + (port + 2) + " is in use");
     }

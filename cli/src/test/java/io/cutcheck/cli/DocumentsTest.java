@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
+import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.local.LocalCluster;
-import io.cutcheck.cluster.local.Ports;
 import io.cutcheck.generate.Generator;
 import io.cutcheck.generate.Recipe;
 import io.cutcheck.query.Question;
@@ -101,7 +101,7 @@ class DocumentsTest {
             .filter(block -> block.contains("7070"))
             .collect(Collectors.joining())
             .replace("/tmp/cluster", cluster.toString())
-            .replace("7070", Integer.toString(Ports.freeBlock(3)));
+            .replace("7070", Integer.toString(FreePorts.freeBlock(3)));
     try {
       assertThat(bash(commands))
           .contains(

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
 import io.cutcheck.cluster.client.ClusterClient;
-import io.cutcheck.cluster.store.Hashing;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.detect.search.Crew;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.generate.GeneratedRun;
@@ -129,7 +129,7 @@ class SpreadSearchTest {
   void theWorkerThatHoldsTheNeedleFails(Fault fault) throws Exception {
     String run = "needle-" + fault;
     List<Integer> before = holdings();
-    Files.createFile(folder.resolve("traps").resolve(Hashing.of(needle.lastUnit()).hash()));
+    Files.createFile(folder.resolve("traps").resolve(Sha256.of(needle.lastUnit()).hash()));
     needle.start(run);
     Eventually.holds("a node to take the needle", () -> !holdings().equals(before));
     int holder = 0;

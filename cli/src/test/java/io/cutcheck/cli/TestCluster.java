@@ -1,9 +1,9 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.cluster.common.FreePorts;
+import io.cutcheck.cluster.local.ClusterSpec;
 import io.cutcheck.cluster.local.LocalCluster;
-import io.cutcheck.cluster.local.Plan;
-import io.cutcheck.cluster.local.Ports;
-import io.cutcheck.cluster.local.Probe;
+import io.cutcheck.cluster.local.ReadinessProbe;
 import io.cutcheck.cluster.security.Credentials;
 import io.cutcheck.testkit.Eventually;
 import io.cutcheck.testkit.Machine;
@@ -17,15 +17,15 @@ import java.util.stream.Collectors;
 final class TestCluster implements AutoCloseable {
   private final LocalCluster cluster;
   private final List<Machine> machines;
-  private final Probe probe;
+  private final ReadinessProbe probe;
 
   private TestCluster(Path folder, int nodes, boolean secure, String... flags) throws Exception {
     cluster =
         LocalCluster.up(
-            new Plan(
+            new ClusterSpec(
                 folder,
                 nodes,
-                Ports.freeBlock(nodes),
+                FreePorts.freeBlock(nodes),
                 secure,
                 Main.class.getName(),
                 List.of(flags)));
@@ -33,7 +33,7 @@ final class TestCluster implements AutoCloseable {
         cluster.nodes().stream()
             .map(n -> new Machine(n.command(), Path.of(n.data()), Path.of(n.log())).adopt(n.pid()))
             .toList();
-    probe = new Probe(cluster.readCredentials());
+    probe = new ReadinessProbe(cluster.readCredentials());
   }
 
   static TestCluster up(Path folder, int nodes, String... nodeFlags) throws Exception {

@@ -1,0 +1,40 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.catalog.Znodes.Znode;
+import io.cutcheck.cluster.common.Unavailable;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How much of a keeper's heap the ad-hoc queries of all runs take. Each has an entry under its size
+ * class, made and removed with its check. ZooKeeper counts those, so askers don't contend for a
+ * sum.
+ */
+public final class AdHocQuota {
+  static final List<Integer> SIZES = List.of(256, 1 << 10, 4 << 10, 16 << 10, 64 << 10);
+
+  /** Two znodes, and the rest of the check's record. */
+  private static final int OVERHEAD_BYTES = 1 << 10;
+
+  private final Znodes znodes;
+
+  AdHocQuota(Znodes znodes) {
+    this.znodes = znodes;
+  }
+
+  public long bytes() throws Unavailable {
+    List<Optional<Znode>> classes = znodes.readAll(CatalogPaths.askedClasses());
+    long bytes = 0;
+    for (int i = 0; i < SIZES.size(); i++) {
+      long count = classes.get(i).map(znode -> znode.stat().getNumChildren()).orElse(0);
+      bytes += count * (SIZES.get(i) + OVERHEAD_BYTES);
+    }
+    return bytes;
+  }
+
+  static int sizeOf(String question) {
+    int bytes = question.getBytes(StandardCharsets.UTF_8).length;
+    return SIZES.stream().filter(size -> size >= bytes).findFirst().orElse(SIZES.getLast());
+  }
+}

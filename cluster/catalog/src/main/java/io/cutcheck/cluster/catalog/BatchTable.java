@@ -1,0 +1,107 @@
+package io.cutcheck.cluster.catalog;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.catalog.Znodes.Znode;
+import io.cutcheck.cluster.common.Unavailable;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import org.apache.zookeeper.Op;
+
+/** Named groups of runs, each with the uploads that were meant for it and were rejected. */
+public final class BatchTable {
+  private static final int MAX_REJECTED = 25_000;
+
+  /** A batch at a glance. */
+  public record Batch(String name, String created, int runs, int rejected) {}
+
+  /** An upload that was refused, with the first of its problems. */
+  public record Rejected(String run, JsonNode problem, long clock) {}
+
+  private final Znodes znodes;
+
+  BatchTable(Znodes znodes) {
+    this.znodes = znodes;
+  }
+
+  /** The newest first. */
+  public List<Batch> list() throws Unavailable {
+    var batches = new ArrayList<Batch>();
+    for (String name : names()) {
+      read(name).ifPresent(batches::add);
+    }
+    batches.sort(Comparator.comparing((Batch batch) -> Instant.parse(batch.created())).reversed());
+    return batches;
+  }
+
+  public List<String> names() throws Unavailable {
+    return znodes.children(CatalogPaths.BATCHES);
+  }
+
+  public Optional<Batch> read(String name) throws Unavailable {
+    List<Znode> found = znodes.readAll(paths(name)).stream().flatMap(Optional::stream).toList();
+    if (found.isEmpty()) {
+      return Optional.empty();
+    }
+    int runs = found.stream().skip(2).mapToInt(shard -> shard.stat().getNumChildren()).sum();
+    String created = Instant.ofEpochMilli(found.get(0).stat().getCtime()).toString();
+    return Optional.of(new Batch(name, created, runs, found.get(1).stat().getNumChildren()));
+  }
+
+  /** The runs' names, sorted. */
+  public List<String> runs(String batch) throws Unavailable {
+    return znodes.children(CatalogPaths.batchShards(batch)).stream().sorted().toList();
+  }
+
+  /** Remembers a rejection, so that the run is not silently missing in the morning. */
+  public void reject(String batch, Rejected rejected) throws Unavailable {
+    createIfAbsent(batch);
+    String path = CatalogPaths.rejected(batch) + "/" + rejected.run();
+    if (znodes.countChildren(CatalogPaths.rejected(batch)) < MAX_REJECTED
+        && !znodes.commit(znodes.create(path, rejected))) {
+      znodes.commit(znodes.set(path, rejected, -1));
+    }
+  }
+
+  /** The rejected uploads, without those that were mended and are among these members. */
+  public List<Rejected> rejected(String batch, List<String> members) throws Unavailable {
+    var mended = new HashSet<>(members);
+    String parent = CatalogPaths.rejected(batch);
+    var names = znodes.children(parent).stream().filter(run -> !mended.contains(run)).sorted();
+    return znodes.readAll(names.map(run -> parent + "/" + run).toList()).stream()
+        .flatMap(Optional::stream)
+        .map(znode -> znode.as(Rejected.class))
+        .toList();
+  }
+
+  /** Forgets the rejections from before that time, and then the batch if nothing is left of it. */
+  public void expire(String batch, long clock) throws Unavailable {
+    for (Rejected rejected : rejected(batch, List.of())) {
+      if (rejected.clock() < clock) {
+        znodes.commit(znodes.delete(CatalogPaths.rejected(batch) + "/" + rejected.run(), -1));
+      }
+    }
+    if (read(batch).filter(found -> found.runs() + found.rejected() == 0).isPresent()) {
+      znodes.commit(paths(batch).reversed().stream().map(p -> znodes.delete(p, -1)).toList());
+    }
+  }
+
+  /** Whether it was absent. */
+  boolean createIfAbsent(String batch) throws Unavailable {
+    if (znodes.read(CatalogPaths.batch(batch)).isPresent()) {
+      return false;
+    }
+    List<Op> operations = paths(batch).stream().map(path -> znodes.create(path, null)).toList();
+    znodes.commit(operations);
+    return true;
+  }
+
+  private static List<String> paths(String batch) {
+    var paths = new ArrayList<>(List.of(CatalogPaths.batch(batch), CatalogPaths.rejected(batch)));
+    paths.addAll(CatalogPaths.batchShards(batch));
+    return paths;
+  }
+}

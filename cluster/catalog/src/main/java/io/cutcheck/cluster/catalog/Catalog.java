@@ -1,0 +1,109 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.common.Unavailable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.Op;
+
+/** The way in to all records. Reads may lag a little, unless they follow {@link #catchUp}. */
+public final class Catalog {
+  /** How often a writer reads and decides again, after losing a race, before it gives up. */
+  public static final int ATTEMPTS = 20;
+
+  private final Znodes znodes;
+  private final ReadBarrier barrier;
+  private final RunTable runs;
+  private final CheckTable checks;
+  private final QueueTable queues;
+  private final SuiteTable suites;
+  private final BatchTable batches;
+  private final ClusterClock clock;
+
+  public Catalog(CuratorFramework curator) {
+    znodes = new Znodes(curator);
+    barrier = new ReadBarrier(znodes);
+    checks = new CheckTable(znodes);
+    runs = new RunTable(znodes, checks);
+    queues = new QueueTable(znodes, curator);
+    suites = new SuiteTable(znodes);
+    batches = new BatchTable(znodes);
+    clock = new ClusterClock(znodes);
+  }
+
+  /** Lays out a new catalog if there is none, and returns the id that tells it from any other. */
+  public String open() throws Unavailable {
+    if (znodes.read(CatalogPaths.ID).isEmpty()) {
+      var paths =
+          new ArrayList<>(List.of(CatalogPaths.SUITES, CatalogPaths.RUNS, CatalogPaths.JOBS));
+      paths.addAll(List.of(CatalogPaths.BATCHES, CatalogPaths.ALARMS, CatalogPaths.BARRIER));
+      paths.addAll(CatalogPaths.runShards());
+      var operations = new ArrayList<Op>();
+      paths.forEach(path -> operations.add(znodes.create(path, null)));
+      operations.add(znodes.create(CatalogPaths.CLOCK, 0L));
+      operations.add(znodes.create(CatalogPaths.ID, UUID.randomUUID().toString()));
+      znodes.commit(operations);
+    }
+    // These came later, so a catalog may have all the rest without them.
+    layOut(CatalogPaths.FILED, CatalogPaths.filedShards());
+    layOut(CatalogPaths.ASKED, CatalogPaths.askedClasses());
+    return id();
+  }
+
+  private void layOut(String parent, List<String> children) throws Unavailable {
+    if (znodes.read(parent).isEmpty()) {
+      var paths = Stream.concat(Stream.of(parent), children.stream());
+      znodes.commit(paths.map(path -> znodes.create(path, null)).toList());
+    }
+  }
+
+  public String id() throws Unavailable {
+    return znodes
+        .read(CatalogPaths.ID)
+        .orElseThrow(() -> new Unavailable("the catalog is not laid out"))
+        .as(String.class);
+  }
+
+  /** After this, reads see everything that any node had committed before it was called. */
+  public void catchUp() throws Unavailable {
+    barrier.pass();
+  }
+
+  public RunTransaction change(RunEntry run) {
+    return new RunTransaction(znodes, batches, run);
+  }
+
+  public RunTable runs() {
+    return runs;
+  }
+
+  public CheckTable checks() {
+    return checks;
+  }
+
+  public AdHocQuota asked() {
+    return new AdHocQuota(znodes);
+  }
+
+  public QueueTable queues() {
+    return queues;
+  }
+
+  public SuiteTable suites() {
+    return suites;
+  }
+
+  public BatchTable batches() {
+    return batches;
+  }
+
+  public ClusterClock clock() {
+    return clock;
+  }
+
+  public static Unavailable contended(Object what) {
+    return new Unavailable("too many others are changing " + what + " at once");
+  }
+}

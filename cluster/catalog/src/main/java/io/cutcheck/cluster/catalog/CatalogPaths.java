@@ -1,0 +1,89 @@
+package io.cutcheck.cluster.catalog;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Where each record lives. Children are spread so that no listing grows large. */
+final class CatalogPaths {
+  static final String SUITES = "/suites";
+  static final String RUNS = "/runs";
+  static final String FILED = "/filed";
+  static final String ASKED = "/asked";
+  static final String JOBS = "/jobs";
+  static final String BATCHES = "/batches";
+  static final String ALARMS = "/alarms";
+  static final String CLOCK = "/clock";
+  static final String BARRIER = "/barrier";
+  static final String ID = "/id";
+
+  private static final int RUN_SHARDS = 256;
+  private static final int BATCH_SHARDS = 16;
+
+  private CatalogPaths() {}
+
+  static List<String> runShards() {
+    return shards(RUNS, RUN_SHARDS);
+  }
+
+  static String shardOf(String run) {
+    return shard(RUNS, Math.floorMod(run.hashCode(), RUN_SHARDS));
+  }
+
+  static List<String> filedShards() {
+    return shards(FILED, RUN_SHARDS);
+  }
+
+  static String filed(String run) {
+    return shard(FILED, Math.floorMod(run.hashCode(), RUN_SHARDS));
+  }
+
+  static String run(String run) {
+    return shardOf(run) + "/" + run;
+  }
+
+  static String check(CheckId id) {
+    return run(id.run()) + "/" + id.name();
+  }
+
+  /** These are counted, and never listed. */
+  static List<String> askedClasses() {
+    return AdHocQuota.SIZES.stream().map(size -> ASKED + "/" + size).toList();
+  }
+
+  static String asked(CheckId id, String question) {
+    return ASKED + "/" + AdHocQuota.sizeOf(question) + "/" + id;
+  }
+
+  static String queue(String node) {
+    return JOBS + "/" + node;
+  }
+
+  static String job(CheckId id, JobClaim claim) {
+    return queue(claim.owner()) + "/" + claim.lane() + "," + id;
+  }
+
+  static String batch(String batch) {
+    return BATCHES + "/" + batch;
+  }
+
+  static List<String> batchShards(String batch) {
+    return shards(batch(batch), BATCH_SHARDS);
+  }
+
+  static String member(String batch, String run) {
+    return shard(batch(batch), Math.floorMod(run.hashCode(), BATCH_SHARDS)) + "/" + run;
+  }
+
+  static String rejected(String batch) {
+    return batch(batch) + "/rejected";
+  }
+
+  private static List<String> shards(String parent, int count) {
+    return IntStream.range(0, count).mapToObj(i -> shard(parent, i)).toList();
+  }
+
+  private static String shard(String parent, int index) {
+    return parent + "/" + HexFormat.of().toHexDigits((byte) index);
+  }
+}

@@ -1,0 +1,137 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.catalog.Znodes.Znode;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Unavailable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.apache.curator.utils.ZKPaths;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher;
+
+/**
+ * The checks' records, which are written through a {@link RunTransaction}, and the alarms about
+ * them.
+ */
+public final class CheckTable {
+  private static final int MAX_ALARMS = 1000;
+  private static final int SAMPLE = 50;
+
+  /** So many of the longest ad-hoc queries fit one answer. A larger one breaks the connection. */
+  private static final int LARGE_AT_ONCE = 100;
+
+  private final Znodes znodes;
+  private final Map<Semaphore, CheckId> waiters = new ConcurrentHashMap<>();
+
+  /** One watcher for all, so that a wait that times out leaves nothing of its own behind. */
+  private final Watcher watcher = this::wake;
+
+  CheckTable(Znodes znodes) {
+    this.znodes = znodes;
+  }
+
+  public Optional<CheckEntry> read(CheckId id) throws Unavailable {
+    return znodes.read(CatalogPaths.check(id)).map(znode -> entry(id, znode));
+  }
+
+  /** In the order given. */
+  public List<Optional<CheckEntry>> readAll(List<CheckId> ids) throws Unavailable {
+    List<Optional<Znode>> found = znodes.readAll(ids.stream().map(CatalogPaths::check).toList());
+    var entries = new ArrayList<Optional<CheckEntry>>();
+    for (int i = 0; i < ids.size(); i++) {
+      CheckId id = ids.get(i);
+      entries.add(found.get(i).map(znode -> entry(id, znode)));
+    }
+    return entries;
+  }
+
+  /** All of a run's checks and checkpoints. */
+  public List<CheckEntry> of(String run) throws Unavailable {
+    List<CheckId> ids =
+        znodes.children(CatalogPaths.run(run)).stream()
+            .sorted()
+            .map(n -> new CheckId(run, n))
+            .toList();
+    var entries = new ArrayList<CheckEntry>();
+    for (List<CheckId> some : ids.stream().gather(Gatherers.windowFixed(LARGE_AT_ONCE)).toList()) {
+      readAll(some).forEach(entry -> entry.ifPresent(entries::add));
+    }
+    return entries;
+  }
+
+  /** The suites that an even sample of these runs was asked, the most asked first. */
+  public List<String> suitesOfSome(List<String> runs) throws Unavailable {
+    int step = Math.max(1, runs.size() / SAMPLE);
+    var sample = IntStream.iterate(0, i -> i < runs.size(), i -> i + step).mapToObj(runs::get);
+    List<String> names = znodes.children(sample.map(CatalogPaths::run).toList());
+    Map<String, Integer> counts = new TreeMap<>();
+    names.stream().filter(NameRule::isValid).forEach(name -> counts.merge(name, 1, Integer::sum));
+    return counts.keySet().stream().sorted(Comparator.comparing(counts::get).reversed()).toList();
+  }
+
+  public int count(String run) throws Unavailable {
+    return znodes.countChildren(CatalogPaths.run(run));
+  }
+
+  /** The record once it differs from the one seen, or as it is when the time is up. */
+  public Optional<CheckEntry> awaitChange(CheckEntry seen, Duration limit)
+      throws Unavailable, InterruptedException {
+    var changed = new Semaphore(0);
+    waiters.put(changed, seen.id());
+    try {
+      Optional<CheckEntry> now =
+          znodes.read(CatalogPaths.check(seen.id()), watcher).map(znode -> entry(seen.id(), znode));
+      boolean same = now.equals(Optional.of(seen));
+      return same && changed.tryAcquire(limit.toNanos(), TimeUnit.NANOSECONDS)
+          ? read(seen.id())
+          : now;
+    } finally {
+      waiters.remove(changed);
+    }
+  }
+
+  private void wake(WatchedEvent event) {
+    String run =
+        event.getPath() == null
+            ? null
+            : ZKPaths.getNodeFromPath(ZKPaths.getPathAndNode(event.getPath()).getPath());
+    waiters.forEach(
+        (waiter, id) -> {
+          if (run == null || run.equals(id.run())) {
+            waiter.release();
+          }
+        });
+  }
+
+  /** Records, for an operator to see, that two results of one check differed. */
+  public void raiseAlarm(CheckId id, String message) throws Unavailable {
+    if (znodes.countChildren(CatalogPaths.ALARMS) < MAX_ALARMS) {
+      znodes.commit(znodes.create(CatalogPaths.ALARMS + "/" + id, message));
+    }
+  }
+
+  public List<String> alarms() throws Unavailable {
+    var paths =
+        znodes.children(CatalogPaths.ALARMS).stream()
+            .sorted()
+            .map(n -> CatalogPaths.ALARMS + "/" + n);
+    return znodes.readAll(paths.toList()).stream()
+        .flatMap(Optional::stream)
+        .map(znode -> znode.as(String.class))
+        .toList();
+  }
+
+  private static CheckEntry entry(CheckId id, Znode znode) {
+    return new CheckEntry(id, znode.as(CheckRecord.class), znode.version());
+  }
+}

@@ -1,0 +1,47 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.catalog.Znodes.Znode;
+import io.cutcheck.cluster.common.Unavailable;
+import java.time.Duration;
+
+/**
+ * The milliseconds for which the cluster has been running. Retention goes by this and never by the
+ * time of day, so no jump of a machine's clock can expire a run early. It can only fall behind.
+ */
+public final class ClusterClock {
+  private final Znodes znodes;
+  private int versionSeen = -1;
+  private long seenAtNanos;
+
+  ClusterClock(Znodes znodes) {
+    this.znodes = znodes;
+  }
+
+  public long now() throws Unavailable {
+    return read().as(Long.class);
+  }
+
+  /**
+   * Adds one tick if this node has itself seen the clock stand still for that long. So any number
+   * of nodes may call this, as often as they like.
+   */
+  public synchronized void advance(Duration tick) throws Unavailable {
+    Znode clock = read();
+    if (clock.version() == versionSeen) {
+      if (System.nanoTime() - seenAtNanos < tick.toNanos()) {
+        return;
+      }
+      long later = clock.as(Long.class) + tick.toMillis();
+      znodes.commit(znodes.set(CatalogPaths.CLOCK, later, clock.version()));
+      clock = read();
+    }
+    versionSeen = clock.version();
+    seenAtNanos = System.nanoTime();
+  }
+
+  private Znode read() throws Unavailable {
+    return znodes
+        .read(CatalogPaths.CLOCK)
+        .orElseThrow(() -> new Unavailable("the catalog has no clock"));
+  }
+}

@@ -1,0 +1,147 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.catalog.Znodes.Znode;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Unavailable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.zookeeper.Op;
+
+/** The runs' records. They are written through a {@link RunTransaction}. */
+public final class RunTable {
+  private static final int DELETES_AT_ONCE = 1000;
+
+  private final Znodes znodes;
+  private final CheckTable checks;
+
+  RunTable(Znodes znodes, CheckTable checks) {
+    this.znodes = znodes;
+    this.checks = checks;
+  }
+
+  public RunEntry read(String name) throws Unavailable {
+    return readAll(List.of(name)).getFirst();
+  }
+
+  /** In the order given. All fences are read before any record. */
+  public List<RunEntry> readAll(List<String> names) throws Unavailable {
+    List<String> shards = names.stream().map(CatalogPaths::shardOf).distinct().toList();
+    List<Optional<Znode>> found =
+        znodes.readAll(
+            Stream.concat(shards.stream(), names.stream().map(CatalogPaths::run)).toList());
+    var fences = new HashMap<String, Integer>();
+    for (int i = 0; i < shards.size(); i++) {
+      Znode shard = found.get(i).orElseThrow(() -> new Unavailable("the catalog is not laid out"));
+      fences.put(shards.get(i), shard.version());
+    }
+    var entries = new ArrayList<RunEntry>();
+    for (int i = 0; i < names.size(); i++) {
+      Optional<Znode> run = found.get(shards.size() + i);
+      entries.add(
+          new RunEntry(
+              names.get(i),
+              run.map(znode -> znode.as(RunRecord.class)).orElse(null),
+              run.map(Znode::version).orElse(-1),
+              fences.get(CatalogPaths.shardOf(names.get(i))),
+              run.map(znode -> znode.stat().getNumChildren()).orElse(0)));
+    }
+    return entries;
+  }
+
+  /** Every run's name, sorted. */
+  public List<String> names() throws Unavailable {
+    return znodes.children(CatalogPaths.runShards()).stream().sorted().toList();
+  }
+
+  public long count() throws Unavailable {
+    return znodes.readAll(CatalogPaths.runShards()).stream()
+        .flatMap(Optional::stream)
+        .mapToLong(shard -> shard.stat().getNumChildren())
+        .sum();
+  }
+
+  /** Every file that the run's records name, the trace first. */
+  public List<Blob> files(RunEntry run) throws Unavailable {
+    Stream<Blob> rest =
+        checks.of(run.name()).stream().flatMap(check -> Stream.ofNullable(check.record().file()));
+    return Stream.concat(Stream.of(run.record().trace()), rest).distinct().toList();
+  }
+
+  /**
+   * Changes the run's holders, if it is still as it was read and has no file but these. So a report
+   * is either among the files that the new holders were given, or is written to them.
+   */
+  public boolean move(RunEntry run, List<String> holders, Set<Blob> given) throws Unavailable {
+    String filed = CatalogPaths.filed(run.name());
+    int seen =
+        znodes
+            .read(filed)
+            .orElseThrow(() -> new Unavailable("the catalog is not laid out"))
+            .version();
+    return given.containsAll(files(run))
+        && znodes.commit(
+            List.of(
+                znodes.expect(filed, seen),
+                znodes.expect(CatalogPaths.shardOf(run.name()), run.fence()),
+                znodes.set(
+                    CatalogPaths.run(run.name()),
+                    run.record().withHolders(holders),
+                    run.version())));
+  }
+
+  /**
+   * Fails every change that is under way on this run, and makes the reads that follow current. A
+   * file that no record names after this can't come to be named without being confirmed anew.
+   */
+  public void raiseFence(String run) throws Unavailable {
+    if (!znodes.commit(znodes.set(CatalogPaths.shardOf(run), null, -1))) {
+      throw new Unavailable("the catalog is not laid out");
+    }
+  }
+
+  /** Removes the run with its checks, jobs and places in batches, if it is still as it was read. */
+  public boolean delete(RunEntry run) throws Unavailable {
+    String shard = CatalogPaths.shardOf(run.name());
+    var all = new ArrayList<>(checks.of(run.name()));
+    // A transaction has a size limit. Suites sort last, so they go together with the run.
+    all.sort((a, b) -> Boolean.compare(b.id().isSuite(), a.id().isSuite()));
+    while (true) {
+      var operations = new ArrayList<Op>();
+      operations.add(znodes.expect(shard, run.fence()));
+      operations.add(znodes.expect(CatalogPaths.run(run.name()), run.version()));
+      var asked = new ArrayList<String>();
+      for (int i = 0; i < DELETES_AT_ONCE && !all.isEmpty(); i++) {
+        CheckEntry check = all.removeLast();
+        operations.add(znodes.delete(CatalogPaths.check(check.id()), check.version()));
+        if (!check.record().finished()) {
+          operations.add(znodes.delete(CatalogPaths.job(check.id(), check.record().claim()), -1));
+        }
+        if (check.record().question() != null) {
+          asked.add(CatalogPaths.asked(check.id(), check.record().question()));
+        }
+      }
+      // A query from before the index has no entry.
+      List<Optional<Znode>> entries = znodes.readAll(asked);
+      IntStream.range(0, asked.size())
+          .filter(i -> entries.get(i).isPresent())
+          .forEach(i -> operations.add(znodes.delete(asked.get(i), -1)));
+      if (all.isEmpty()) {
+        for (String batch : run.record().batches()) {
+          operations.add(znodes.delete(CatalogPaths.member(batch, run.name()), -1));
+        }
+        operations.add(znodes.delete(CatalogPaths.run(run.name()), run.version()));
+        // Versions start again with a new run of this name, so they can't tell the two apart.
+        operations.add(znodes.set(shard, null, -1));
+        return znodes.commit(operations);
+      }
+      if (!znodes.commit(operations)) {
+        return false;
+      }
+    }
+  }
+}

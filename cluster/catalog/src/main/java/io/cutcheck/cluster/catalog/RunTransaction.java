@@ -1,0 +1,140 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Unavailable;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.zookeeper.Op;
+
+/**
+ * One transaction on one run. It keeps the indexes (queues and batches) in step with the records,
+ * and commits only if the run and its fence are still as they were read.
+ */
+public final class RunTransaction {
+  private final Znodes znodes;
+  private final BatchTable batches;
+  private final RunEntry run;
+  private final List<Op> operations = new ArrayList<>();
+  private final Set<String> queuesUsed = new LinkedHashSet<>();
+  private final Set<String> batchesUsed = new LinkedHashSet<>();
+
+  RunTransaction(Znodes znodes, BatchTable batches, RunEntry run) {
+    this.znodes = znodes;
+    this.batches = batches;
+    this.run = run;
+    operations.add(znodes.expect(CatalogPaths.shardOf(run.name()), run.fence()));
+    if (run.exists()) {
+      operations.add(znodes.expect(CatalogPaths.run(run.name()), run.version()));
+    }
+  }
+
+  /** Creates the run, or replaces its record. Batches can be joined but not left. */
+  public RunTransaction put(RunRecord record) {
+    String path = CatalogPaths.run(run.name());
+    if (!run.exists()) {
+      operations.add(znodes.create(path, record));
+    } else if (!record.equals(run.record())) {
+      operations.add(znodes.set(path, record, run.version()));
+    }
+    for (String batch : record.batches()) {
+      if (!run.exists() || !run.record().batches().contains(batch)) {
+        batchesUsed.add(batch);
+        operations.add(znodes.create(CatalogPaths.member(batch, run.name()), null));
+      }
+    }
+    return this;
+  }
+
+  public RunTransaction add(CheckId id, CheckRecord record) {
+    operations.add(znodes.create(CatalogPaths.check(id), record));
+    if (record.question() != null) {
+      operations.add(znodes.create(CatalogPaths.asked(id, record.question()), null));
+    }
+    file(null, record.file());
+    enqueue(id, record);
+    return this;
+  }
+
+  public RunTransaction update(CheckEntry check, CheckRecord record) {
+    CheckId id = check.id();
+    CheckRecord old = check.record();
+    if (old.finished() && (id.isSuite() || id.isAdHoc())) {
+      throw new IllegalStateException("the verdicts of " + id + " are final");
+    }
+    operations.add(znodes.set(CatalogPaths.check(id), record, check.version()));
+    file(old.file(), record.file());
+    if (old.finished()) {
+      return this;
+    }
+    String queued = CatalogPaths.job(id, old.claim());
+    if (record.finished() || !queued.equals(CatalogPaths.job(id, record.claim()))) {
+      operations.add(znodes.delete(queued, -1));
+      enqueue(id, record);
+    }
+    return this;
+  }
+
+  /**
+   * Gives up a file of which no copy is left. A checkpoint is dropped; a report is computed again,
+   * and its statuses stay, so that the new one can be held against them.
+   */
+  public RunTransaction forgetFile(CheckEntry check, String owner) {
+    CheckRecord old = check.record();
+    if (!check.id().isSuite() && !check.id().isAdHoc()) {
+      operations.add(znodes.delete(CatalogPaths.check(check.id()), check.version()));
+      return this;
+    }
+    JobClaim claim = old.finished() ? new JobClaim(owner, Lane.UPLOAD, 0, null) : old.claim();
+    var record = new CheckRecord(old.question(), claim, null, old.statuses(), old.warned());
+    operations.add(znodes.set(CatalogPaths.check(check.id()), record, check.version()));
+    if (old.finished()) {
+      enqueue(check.id(), record);
+    }
+    return this;
+  }
+
+  /** Unconditional, so that writers fail a change of holders, and not each other. */
+  private void file(Blob old, Blob named) {
+    if (named != null && !named.equals(old)) {
+      operations.add(znodes.set(CatalogPaths.filed(run.name()), null, -1));
+    }
+  }
+
+  private void enqueue(CheckId id, CheckRecord record) {
+    if (!record.finished()) {
+      queuesUsed.add(record.claim().owner());
+      operations.add(znodes.create(CatalogPaths.job(id, record.claim()), null));
+    }
+  }
+
+  /** False if something has changed since the run was read: read again and decide again. */
+  public boolean commit() throws Unavailable {
+    return commitTogether(List.of(this));
+  }
+
+  /** Commits the changes of several runs, all or none. */
+  public static boolean commitTogether(List<RunTransaction> changes) throws Unavailable {
+    if (changes.isEmpty()) {
+      return true;
+    }
+    RunTransaction first = changes.getFirst();
+    List<Op> all = changes.stream().flatMap(change -> change.operations.stream()).toList();
+    if (first.znodes.commit(all)) {
+      return true;
+    }
+    // Queues and batches are made on first use, and removed when they are empty.
+    boolean made = false;
+    for (String node : changes.stream().flatMap(c -> c.queuesUsed.stream()).distinct().toList()) {
+      if (first.znodes.read(CatalogPaths.queue(node)).isEmpty()) {
+        first.znodes.commit(first.znodes.create(CatalogPaths.queue(node), null));
+        made = true;
+      }
+    }
+    for (String batch : changes.stream().flatMap(c -> c.batchesUsed.stream()).distinct().toList()) {
+      made |= first.batches.createIfAbsent(batch);
+    }
+    return made && first.znodes.commit(all);
+  }
+}

@@ -1,0 +1,45 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Unavailable;
+import java.util.List;
+import java.util.Optional;
+
+/** The suites' texts. Each is written once and kept for good, since reports refer to it. */
+public final class SuiteTable {
+  /** Escaped as JSON, a text of this size still fits ZooKeeper's default limit for a znode. */
+  public static final int MAX_BYTES = 480 << 10;
+
+  /** What became of a suite that was offered. */
+  public enum Outcome {
+    CREATED,
+    SAME,
+    DIFFERENT
+  }
+
+  private final Znodes znodes;
+
+  SuiteTable(Znodes znodes) {
+    this.znodes = znodes;
+  }
+
+  public Outcome put(String name, String text) throws Unavailable {
+    if (znodes.commit(znodes.create(path(name), text))) {
+      return Outcome.CREATED;
+    }
+    String stored = read(name).orElseThrow(() -> new Unavailable("the catalog is not laid out"));
+    return stored.equals(text) ? Outcome.SAME : Outcome.DIFFERENT;
+  }
+
+  public Optional<String> read(String name) throws Unavailable {
+    return znodes.read(path(name)).map(znode -> znode.as(String.class));
+  }
+
+  public List<String> names() throws Unavailable {
+    return znodes.children(CatalogPaths.SUITES).stream().sorted().toList();
+  }
+
+  private static String path(String name) {
+    return CatalogPaths.SUITES + "/" + NameRule.require(name);
+  }
+}

@@ -1,0 +1,228 @@
+package io.cutcheck.cluster.client;
+
+import static java.net.http.HttpRequest.BodyPublishers.noBody;
+import static java.net.http.HttpRequest.BodyPublishers.ofFile;
+import static java.net.http.HttpRequest.BodyPublishers.ofString;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.query.Rejection;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.StringJoiner;
+import javax.net.ssl.SSLContext;
+
+/**
+ * The HTTP API as methods. Safe for many threads. Each call goes to the next node in turn, and is
+ * repeated on others through crashes, pauses and overload.
+ */
+public final class ClusterClient implements AutoCloseable {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int POLL_SECONDS = 30;
+
+  private final Servers servers;
+
+  /** A client of a cluster without credentials. */
+  public ClusterClient(List<URI> servers) {
+    this(servers, null, null, Duration.ofMinutes(2));
+  }
+
+  /**
+   * @param token the bearer token, or null
+   * @param tls whom to trust, or null for the system's authorities
+   * @param patience how long to keep trying while the cluster serves nothing at all
+   */
+  public ClusterClient(List<URI> servers, String token, SSLContext tls, Duration patience) {
+    this.servers = new Servers(servers, token, tls, patience);
+  }
+
+  public void putSuite(String suite, String toml) throws IOException, InterruptedException {
+    json(servers.send("PUT", "/v1/suites/" + escape(suite), ofString(toml)));
+  }
+
+  /** Stores the suite under this name or, if other content has it, with its hash added. */
+  public String putSuiteNamedAfter(String wish, String toml)
+      throws IOException, InterruptedException {
+    String name = NameRule.isValid(wish) && wish.length() <= 100 ? wish : "suite";
+    try {
+      putSuite(name, toml);
+    } catch (ClusterException e) {
+      if (e.status() != 409) {
+        throw e;
+      }
+      name += "-" + Sha256.of(toml.getBytes(UTF_8)).hash().substring(0, 12);
+      putSuite(name, toml);
+    }
+    return name;
+  }
+
+  /** Uploads a folder or a tar. The suite and the batch may be null. */
+  public Upload upload(String run, Path logs, String suite, String batch)
+      throws IOException, InterruptedException {
+    if (!Files.isDirectory(logs)) {
+      return uploadTar(run, logs, suite, batch);
+    }
+    Path tar = Files.createTempFile("cutcheck-", ".tar");
+    try {
+      try (var out = new BufferedOutputStream(Files.newOutputStream(tar), 1 << 16)) {
+        Traces.writeTar(RunSource.of(logs), out);
+      }
+      return uploadTar(run, tar, suite, batch);
+    } catch (RejectedRun e) {
+      byte[] report = new Rejection(run, e.problems()).toBytes();
+      return new Upload.Rejected((ObjectNode) JSON.readTree(report));
+    } finally {
+      Files.deleteIfExists(tar);
+    }
+  }
+
+  private Upload uploadTar(String run, Path tar, String suite, String batch)
+      throws IOException, InterruptedException {
+    var parameters = new StringJoiner("&", "?", "").setEmptyValue("");
+    if (suite != null) {
+      parameters.add("suite=" + escape(suite));
+    }
+    if (batch != null) {
+      parameters.add("batch=" + escape(batch));
+    }
+    var response = servers.send("PUT", runPath(run) + parameters, ofFile(tar));
+    if (response.statusCode() == 409) {
+      return new Upload.Conflict(detail(response));
+    }
+    if (response.statusCode() == 422) {
+      JsonNode problems = JSON.readTree(response.body()).get("rejected");
+      if (problems != null) {
+        return new Upload.Rejected(
+            JSON.createObjectNode().put("run", run).<ObjectNode>set("rejected", problems));
+      }
+    }
+    json(response);
+    return new Upload.Stored(response.statusCode() == 201);
+  }
+
+  /** Checks a stored run against another suite. */
+  public void check(String run, String suite) throws IOException, InterruptedException {
+    json(servers.send("PUT", runPath(run) + "/checks/" + escape(suite), noBody()));
+  }
+
+  /** The report as it stands when nothing in it is running, or after so many seconds. */
+  public ObjectNode report(String run, String suite, int waitSeconds, boolean proofs)
+      throws IOException, InterruptedException {
+    String path = runPath(run) + "/checks/" + escape(suite) + "?wait=" + waitSeconds;
+    return json(servers.send("GET", proofs ? path + "&proofs=true" : path, noBody()));
+  }
+
+  /** Waits for the final report, however long its searches take, unless the job is set aside. */
+  public ObjectNode awaitReport(String run, String suite, boolean proofs)
+      throws IOException, InterruptedException {
+    // A job whose nodes were merely killed gets out of being set aside between two polls.
+    for (int setAside = 0; ; ) {
+      ObjectNode report = report(run, suite, POLL_SECONDS, proofs);
+      if (report.path("verdicts").valueStream().noneMatch(ClusterClient::isRunning)) {
+        return report;
+      }
+      var why = report.findValuesAsText("progress").stream().filter(p -> p.startsWith("set aside"));
+      String reason = why.findAny().orElse(null);
+      setAside = reason == null ? 0 : setAside + 1;
+      if (setAside == 2) {
+        throw new ClusterException(0, "the check is " + reason);
+      }
+    }
+  }
+
+  /** Asks one query of a stored run and waits for its final verdict. */
+  public ObjectNode ask(String run, String query) throws IOException, InterruptedException {
+    String body = JSON.createObjectNode().put("query", query).toString();
+    String path = runPath(run) + "/queries?wait=" + POLL_SECONDS;
+    while (true) {
+      ObjectNode verdict = json(servers.send("POST", path, ofString(body)));
+      if (!isRunning(verdict)) {
+        return verdict;
+      }
+    }
+  }
+
+  /** Checks every run that is now in the batch against the suite. */
+  public ObjectNode checkBatch(String batch, String suite)
+      throws IOException, InterruptedException {
+    return json(servers.send("PUT", batchPath(batch, suite), noBody()));
+  }
+
+  /** The suites that the batch's runs were checked against. */
+  public List<String> suitesOf(String batch) throws IOException, InterruptedException {
+    JsonNode suites = get("/v1/batches/" + escape(batch)).path("suites");
+    return suites.valueStream().map(JsonNode::asText).toList();
+  }
+
+  /** What failed in the batch, as Markdown. */
+  public String digest(String batch, String suite) throws IOException, InterruptedException {
+    var response = servers.send("GET", batchPath(batch, suite) + "/digest.md", noBody());
+    return new String(body(response), UTF_8);
+  }
+
+  public void delete(String run) throws IOException, InterruptedException {
+    json(servers.send("DELETE", runPath(run), noBody()));
+  }
+
+  /** Any call that answers with a JSON object, such as {@code /v1/cluster}. */
+  public ObjectNode get(String path) throws IOException, InterruptedException {
+    return json(servers.send("GET", path, noBody()));
+  }
+
+  @Override
+  public void close() {
+    servers.close();
+  }
+
+  private static boolean isRunning(JsonNode verdict) {
+    return verdict.path("status").asText().equals("running");
+  }
+
+  private static String runPath(String run) {
+    return "/v1/runs/" + escape(run);
+  }
+
+  private static String batchPath(String batch, String suite) {
+    return "/v1/batches/" + escape(batch) + "/checks/" + escape(suite);
+  }
+
+  private static String escape(String name) {
+    return URLEncoder.encode(name, UTF_8).replace("+", "%20");
+  }
+
+  private static byte[] body(HttpResponse<byte[]> response) throws IOException {
+    if (response.statusCode() >= 300) {
+      throw new ClusterException(response.statusCode(), detail(response));
+    }
+    return response.body();
+  }
+
+  private static ObjectNode json(HttpResponse<byte[]> response) throws IOException {
+    return JSON.readTree(body(response)) instanceof ObjectNode object
+        ? object
+        : JSON.createObjectNode();
+  }
+
+  static String detail(HttpResponse<byte[]> response) {
+    String fallback = "HTTP " + response.statusCode();
+    try {
+      return JSON.readTree(response.body()).path("detail").asText(fallback);
+    } catch (IOException notJson) {
+      return fallback;
+    }
+  }
+}

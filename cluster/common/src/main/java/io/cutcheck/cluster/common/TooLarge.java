@@ -1,0 +1,10 @@
+package io.cutcheck.cluster.common;
+
+import java.io.IOException;
+
+/** A stream was longer than allowed. */
+public final class TooLarge extends IOException {
+  TooLarge(long limit) {
+    super("more than " + limit + " bytes");
+  }
+}

@@ -1,0 +1,129 @@
+package io.cutcheck.cluster.coordination;
+
+import io.cutcheck.cluster.zookeeper.EmbeddedServer;
+import io.cutcheck.cluster.zookeeper.EmbeddedServerOptions;
+import io.cutcheck.cluster.zookeeper.Reconfiguration;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.ExponentialBackoffRetry;
+import org.apache.zookeeper.ClientCnxnSocketNetty;
+import org.apache.zookeeper.client.ZKClientConfig;
+
+/** A node's link to the cluster. It joins in the background, and joins again after any outage. */
+public final class Coordination implements AutoCloseable {
+  private static final String NAMESPACE = "cutcheck";
+
+  /** An operation waits this long for a connection, on each of its three attempts. */
+  private static final Duration CONNECTION_WAIT = Duration.ofSeconds(2);
+
+  private final Optional<EmbeddedServer> keeper;
+  private final CuratorFramework curator;
+  private final MemberList members = new MemberList();
+  private final MembershipWatcher roll;
+  private final Optional<Thread> enrolling;
+
+  private Coordination(CoordinationOptions options, Optional<EmbeddedServer> keeper) {
+    this.keeper = keeper;
+    curator =
+        client(options)
+            .zookeeperFactory(
+                (ensemble, timeout, watcher, _) ->
+                    new PersistentSession(
+                        ensemble, timeout, watcher, clientConfig(options), this::crowd))
+            .namespace(NAMESPACE)
+            .defaultData(new byte[0])
+            .dontUseContainerParents()
+            .build();
+    Member self = new Member(options.id(), 0, options.url(), options.zone(), keeper.isPresent());
+    roll = new MembershipWatcher(curator, members, self);
+    curator.start();
+    enrolling =
+        options
+            .keeper()
+            .flatMap(EmbeddedServerOptions::enrolment)
+            .map(enrolment -> Thread.startVirtualThread(() -> enrol(enrolment, options)));
+  }
+
+  /** Returns at once, without waiting for the other nodes. */
+  public static Coordination start(CoordinationOptions options) throws IOException {
+    System.setProperty(
+        ZKClientConfig.JUTE_MAXBUFFER, String.valueOf(EmbeddedServer.MAX_PACKET_BYTES));
+    Optional<EmbeddedServer> keeper =
+        options.keeper().isEmpty()
+            ? Optional.empty()
+            : Optional.of(EmbeddedServer.start(options.keeper().get()));
+    return new Coordination(options, keeper);
+  }
+
+  /** Paths are within the cluster's own namespace, where {@code /members} is taken. */
+  public CuratorFramework curator() {
+    return curator;
+  }
+
+  /** Whether the node is connected and a member, and its keeper, if it has one, has caught up. */
+  public boolean ready() {
+    return roll.isPresent() && keeper.map(EmbeddedServer::isSettled).orElse(true);
+  }
+
+  /** Whether this node's keeper leads ZooKeeper just now. For display only. */
+  public boolean leadsKeepers() {
+    return keeper.map(EmbeddedServer::isLeader).orElse(false);
+  }
+
+  /** This node as it last joined. Its incarnation is 0 until it first has. */
+  public Member self() {
+    return roll.self();
+  }
+
+  public MemberList members() {
+    return members;
+  }
+
+  /** The keepers are few, and go first. */
+  private int crowd() {
+    return keeper.isPresent() ? 1 : members.list().size();
+  }
+
+  /** Reconfiguring takes ZooKeeper's administrative client, which Curator makes by default. */
+  private static void enrol(Reconfiguration enrolment, CoordinationOptions options) {
+    try (CuratorFramework admin = client(options).zkClientConfig(clientConfig(options)).build()) {
+      admin.start();
+      enrolment.carryOut(admin);
+    }
+  }
+
+  private static CuratorFrameworkFactory.Builder client(CoordinationOptions options) {
+    return CuratorFrameworkFactory.builder()
+        .connectString(options.ensemble())
+        .sessionTimeoutMs((int) options.sessionTimeout().toMillis())
+        .connectionTimeoutMs((int) CONNECTION_WAIT.toMillis())
+        .retryPolicy(new ExponentialBackoffRetry(100, 2));
+  }
+
+  private static ZKClientConfig clientConfig(CoordinationOptions options) {
+    ZKClientConfig config = new ZKClientConfig();
+    if (options.ensembleTls()) {
+      options
+          .credentials()
+          .orElseThrow()
+          .zooKeeperProperties("zookeeper.ssl.")
+          .forEach(config::setProperty);
+      config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+      config.setProperty(
+          ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
+    }
+    return config;
+  }
+
+  @Override
+  public void close() {
+    enrolling.ifPresent(Thread::interrupt);
+    roll.close();
+    members.close();
+    curator.close();
+    keeper.ifPresent(EmbeddedServer::close);
+  }
+}

@@ -1,0 +1,204 @@
+package io.cutcheck.cluster.coordination;
+
+import io.cutcheck.cluster.security.Credentials;
+import io.cutcheck.cluster.zookeeper.EmbeddedServerOptions;
+import io.cutcheck.cluster.zookeeper.Reconfiguration;
+import io.cutcheck.cluster.zookeeper.ServerAddress;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** The flags that place a node in a cluster. One command line can serve every machine. */
+public final class CoordinationFlags {
+  @Option(
+      names = "--listen",
+      paramLabel = "ADDRESS",
+      description =
+          "The interface to listen on, such as 0.0.0.0 (default: --host, or loopback). Beyond"
+              + " loopback it needs --credentials or --insecure.")
+  private String listen;
+
+  @Option(
+      names = "--host",
+      paramLabel = "NAME",
+      description = "The name by which others reach this node (default: the machine's own).")
+  private String host;
+
+  @Option(
+      names = "--id",
+      paramLabel = "NAME",
+      description = "The node's lasting name (default: HOST:PORT).")
+  private String id;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "Its rack or zone; copies go to different zones.")
+  private String zone = "";
+
+  @Option(
+      names = "--keepers",
+      split = ",",
+      paramLabel = "HOST[:PORT]",
+      description =
+          "The 3 or 5 nodes that run ZooKeeper, the same list on every node. A node that finds"
+              + " itself here is one of them (default: this node alone).")
+  private List<String> keepers = List.of();
+
+  @Option(
+      names = "--keeper-port",
+      paramLabel = "PORT",
+      description = "The first of a keeper's four ports (default: ${DEFAULT-VALUE}).")
+  private int keeperPort = ServerAddress.DEFAULT_PORT;
+
+  @Option(
+      names = "--replace-keeper",
+      paramLabel = "HOST[:PORT]",
+      description = "Become a keeper of the running cluster, in place of this one.")
+  private String replaceKeeper;
+
+  @Option(names = "--add-keeper", description = "Become one more keeper of the running cluster.")
+  private boolean addKeeper;
+
+  @Option(names = "--no-keeper", description = "Not a keeper, though one is on this machine.")
+  private boolean noKeeper;
+
+  @Option(
+      names = "--zookeeper",
+      paramLabel = "CONNECT",
+      description = "Use this existing ensemble, and no keepers.")
+  private String zookeeper;
+
+  @Option(names = "--zookeeper-tls", description = "Show that ensemble the cluster's certificate.")
+  private boolean zookeeperTls;
+
+  @Option(
+      names = "--session-timeout",
+      paramLabel = "SECONDS",
+      description = "How long a silent node counts as alive (default: ${DEFAULT-VALUE}).")
+  private double sessionSeconds = 6;
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "The folder from `cutcheck cluster credentials`: TLS and tokens on every port.")
+  private Path credentials;
+
+  @Option(names = "--insecure", description = "Listen beyond loopback, open to anybody.")
+  private boolean insecure;
+
+  public static CoordinationFlags parse(String... arguments) {
+    return CommandLine.populateCommand(new CoordinationFlags(), arguments);
+  }
+
+  /**
+   * The options of the node that has this data folder and HTTP port.
+   *
+   * @throws IllegalArgumentException if the flags contradict each other or are unsafe
+   */
+  public CoordinationOptions resolve(Path data, int httpPort) throws IOException {
+    InetAddress address = InetAddress.getByName(listen != null ? listen : host);
+    require(
+        address.isLoopbackAddress() || credentials != null || insecure,
+        "anybody could reach "
+            + address.getHostAddress()
+            + ": give --credentials (see `cutcheck cluster credentials`), or --insecure");
+    require(credentials == null || !insecure, "give --credentials or --insecure, not both");
+    require(zookeeper == null || keepers.isEmpty(), "give --keepers or --zookeeper, not both");
+    require(!zookeeperTls || credentials != null, "--zookeeper-tls needs --credentials");
+    require(sessionSeconds >= 1 && sessionSeconds <= 120, "--session-timeout is from 1 to 120");
+    Optional<Credentials> secrets =
+        credentials == null ? Optional.empty() : Optional.of(Credentials.read(credentials));
+    String name = advertisedHost(address);
+    List<ServerAddress> founders = founders(name);
+    Optional<Reconfiguration> enrolment = enrolment(name);
+    Optional<EmbeddedServerOptions> keeper =
+        enrolment
+            .map(Reconfiguration::newcomer)
+            .or(() -> ownAddress(founders, name, address))
+            .map(
+                self ->
+                    new EmbeddedServerOptions(
+                        data.resolve("keeper"), self, address, founders, enrolment, secrets));
+    require(
+        keeper.isEmpty()
+            || address.isAnyLocalAddress()
+            || reaches(keeper.get().self().host(), address),
+        "a keeper's --host must be a name for its --listen address");
+    return new CoordinationOptions(
+        id != null ? id : name + ":" + httpPort,
+        URI.create((secrets.isPresent() ? "https://" : "http://") + name + ":" + httpPort),
+        address,
+        zone,
+        zookeeper != null
+            ? zookeeper
+            : founders.stream().map(ServerAddress::toString).collect(Collectors.joining(",")),
+        zookeeper != null ? zookeeperTls : secrets.isPresent(),
+        keeper,
+        secrets,
+        Duration.ofMillis((long) (sessionSeconds * 1000)));
+  }
+
+  private String advertisedHost(InetAddress address) throws IOException {
+    String name = host != null ? host : listen != null ? listen : address.getHostAddress();
+    if (host == null && address.isAnyLocalAddress()) {
+      name = InetAddress.getLocalHost().getHostName();
+    }
+    return name.contains(":") && !name.startsWith("[") ? "[" + name + "]" : name;
+  }
+
+  private List<ServerAddress> founders(String name) {
+    if (keepers.isEmpty()) {
+      return zookeeper != null ? List.of() : List.of(new ServerAddress(name, keeperPort));
+    }
+    List<ServerAddress> founders =
+        keepers.stream().map(keeper -> ServerAddress.parse(keeper, keeperPort)).toList();
+    require(founders.stream().distinct().count() == founders.size(), "--keepers names one twice");
+    return founders;
+  }
+
+  private Optional<Reconfiguration> enrolment(String name) {
+    if (!addKeeper && replaceKeeper == null) {
+      return Optional.empty();
+    }
+    require(!keepers.isEmpty(), "a new keeper needs --keepers, to find the present ones");
+    return Optional.of(
+        new Reconfiguration(
+            new ServerAddress(name, keeperPort),
+            Optional.ofNullable(replaceKeeper).map(old -> ServerAddress.parse(old, keeperPort))));
+  }
+
+  private Optional<ServerAddress> ownAddress(
+      List<ServerAddress> founders, String name, InetAddress address) {
+    return founders.stream()
+        .filter(keeper -> !noKeeper && keeper.port() == keeperPort)
+        .filter(keeper -> keeper.host().equals(name) || reaches(keeper.host(), address))
+        .findFirst();
+  }
+
+  /** Whether a connection to the host would arrive at the interface that this node binds. */
+  private static boolean reaches(String host, InetAddress bound) {
+    try {
+      InetAddress address = InetAddress.getByName(host);
+      return bound.isAnyLocalAddress()
+          ? NetworkInterface.getByInetAddress(address) != null
+          : address.equals(bound);
+    } catch (IOException e) {
+      return false; // Another machine, whose name is not known yet.
+    }
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.cutcheck.cluster.coordination;
+
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import org.apache.zookeeper.client.HostProvider;
+
+/**
+ * When a client tries the next keeper. With a session to save it hurries: it leaves out ZooKeeper's
+ * rest after each round, and keeps only the random pause of up to a second. With none it takes its
+ * turn in the crowd, so that keepers who are starting see the same few attempts a second from any
+ * number of nodes.
+ */
+final class ReconnectBackoff implements HostProvider {
+  private static final int MILLIS_A_NODE = 8;
+  private static final int MILLIS_A_FAILURE = 250;
+  private static final int LONGEST_MILLIS = 8000;
+
+  private final HostProvider servers;
+  private final IntSupplier crowd;
+  private final CountDownLatch noMorePauses = new CountDownLatch(1);
+  private int failures;
+
+  ReconnectBackoff(HostProvider servers, IntSupplier crowd) {
+    this.servers = servers;
+    this.crowd = crowd;
+  }
+
+  @Override
+  public InetSocketAddress next(long restMillis) {
+    long millis =
+        ThreadLocalRandom.current().nextLong(1 + longestPause(failures++, crowd.getAsInt()));
+    try {
+      noMorePauses.await(millis, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return servers.next(0);
+  }
+
+  /** A node that has never joined can tell a crowd only by how often it is turned away. */
+  private static long longestPause(long failures, long crowd) {
+    long millis = crowd > 0 && failures > 0 ? MILLIS_A_NODE * crowd : MILLIS_A_FAILURE * failures;
+    return Math.min(millis, LONGEST_MILLIS);
+  }
+
+  void end() {
+    noMorePauses.countDown();
+  }
+
+  /** An attempt gets the session's time divided by this. A fifth is short for a busy handshake. */
+  @Override
+  public int size() {
+    return Math.min(3, servers.size());
+  }
+
+  @Override
+  public void onConnected() {
+    end();
+    servers.onConnected();
+  }
+
+  @Override
+  public boolean updateServerList(Collection<InetSocketAddress> all, InetSocketAddress current) {
+    return servers.updateServerList(all, current);
+  }
+}

@@ -1,0 +1,25 @@
+package io.cutcheck.cluster.coordination;
+
+import io.cutcheck.testkit.Eventually;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class MemberListTest {
+  @Test
+  void thoseWhoComeAndGoWithinOneBurstAreHeardOf() {
+    Member noticed = new Member("a", 1, URI.create("http://127.0.0.1:1"), "z", false);
+    Member missed = noticed.inSession(2);
+    MemberList members = new MemberList();
+    List<Member> departed = new CopyOnWriteArrayList<>();
+    members.onDeparture(departed::add);
+    synchronized (members) { // Holds the announcement back.
+      members.replace(List.of(noticed.znodeName(), missed.znodeName()));
+      members.remove(noticed.znodeName());
+      members.replace(List.of());
+    }
+    Eventually.holds("both departures", () -> departed.equals(List.of(noticed, missed)));
+    members.close();
+  }
+}

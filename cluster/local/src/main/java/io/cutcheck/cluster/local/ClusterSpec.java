@@ -1,0 +1,38 @@
+package io.cutcheck.cluster.local;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The cluster that is asked for.
+ *
+ * @param port node i serves HTTP on this plus i
+ * @param secure whether every port asks for the credentials in the folder's "credentials"
+ * @param mainClass the program that has the {@code node} command, on this JVM's class path
+ * @param nodeArguments further flags for every node
+ */
+public record ClusterSpec(
+    Path folder,
+    int nodes,
+    int port,
+    boolean secure,
+    String mainClass,
+    List<String> nodeArguments) {
+  private static final int MAX_NODES = 1000;
+
+  public ClusterSpec {
+    if (nodes < 1 || nodes > MAX_NODES) {
+      throw new IllegalArgumentException("--nodes must be from 1 to " + MAX_NODES);
+    }
+    if (port < 1 || port + nodes > 65536) {
+      throw new IllegalArgumentException("--port leaves no room for " + nodes + " nodes");
+    }
+    folder = folder.toAbsolutePath().normalize();
+    nodeArguments = List.copyOf(nodeArguments);
+  }
+
+  /** Five keepers bear two failures, but every write costs more, so small clusters have three. */
+  int keepers() {
+    return nodes < 3 ? 1 : nodes < 9 ? 3 : 5;
+  }
+}

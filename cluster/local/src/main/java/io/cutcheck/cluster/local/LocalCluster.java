@@ -1,0 +1,175 @@
+package io.cutcheck.cluster.local;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.cutcheck.cluster.common.FreePorts;
+import io.cutcheck.cluster.security.Credentials;
+import io.cutcheck.cluster.zookeeper.ServerAddress;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * A cluster on this machine, as its folder's cluster.json describes it.
+ *
+ * @param keeperPort the first of the keepers' ports, which stay the same for the cluster's life
+ * @param credentials their folder, or null
+ */
+public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credentials) {
+  private static final String FILE = "cluster.json";
+  private static final ObjectMapper JSON =
+      new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+  private static final Duration START_LIMIT = Duration.ofMinutes(3);
+  private static final Duration START_LIMIT_A_NODE = Duration.ofSeconds(5);
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  public LocalCluster {
+    nodes = List.copyOf(nodes);
+  }
+
+  public static boolean existsIn(Path folder) {
+    return Files.exists(folder.resolve(FILE));
+  }
+
+  public static LocalCluster read(Path folder) throws IOException {
+    return JSON.readValue(Files.readAllBytes(folder.resolve(FILE)), LocalCluster.class);
+  }
+
+  /**
+   * Starts the nodes that aren't running, and returns once all are ready. A folder that holds a
+   * cluster keeps its data and its keepers, and may be given more nodes.
+   */
+  public static LocalCluster up(ClusterSpec plan) throws IOException, InterruptedException {
+    Path secrets = credentialsIn(Files.createDirectories(plan.folder()));
+    if (plan.secure() && !Files.exists(secrets)) {
+      Credentials.create(secrets, List.of());
+    }
+    NodeCommandLines commands = commandsFor(plan);
+    List<LocalNode> nodes = new ArrayList<>();
+    Map<Integer, Process> started = new HashMap<>();
+    try {
+      for (int index = 0; index < plan.nodes(); index++) {
+        LocalNode node = commands.node(index);
+        Optional<ProcessHandle> running = node.process();
+        if (running.isEmpty()) {
+          if (!FreePorts.isFree(node.url().getPort())) {
+            throw new IOException(
+                "port " + node.url().getPort() + " is in use; try another --port");
+          }
+          started.put(index, node.start());
+        }
+        nodes.add(
+            node.withPid(running.isPresent() ? running.get().pid() : started.get(index).pid()));
+      }
+      LocalCluster cluster =
+          new LocalCluster(nodes, commands.keeperPort(), plan.secure() ? secrets.toString() : null);
+      cluster.write(plan.folder());
+      cluster.awaitReady(started);
+      return cluster;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      started.values().forEach(Process::destroyForcibly);
+      throw e;
+    }
+  }
+
+  private static NodeCommandLines commandsFor(ClusterSpec plan) throws IOException {
+    if (!existsIn(plan.folder())) {
+      int port = FreePorts.freeBlock(plan.keepers() * ServerAddress.PORTS, plan.port());
+      return new NodeCommandLines(plan, plan.keepers(), port);
+    }
+    LocalCluster old = read(plan.folder());
+    if (plan.nodes() < old.nodes.size()) {
+      throw new IllegalArgumentException(
+          "%s holds a cluster of %d nodes, whose data fewer nodes would lack"
+              .formatted(plan.folder(), old.nodes.size()));
+    }
+    NodeCommandLines commands =
+        new NodeCommandLines(
+            plan, (int) old.nodes.stream().filter(LocalNode::keeper).count(), old.keeperPort);
+    if (!commands.node(0).url().equals(old.urls().getFirst()) && !old.processes().isEmpty()) {
+      throw new IllegalArgumentException(
+          "the cluster is running at " + old.urls().getFirst() + "; take it down first");
+    }
+    return commands;
+  }
+
+  static Path credentialsIn(Path folder) {
+    return folder.resolve("credentials");
+  }
+
+  public List<URI> urls() {
+    return nodes.stream().map(LocalNode::url).toList();
+  }
+
+  public Optional<Credentials> readCredentials() throws IOException {
+    return credentials == null
+        ? Optional.empty()
+        : Optional.of(Credentials.read(Path.of(credentials)));
+  }
+
+  /** Stops every node, also those that somebody else has restarted. The data stays. */
+  public void down() throws IOException, InterruptedException {
+    if (!stopWith(ProcessHandle::destroy) && !stopWith(ProcessHandle::destroyForcibly)) {
+      throw new IOException("these processes would not stop: " + processes());
+    }
+  }
+
+  private boolean stopWith(Consumer<ProcessHandle> signal) throws InterruptedException {
+    processes().forEach(signal);
+    long deadline = System.nanoTime() + STOP_LIMIT.toNanos();
+    do {
+      Thread.sleep(POLL);
+    } while (!processes().isEmpty() && System.nanoTime() - deadline < 0);
+    return processes().isEmpty();
+  }
+
+  private List<ProcessHandle> processes() {
+    return ProcessHandle.allProcesses()
+        .filter(process -> process.info().command().orElse("").contains("/java"))
+        .filter(process -> nodes.stream().anyMatch(node -> node.runsAs(process)))
+        .toList();
+  }
+
+  private void write(Path folder) throws IOException {
+    Path draft = folder.resolve(FILE + ".new");
+    Files.writeString(draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+    Files.move(draft, folder.resolve(FILE), ATOMIC_MOVE);
+  }
+
+  private void awaitReady(Map<Integer, Process> started) throws IOException, InterruptedException {
+    Duration limit = START_LIMIT.plus(START_LIMIT_A_NODE.multipliedBy(nodes.size()));
+    long deadline = System.nanoTime() + limit.toNanos();
+    try (ReadinessProbe probe = new ReadinessProbe(readCredentials())) {
+      for (LocalNode node : nodes) {
+        while (!probe.isReady(node.url())) {
+          for (var entry : started.entrySet()) {
+            if (!entry.getValue().isAlive()) {
+              throw failure(nodes.get(entry.getKey()), "has ended");
+            }
+          }
+          if (System.nanoTime() - deadline > 0) {
+            throw failure(node, "was not ready in " + limit.toSeconds() + " s");
+          }
+          Thread.sleep(POLL);
+        }
+      }
+    }
+  }
+
+  private static IOException failure(LocalNode node, String what) throws IOException {
+    return new IOException(
+        "the node at %s %s. The end of %s:%n%s"
+            .formatted(node.url(), what, node.log(), node.endOfLog()));
+  }
+}

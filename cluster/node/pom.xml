@@ -1,0 +1,55 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.cutcheck</groupId>
+    <artifactId>cutcheck-cluster</artifactId>
+    <version>1.0</version>
+  </parent>
+  <artifactId>cutcheck-node</artifactId>
+  <description>One node: jobs, distributed search and the HTTP API.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-store</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-coordination</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-check</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-view</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.jetty</groupId>
+      <artifactId>jetty-server</artifactId>
+      <version>12.1.15</version>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-registry-prometheus</artifactId>
+      <version>1.18.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-generate</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,35 @@
+package io.cutcheck.cluster;
+
+import io.cutcheck.cluster.coordination.Coordination;
+import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.store.ReplicatedStore;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** The metrics that are read off a node's state. Events are counted where they happen. */
+record Gauges(MeterRegistry metrics) {
+  void watch(BooleanSupplier ready, Coordination coordination, ReplicatedStore store, Jobs jobs) {
+    new JvmMemoryMetrics().bindTo(metrics);
+    new ProcessorMetrics().bindTo(metrics);
+    add("ready", "1 while /readyz says 200", () -> ready.getAsBoolean() ? 1 : 0);
+    add("leader", "1 while this node leads the keepers", () -> coordination.leadsKeepers() ? 1 : 0);
+    add("members", "nodes in the cluster", () -> coordination.members().list().size());
+    add("jobs.open", "this node's checks, waiting or running", jobs::count);
+    add("work.waiting", "work that waits for a core or memory", () -> jobs.gate().load().waiting());
+    add("work.running", "work that has a core", () -> jobs.gate().load().running());
+    add("memory.free.bytes", "heap not promised to work", () -> jobs.gate().load().memoryFree());
+    add("store.runs", "runs with files on this disk", store.disk()::runCount);
+    add("store.bytes", "the size of those files", store.disk()::bytes);
+    add("store.free.bytes", "room for new runs", store.scratch()::freeBytes);
+    add("store.under.replicated", "runs that may lack a copy", () -> store.lackingRuns().size());
+    add("store.damaged", "bad copies found since the start", store.disk()::damaged);
+  }
+
+  private void add(String name, String description, Supplier<Number> value) {
+    Gauge.builder("cutcheck." + name, value).description(description).register(metrics);
+  }
+}

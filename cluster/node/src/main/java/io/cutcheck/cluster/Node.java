@@ -1,0 +1,153 @@
+package io.cutcheck.cluster;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.coordination.Coordination;
+import io.cutcheck.cluster.http.BatchRoutes;
+import io.cutcheck.cluster.http.CheckRoutes;
+import io.cutcheck.cluster.http.ClusterRoutes;
+import io.cutcheck.cluster.http.HttpServer;
+import io.cutcheck.cluster.http.Lookup;
+import io.cutcheck.cluster.http.NodeStatus;
+import io.cutcheck.cluster.http.PageRoutes;
+import io.cutcheck.cluster.http.PeerRoutes;
+import io.cutcheck.cluster.http.Routes;
+import io.cutcheck.cluster.http.RunRoutes;
+import io.cutcheck.cluster.http.SearchRoutes;
+import io.cutcheck.cluster.http.SuiteRoutes;
+import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.search.Searches;
+import io.cutcheck.cluster.store.ReplicatedStore;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node: puts the parts together, brings them up in order, and takes them down in reverse. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final int RETRY_MILLIS = 100;
+
+  private final Deque<AutoCloseable> opened = new ConcurrentLinkedDeque<>();
+  private final CountDownLatch caughtUp = new CountDownLatch(1);
+  private final PrometheusMeterRegistry metrics =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final NodeSettings settings;
+  private final Coordination coordination;
+  private final BackgroundTasks chores;
+  private final Catalog catalog;
+  private final Peers peers;
+  private final ReplicatedStore store;
+  private final Jobs jobs;
+  private final Routes routes = new Routes();
+
+  /** Returns as soon as the node listens. It serves clients after {@link #catchUp}. */
+  public Node(NodeSettings settings) throws IOException {
+    this.settings = settings;
+    try {
+      lock(settings.data());
+      coordination = own(Coordination.start(settings.place()));
+      chores = own(new BackgroundTasks());
+      catalog = new Catalog(coordination.curator());
+      peers = new Peers(coordination, settings.place().credentials());
+      store = new ReplicatedStore(settings.data(), settings.store(), catalog, peers);
+      jobs = new Jobs(settings.jobs(), catalog, peers, store, metrics, chores);
+      new Gauges(metrics).watch(this::ready, coordination, store, jobs);
+      addRoutes();
+      own(new HttpServer(settings.place(), routes, caughtUp, metrics));
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private void addRoutes() {
+    var lookup = new Lookup(catalog, jobs.questions());
+    new SuiteRoutes(catalog).addTo(routes);
+    new RunRoutes(lookup, store, jobs.intake(), settings.jobs().limits().logBytes()).addTo(routes);
+    new CheckRoutes(lookup, jobs.orders(), jobs.reports()).addTo(routes);
+    new BatchRoutes(lookup, jobs.orders()).addTo(routes);
+    new PageRoutes(lookup, jobs, settings.place().url()).addTo(routes);
+    new PeerRoutes(store, jobs).addTo(routes);
+    var searches = new Searches(settings.search(), catalog, peers, store.scratch(), jobs, chores);
+    new SearchRoutes(searches).addTo(routes);
+    int copies = settings.store().copies();
+    new ClusterRoutes(catalog, peers, copies, this::ready, this::status, metrics).addTo(routes);
+  }
+
+  /** Joins the cluster and fetches what this node should hold, however long the others take. */
+  public void catchUp() throws InterruptedException {
+    persist(
+        () -> {
+          String id = catalog.open();
+          store.disk().bindTo(id);
+          catalog.queues().open(peers.self().id());
+          store.start(id, chores);
+        });
+    own(jobs.start());
+    persist(store::catchUp);
+    caughtUp.countDown();
+    LOG.info("{} is ready at {}", peers.self().id(), peers.self().url());
+  }
+
+  private void persist(BackgroundTasks.Task step) throws InterruptedException {
+    while (true) {
+      try {
+        if (coordination.ready()) {
+          step.run();
+          return;
+        }
+      } catch (IOException e) {
+        LOG.warn("not ready yet: {}", e.getMessage());
+        Thread.sleep(10 * RETRY_MILLIS);
+      }
+      Thread.sleep(RETRY_MILLIS);
+    }
+  }
+
+  public boolean ready() {
+    return caughtUp.getCount() == 0 && coordination.ready();
+  }
+
+  public Routes routes() {
+    return routes;
+  }
+
+  private NodeStatus status() {
+    return NodeStatus.of(ready(), coordination.leadsKeepers(), store, jobs);
+  }
+
+  /** A second process on this folder would take the first one's uploads for leftovers. */
+  private void lock(Path data) throws IOException {
+    Path file = Files.createDirectories(data).resolve("lock");
+    var channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (own(channel).tryLock() == null) {
+      throw new IOException("another node is using " + data);
+    }
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    opened.push(part);
+    return part;
+  }
+
+  @Override
+  public void close() {
+    for (AutoCloseable part; (part = opened.poll()) != null; ) {
+      try {
+        part.close();
+      } catch (Exception e) {
+        LOG.warn("{} did not close cleanly", part, e);
+      }
+    }
+  }
+}

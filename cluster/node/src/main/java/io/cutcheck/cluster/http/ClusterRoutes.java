@@ -1,0 +1,98 @@
+package io.cutcheck.cluster.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.HttpTransport;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.query.Report;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** The state of the cluster and of this node: for people, probes and Prometheus. */
+public record ClusterRoutes(
+    Catalog catalog,
+    Peers peers,
+    int copies,
+    BooleanSupplier ready,
+    Supplier<NodeStatus> status,
+    PrometheusMeterRegistry metrics) {
+  private static final int MOST_BYTES = 1 << 20;
+
+  public void addTo(Routes routes) {
+    routes.open("/healthz", call -> call.reply(200, Map.of("status", "ok")));
+    routes.open("/readyz", this::ready);
+    routes.open("/openapi.json", ClusterRoutes::describe);
+    routes.get(
+        "/metrics",
+        call ->
+            call.reply(
+                200, "text/plain; version=0.0.4; charset=utf-8", metrics.scrape().getBytes(UTF_8)));
+    routes.get("/v1/cluster", this::cluster);
+    routes.peer("GET", "/peer/status", call -> call.reply(200, status.get()));
+    routes.peer("POST", "/peer/survey", this::survey);
+  }
+
+  private void ready(Call call) throws IOException {
+    if (!ready.getAsBoolean()) {
+      throw new Problem(503, "this node is catching up, or can't reach a majority of keepers");
+    }
+    call.reply(200, Map.of("status", "ready"));
+  }
+
+  private static void describe(Call call) throws IOException {
+    try (InputStream in = ClusterRoutes.class.getResourceAsStream("openapi.json")) {
+      call.reply(200, "application/json", in.readAllBytes());
+    }
+  }
+
+  /** The only call that touches every node, and only when a person asks. */
+  private void cluster(Call call) throws IOException, InterruptedException {
+    long runs = catalog.runs().count(); // First, so that each run counted is on the disks already.
+    List<String> alarms = catalog.checks().alarms();
+    List<Member> members = peers.all();
+    Map<String, NodeStatus> heard = new Survey(peers, status).ofAll(members).statuses();
+    int unheard = (int) members.stream().filter(node -> !heard.containsKey(node.id())).count();
+    ObjectNode answer =
+        HttpTransport.JSON
+            .createObjectNode()
+            .put("engine", Report.ENGINE)
+            .put("self", peers.self().id())
+            .putPOJO("nodes", members.stream().map(m -> describe(m, heard.get(m.id()))).toList())
+            .putPOJO("departed", peers.departed())
+            .put("runs", runs)
+            .put("jobs", heard.values().stream().mapToInt(NodeStatus::jobs).sum())
+            .putPOJO("alarms", alarms)
+            .putPOJO("replicas", Replicas.of(copies, runs, heard.values(), unheard));
+    call.reply(200, answer);
+  }
+
+  private static ObjectNode describe(Member member, NodeStatus status) {
+    ObjectNode node =
+        HttpTransport.JSON
+            .createObjectNode()
+            .put("id", member.id())
+            .put("url", member.url().toString())
+            .put("zone", member.zone())
+            .put("keeper", member.keeper())
+            .put("ready", false)
+            .put("answers", status != null);
+    if (status != null) {
+      node.setAll(
+          HttpTransport.JSON.<ObjectNode>valueToTree(status).<ObjectNode>without("lacking_runs"));
+    }
+    return node;
+  }
+
+  private void survey(Call call) throws IOException, InterruptedException {
+    List<String> nodes = List.of(call.json(String[].class, MOST_BYTES));
+    call.reply(200, new Survey(peers, status).ofGroup(nodes));
+  }
+}

@@ -1,0 +1,105 @@
+package io.cutcheck.cluster.http;
+
+import io.cutcheck.cluster.coordination.CoordinationOptions;
+import io.cutcheck.cluster.peer.HttpTransport;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+
+/** Jetty, with a virtual thread for each call, so that a slow client holds up nobody else. */
+public final class HttpServer implements AutoCloseable {
+  private static final Duration IDLE = Duration.ofSeconds(30);
+  private static final int MOST_CONNECTIONS = 16_384;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final Server server;
+
+  /**
+   * Binds the port and starts serving.
+   *
+   * @param caughtUp until this opens, only probes and peers are answered
+   */
+  public HttpServer(
+      CoordinationOptions place, Routes routes, CountDownLatch caughtUp, MeterRegistry metrics)
+      throws IOException {
+    var threads = new QueuedThreadPool(32, 4);
+    threads.setName("http");
+    threads.setDaemon(true);
+    threads.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server = new Server(threads);
+    server.addConnector(connector(place));
+    var limit = new NetworkConnectionLimit(MOST_CONNECTIONS, server);
+    limit.setEndPointIdleTimeout(1000);
+    server.addBean(limit);
+    server.setHandler(new Dispatcher(routes, place.credentials(), caughtUp, metrics));
+    server.setErrorHandler(HttpServer::refuse);
+    try {
+      server.start();
+    } catch (Exception e) {
+      close();
+      throw new IOException("can't serve " + place.url() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private ServerConnector connector(CoordinationOptions place) {
+    var settings = new HttpConfiguration();
+    settings.setSendServerVersion(false);
+    settings.setInputBufferSize(BUFFER_BYTES);
+    var http = new HttpConnectionFactory(settings);
+    ServerConnector connector;
+    if (place.credentials().isPresent()) {
+      var tls = new SslContextFactory.Server();
+      tls.setSslContext(place.credentials().get().tls());
+      // All nodes show one certificate, which need not name this host.
+      settings.addCustomizer(new SecureRequestCustomizer(false));
+      connector =
+          new ServerConnector(
+              server, 1, 1, new SslConnectionFactory(tls, http.getProtocol()), http);
+    } else {
+      connector = new ServerConnector(server, 1, 1, http);
+    }
+    connector.setHost(place.listen().getHostAddress());
+    connector.setPort(place.url().getPort());
+    connector.setIdleTimeout(IDLE.toMillis());
+    connector.setAcceptQueueSize(1024);
+    return connector;
+  }
+
+  /** What Jetty refuses by itself, such as a malformed request. */
+  private static boolean refuse(Request request, Response response, Callback callback)
+      throws IOException {
+    String detail = Objects.toString(request.getAttribute(ErrorHandler.ERROR_MESSAGE), "refused");
+    byte[] json =
+        HttpTransport.JSON.writeValueAsBytes(new Problem(response.getStatus(), detail).json());
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, Problem.MEDIA_TYPE);
+    response.write(true, ByteBuffer.wrap(json), callback);
+    return true;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      server.stop();
+    } catch (Exception e) {
+      throw new IOException("the HTTP server did not stop", e);
+    }
+  }
+}

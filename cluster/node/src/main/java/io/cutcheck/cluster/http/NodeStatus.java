@@ -1,0 +1,52 @@
+package io.cutcheck.cluster.http;
+
+import io.cutcheck.cluster.jobs.Gate;
+import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.store.ReplicatedStore;
+import java.util.List;
+
+/**
+ * What a node says of itself.
+ *
+ * @param leader whether its keeper leads the ensemble
+ * @param jobs its checks, waiting or running
+ * @param lacking how many of its runs may have too few copies; {@code lackingRuns} names some
+ * @param damaged how many bad copies it has found on its disk since it started
+ */
+public record NodeStatus(
+    boolean ready,
+    boolean leader,
+    int cores,
+    double cpuSeconds,
+    int jobs,
+    int running,
+    int waiting,
+    List<String> searches,
+    int runs,
+    long bytes,
+    long freeBytes,
+    int lacking,
+    List<String> lackingRuns,
+    long damaged) {
+  static final int MOST_NAMED = 100;
+
+  public static NodeStatus of(boolean ready, boolean leader, ReplicatedStore store, Jobs jobs) {
+    Gate.Load load = jobs.gate().load();
+    List<String> lacking = store.lackingRuns();
+    return new NodeStatus(
+        ready,
+        leader,
+        jobs.gate().cores(),
+        ProcessHandle.current().info().totalCpuDuration().map(t -> t.toMillis() / 1e3).orElse(0.0),
+        jobs.count(),
+        load.running(),
+        load.waiting(),
+        jobs.searches(),
+        store.disk().runCount(),
+        store.disk().bytes(),
+        store.scratch().freeBytes(),
+        lacking.size(),
+        lacking.stream().limit(MOST_NAMED).toList(),
+        store.disk().damaged());
+  }
+}

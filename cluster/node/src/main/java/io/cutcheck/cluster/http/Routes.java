@@ -1,0 +1,86 @@
+package io.cutcheck.cluster.http;
+
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.security.Role;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** The table of calls. It is filled before the server starts. */
+public final class Routes {
+  /** Answers a call. Any {@link IOException} becomes 503, since trying again may help. */
+  public interface Handler {
+    void handle(Call call) throws IOException, InterruptedException;
+  }
+
+  /**
+   * @param pattern a path, in which {@code {key}} stands for one segment
+   * @param role what the caller's token must allow, where the cluster has tokens; null for none
+   */
+  public record Route(String method, String pattern, Role role, Handler handler) {
+    Optional<Map<String, String>> match(String[] segments) {
+      String[] wanted = pattern.split("/", -1);
+      var values = new HashMap<String, String>();
+      for (int i = 0; i < wanted.length && wanted.length == segments.length; i++) {
+        if (wanted[i].startsWith("{")) {
+          values.put(wanted[i].substring(1, wanted[i].length() - 1), segments[i]);
+        } else if (!wanted[i].equals(segments[i])) {
+          return Optional.empty();
+        }
+      }
+      return wanted.length == segments.length ? Optional.of(values) : Optional.empty();
+    }
+  }
+
+  private static final int LISTING_WAIT_SECONDS = 5;
+
+  private final Semaphore listings = new Semaphore(16, true);
+  private final List<Route> routes = new ArrayList<>();
+
+  /** A GET that needs no token. */
+  public void open(String pattern, Handler handler) {
+    add("GET", pattern, null, handler);
+  }
+
+  public void get(String pattern, Handler handler) {
+    add("GET", pattern, Role.READ, handler);
+  }
+
+  /** A GET whose answer may name a whole night's runs. Only a few are made at once. */
+  public void listing(String pattern, Handler handler) {
+    get(
+        pattern,
+        call -> {
+          if (!listings.tryAcquire(LISTING_WAIT_SECONDS, TimeUnit.SECONDS)) {
+            throw new Unavailable("this node is making too many listings");
+          }
+          try {
+            handler.handle(call);
+          } finally {
+            listings.release();
+          }
+        });
+  }
+
+  public void put(String pattern, Handler handler) {
+    add("PUT", pattern, Role.WRITE, handler);
+  }
+
+  /** A call between nodes. Its pattern starts with {@code /peer/}. */
+  public void peer(String method, String pattern, Handler handler) {
+    add(method, pattern, Role.PEER, handler);
+  }
+
+  public void add(String method, String pattern, Role role, Handler handler) {
+    routes.add(new Route(method, pattern, role, handler));
+  }
+
+  public List<Route> all() {
+    return List.copyOf(routes);
+  }
+}

@@ -1,0 +1,160 @@
+package io.cutcheck.cluster.http;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.TooLarge;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.Intake;
+import io.cutcheck.cluster.jobs.Receipt;
+import io.cutcheck.cluster.jobs.Upload;
+import io.cutcheck.cluster.peer.HttpTransport;
+import io.cutcheck.cluster.security.Role;
+import io.cutcheck.cluster.store.ReceivedUpload;
+import io.cutcheck.cluster.store.ReplicatedStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** {@code /v1/runs}: uploading, listing, fetching and deleting. */
+public final class RunRoutes {
+  /** Each holds a buffer and a scratch file. */
+  private static final int MOST_UPLOADS = 1024;
+
+  private static final int PAGE = 1000;
+
+  private final Catalog catalog;
+  private final Lookup lookup;
+  private final ReplicatedStore store;
+  private final Intake intake;
+  private final long mostTarBytes;
+  private final Semaphore uploads = new Semaphore(MOST_UPLOADS);
+
+  public RunRoutes(Lookup lookup, ReplicatedStore store, Intake intake, long mostTarBytes) {
+    this.catalog = lookup.catalog();
+    this.lookup = lookup;
+    this.store = store;
+    this.intake = intake;
+    this.mostTarBytes = mostTarBytes;
+  }
+
+  public void addTo(Routes routes) {
+    routes.listing("/v1/runs", this::list);
+    routes.put("/v1/runs/{run}", this::upload);
+    routes.get("/v1/runs/{run}", this::describe);
+    routes.add("DELETE", "/v1/runs/{run}", Role.WRITE, this::delete);
+    routes.get("/v1/runs/{run}/logs", this::logs);
+  }
+
+  private void upload(Call call) throws IOException, InterruptedException {
+    call.drainUpTo(mostTarBytes);
+    String run = call.name("run");
+    String suite = call.nameParameter("suite").orElse(null);
+    String batch = call.nameParameter("batch").orElse(null);
+    if (suite != null) {
+      lookup.suite(suite);
+    }
+    if (call.length() > mostTarBytes) {
+      throw tooLarge(run);
+    }
+    if (!uploads.tryAcquire()) {
+      throw new Unavailable("this node has too many uploads open");
+    }
+    Receipt receipt;
+    try (ReceivedUpload arrival = store.scratch().upload(call.body(), mostTarBytes)) {
+      long nonce = ThreadLocalRandom.current().nextLong();
+      receipt = intake.accept(new Upload(run, suite, batch, nonce), arrival);
+    } catch (TooLarge e) {
+      call.drainUpTo(0);
+      throw tooLarge(run);
+    } finally {
+      uploads.release();
+    }
+    int status =
+        switch (receipt.kind()) {
+          case CREATED -> 201;
+          case SAME -> 200;
+          case CONFLICT -> throw new Problem(409, "the run " + run + " has other logs");
+          case REJECTED ->
+              throw rejected(run, receipt.problems().path(0).path("message").asText())
+                  .with("rejected", receipt.problems());
+        };
+    var answer = HttpTransport.JSON.createObjectNode().put("run", run);
+    if (suite != null) {
+      answer.put("report", "/v1/runs/" + run + "/checks/" + suite);
+    }
+    call.header("Location", "/v1/runs/" + run).reply(status, answer);
+  }
+
+  private Problem tooLarge(String run) {
+    String message = "the tar is longer than " + mostTarBytes + " bytes";
+    return rejected(run, message)
+        .with("rejected", List.of(Map.of("code", "too_large", "message", message)));
+  }
+
+  private static Problem rejected(String run, String why) {
+    return new Problem(422, "the logs are rejected: " + why).with("run", run);
+  }
+
+  private void list(Call call) throws IOException {
+    String after = call.parameter("after").orElse("");
+    int limit = call.limit(PAGE);
+    catalog.catchUp();
+    List<String> names = catalog.runs().names();
+    var page = names.stream().filter(name -> name.compareTo(after) > 0).limit(limit).toList();
+    call.reply(200, Map.of("count", names.size(), "runs", page));
+  }
+
+  private void describe(Call call) throws IOException {
+    RunEntry run = lookup.run(call);
+    RunRecord record = run.record();
+    var answer =
+        HttpTransport.JSON
+            .createObjectNode()
+            .put("run", run.name())
+            .put("uploaded", record.uploaded())
+            .put("processes", record.processes())
+            .put("events", record.events())
+            .put("sealed", record.sealed())
+            .put("bytes", record.trace().bytes())
+            .put("sha256", record.trace().hash())
+            .putPOJO("holders", record.holders())
+            .putPOJO("batches", record.batches());
+    var checks = answer.putArray("checks");
+    catalog.checks().of(run.name()).stream()
+        .filter(check -> check.id().isSuite())
+        .forEach(
+            check -> {
+              var json = checks.addObject().put("suite", check.id().name());
+              json.put("finished", check.record().finished());
+              if (!check.record().finished()) {
+                json.put("owner", check.record().claim().owner());
+              }
+            });
+    call.reply(200, answer);
+  }
+
+  private void delete(Call call) throws IOException {
+    store.delete(call.name("run"));
+    call.replyEmpty();
+  }
+
+  private void logs(Call call) throws IOException {
+    RunEntry run = lookup.run(call);
+    var tar = run.record().trace();
+    store
+        .copies()
+        .readOnce(
+            run.name(),
+            tar,
+            run.record().holders(),
+            file -> {
+              call.stream(
+                  "application/x-tar", tar.bytes(), out -> Sha256.copyChecked(file, tar, out));
+              return null;
+            });
+  }
+}

@@ -1,0 +1,60 @@
+package io.cutcheck.cluster.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.jobs.Assignment;
+import io.cutcheck.query.Queries;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Report;
+import io.cutcheck.trace.ValueType;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/**
+ * All that it takes to rebuild a search. The budget is no part of it.
+ *
+ * @param fingerprint of the owner's task: a helper that rebuilds another, say because it runs
+ *     another build, declines
+ */
+public record Invitation(
+    String engine,
+    String run,
+    Blob trace,
+    String query,
+    Map<String, ValueType> unset,
+    long fingerprint) {
+  public Invitation {
+    NameRule.require(run);
+  }
+
+  /**
+   * @param cores how many units the helper can run at once; 0 while it gets ready, or declines
+   */
+  public record Answer(boolean accepted, int cores) {}
+
+  static Invitation to(Assignment assignment, long fingerprint) {
+    Question question = assignment.question();
+    return new Invitation(
+        Report.ENGINE,
+        assignment.run().name(),
+        assignment.run().record().trace(),
+        question.query().text(),
+        question.unset(),
+        fingerprint);
+  }
+
+  /** Names the search, in calls and in the store. */
+  String key() {
+    String text = String.join("\n", engine, trace.hash(), query, "" + new TreeMap<>(unset));
+    return Sha256.of((text + fingerprint).getBytes(UTF_8)).hash();
+  }
+
+  Question question() {
+    Question plain = Question.of("query", Queries.parse(query));
+    return new Question(plain.name(), plain.query(), plain.expect(), OptionalLong.empty(), unset);
+  }
+}

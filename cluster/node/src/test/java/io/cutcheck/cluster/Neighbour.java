@@ -1,0 +1,127 @@
+package io.cutcheck.cluster;
+
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.FreePorts;
+import io.cutcheck.cluster.coordination.Coordination;
+import io.cutcheck.cluster.coordination.CoordinationFlags;
+import io.cutcheck.cluster.coordination.CoordinationOptions;
+import io.cutcheck.cluster.http.ClusterRoutes;
+import io.cutcheck.cluster.http.HttpServer;
+import io.cutcheck.cluster.http.NodeStatus;
+import io.cutcheck.cluster.http.PeerRoutes;
+import io.cutcheck.cluster.http.Routes;
+import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.ReplicatedStore;
+import io.cutcheck.cluster.store.StoreSettings;
+import io.cutcheck.testkit.Eventually;
+import io.cutcheck.trace.Limits;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A node in this process that answers its peers, does nothing unasked, and may lose calls. */
+public final class Neighbour implements AutoCloseable {
+  private final Coordination coordination;
+  private final Peers peers;
+  private final ReplicatedStore store;
+  private final HttpServer server;
+  private final AtomicInteger callsToLose = new AtomicInteger();
+  private volatile BackgroundTasks.Task onCall = () -> {};
+
+  /** Joins the keeper's cluster. */
+  public Neighbour(LoneStore keeper, Path folder, String id, long reserveBytes) throws IOException {
+    String keepers =
+        keeper.coordination().curator().getZookeeperClient().getCurrentConnectionString();
+    var flags = CoordinationFlags.parse("--id=" + id, "--no-keeper", "--keepers=" + keepers);
+    var place = flags.resolve(folder.resolve(id), FreePorts.freeBlock(1));
+    this(place, Coordination.start(place), folder.resolve(id), reserveBytes);
+  }
+
+  /** Takes the place of the keeper's own node. */
+  public Neighbour(LoneStore keeper, Path folder) throws IOException {
+    var place =
+        CoordinationFlags.parse().resolve(folder, keeper.coordination().self().url().getPort());
+    this(place, keeper.coordination(), folder, 0);
+  }
+
+  private Neighbour(
+      CoordinationOptions place, Coordination coordination, Path data, long reserveBytes)
+      throws IOException {
+    this.coordination = coordination;
+    Eventually.holds(place.id() + " to join", coordination::ready);
+    var catalog = new Catalog(coordination.curator());
+    peers = new Peers(coordination, Optional.empty());
+    var settings = new StoreSettings(3, Duration.ofDays(1), Duration.ZERO, reserveBytes);
+    store = new ReplicatedStore(data, settings, catalog, peers);
+    var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    var work = new Jobs.Settings(1, 1 << 20, 0, Limits.DEFAULT, CheckOptions.DEFAULT);
+    var jobs = new Jobs(work, catalog, peers, store, metrics, new BackgroundTasks());
+    var real = new Routes();
+    new PeerRoutes(store, jobs).addTo(real);
+    new ClusterRoutes(
+            catalog, peers, 3, () -> true, () -> NodeStatus.of(true, false, store, jobs), metrics)
+        .addTo(real);
+    server = new HttpServer(place, overABadLink(real), new CountDownLatch(0), metrics);
+  }
+
+  private Routes overABadLink(Routes real) {
+    var routes = new Routes();
+    for (Routes.Route route : real.all()) {
+      routes.add(
+          route.method(),
+          route.pattern(),
+          route.role(),
+          call -> {
+            if (callsToLose.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+              call.stream("application/json", 2, Neighbour::breakOff);
+            }
+            onCall.run();
+            route.handler().handle(call);
+          });
+    }
+    return routes;
+  }
+
+  private static void breakOff(OutputStream out) throws IOException {
+    out.write('{');
+    out.flush();
+    throw new IOException("the link is down");
+  }
+
+  /** So many calls get no answer, whoever makes them. */
+  public void lose(int calls) {
+    callsToLose.set(calls);
+  }
+
+  /** This happens while each caller waits. */
+  public void onCall(BackgroundTasks.Task event) {
+    onCall = event;
+  }
+
+  public void keep(String run, String content) throws IOException {
+    LoneStore.keep(store, run, content);
+  }
+
+  public Peers peers() {
+    return peers;
+  }
+
+  public ReplicatedStore store() {
+    return store;
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    coordination.close();
+  }
+}

@@ -1,0 +1,159 @@
+package io.cutcheck.cluster.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.LoneStore;
+import io.cutcheck.cluster.Neighbour;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.store.ReplicaRepair.State;
+import io.cutcheck.testkit.Eventually;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Who loses its place among a run's holders, who doesn't, and that every file moves along. */
+class RepairTest {
+  private static final String RUN = "run";
+  private static final CheckId CHECK = CheckId.checkpoint(RUN, "key");
+  private static final int ALL = Integer.MAX_VALUE;
+
+  private final Map<String, Neighbour> nodes = new LinkedHashMap<>();
+  @TempDir private Path folder;
+  private LoneStore keeper;
+  private Catalog catalog;
+
+  @BeforeEach
+  void start() throws IOException {
+    keeper = LoneStore.start(folder);
+    catalog = keeper.catalog();
+    for (String id : List.of("a", "b", "c", "d", "e", "f", "full")) {
+      nodes.put(id, new Neighbour(keeper, folder, id, id.equals("full") ? Long.MAX_VALUE : 0));
+    }
+    awaitMembers();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    for (Neighbour node : nodes.values()) {
+      node.close();
+    }
+    keeper.close();
+  }
+
+  @Test
+  void aNodeWithBadLinksEvictsNobody() throws Exception {
+    record("a", "b", "c");
+    keep("logs", "d");
+    List.of("a", "b", "c").forEach(id -> nodes.get(id).lose(1));
+    assertThat(mendFrom("d")).isEqualTo(State.WHOLE);
+    assertThat(holders()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aHolderThatIsSilentToASecondNodeTooIsReplaced() throws Exception {
+    record("a", "b", "c");
+    nodes.get("c").lose(ALL);
+    assertThat(mendFrom("a")).isEqualTo(State.WHOLE);
+    assertThat(holders()).hasSize(3).contains("a", "b").doesNotContain("c");
+  }
+
+  @Test
+  void silentHoldersThatHaveTheOnlyCopiesOfAFileStay() throws Exception {
+    record("a", "b", "c");
+    name(catalog.runs().read(RUN), keep("report", "b", "c"));
+    nodes.get("b").lose(ALL);
+    nodes.get("c").lose(ALL);
+    assertThat(mendFrom("a")).isEqualTo(State.LACKING);
+    assertThat(holders()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aHolderWhoseDiskIsFullIsReplacedOnItsOwnWord() throws Exception {
+    record("a", "b", "full");
+    assertThat(mendFrom("a")).isEqualTo(State.WHOLE);
+    assertThat(holders()).hasSize(3).contains("a", "b").doesNotContain("full");
+  }
+
+  @Test
+  void holdersThatAreGoneAreReplacedWithoutAWitness() throws Exception {
+    record("a", "b", "c");
+    nodes.remove("b").close();
+    nodes.remove("c").close();
+    awaitMembers();
+    assertThat(mendFrom("a")).isEqualTo(State.WHOLE);
+    assertThat(holders()).hasSize(3).contains("a").doesNotContain("b", "c");
+  }
+
+  /** The two that are about to be replaced are a majority for a writer that does reach them. */
+  @Test
+  void aFileThatIsAddedWhileTheHoldersChangeIsNotLeftBehind() throws Exception {
+    record("a", "b", "c");
+    RunEntry before = catalog.runs().read(RUN);
+    Blob report = keep("report", "b", "c");
+    nodes.get("b").lose(ALL);
+    nodes.get("c").lose(ALL);
+    var added = new AtomicBoolean();
+    for (String recruit : List.of("d", "e", "f")) {
+      nodes.get(recruit).onCall(() -> added.set(added.get() || name(before, report)));
+    }
+    mendFrom("a");
+    assertThat(added).isTrue();
+    assertThat(catalog.checks().read(CHECK)).as("the record of the file").isPresent();
+
+    nodes.get("b").lose(0);
+    nodes.get("c").lose(0);
+    assertThat(mendFrom("a")).isEqualTo(State.WHOLE);
+    assertThat(holders()).allMatch(id -> nodes.get(id).store().disk().files(RUN).contains(report));
+  }
+
+  private State mendFrom(String id) throws Exception {
+    Neighbour node = nodes.get(id);
+    return new ReplicaRepair(
+            catalog, node.peers(), node.store().replicator(), new RepairQueue(), Duration.ZERO)
+        .mend(RUN);
+  }
+
+  private void record(String... holders) throws IOException {
+    Blob trace =
+        keep("logs", Stream.of(holders).filter(id -> !id.equals("full")).toArray(String[]::new));
+    var record = new RunRecord(trace, List.of(holders), List.of(), 1, 1, 1, true, "", 0, 0);
+    assertThat(catalog.change(catalog.runs().read(RUN)).put(record).commit()).isTrue();
+  }
+
+  private boolean name(RunEntry run, Blob file) throws IOException {
+    return catalog.change(run).add(CHECK, CheckRecord.checkpoint(file)).commit();
+  }
+
+  private Blob keep(String content, String... ids) throws IOException {
+    for (String id : ids) {
+      nodes.get(id).keep(RUN, content);
+    }
+    return Sha256.of(content.getBytes(UTF_8));
+  }
+
+  private List<String> holders() throws IOException {
+    return catalog.runs().read(RUN).record().holders();
+  }
+
+  private void awaitMembers() {
+    for (Neighbour node : nodes.values()) {
+      Eventually.holds("the members", () -> node.peers().all().size() == nodes.size() + 1);
+    }
+  }
+}

@@ -1,0 +1,264 @@
+package io.cutcheck.cluster.peer;
+
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.coordination.Coordination;
+import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.security.Credentials;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+
+/**
+ * The other nodes. ZooKeeper alone says who is a member; a failed call only moves a node to the
+ * back of the line for a few seconds, so that work flows round it before its session has ended.
+ */
+public final class Peers {
+  private static final Duration DISTRUST = Duration.ofSeconds(5);
+  private static final Duration DOWNLOAD_SILENCE = Duration.ofSeconds(8);
+  private static final long KNOCK_EVERY_NANOS = 1_000_000_000;
+  private static final String KNOCK = "/peer/knock";
+  private static final Duration BEAT = Duration.ofMillis(250);
+  private static final Duration KNOCK_WHILE_WAITING = Duration.ofSeconds(3);
+  private static final Duration KNOCK_SILENCE = Duration.ofSeconds(5);
+  private static final int STEWARDS = 2;
+
+  private final Coordination coordination;
+  private final HttpTransport wire;
+  private final long startedAtNanos = System.nanoTime();
+  private final Map<String, Long> failedAtNanos = new ConcurrentHashMap<>();
+  private final Map<String, Long> knockedAtNanos = new ConcurrentHashMap<>();
+  private final Map<String, Long> leftAtNanos = new ConcurrentHashMap<>();
+  private final List<Consumer<String>> refusalListeners = new CopyOnWriteArrayList<>();
+  private volatile MemberIndex roster = MemberIndex.of(List.of());
+
+  public Peers(Coordination coordination, Optional<Credentials> credentials) {
+    this.coordination = coordination;
+    this.wire = new HttpTransport(credentials);
+    onChange(failedAtNanos::remove, node -> leftAtNanos.put(node, System.nanoTime()));
+  }
+
+  public Member self() {
+    return coordination.self();
+  }
+
+  public boolean isSelf(String node) {
+    return self().id().equals(node);
+  }
+
+  public List<Member> all() {
+    return roster().all();
+  }
+
+  /** The nodes that store and check runs: in a large cluster, all but the keepers. */
+  public List<Member> workers() {
+    return roster().workers();
+  }
+
+  public boolean isLarge() {
+    return all().size() >= MemberIndex.LARGE;
+  }
+
+  public boolean isWorker() {
+    return !(isLarge() && self().keeper());
+  }
+
+  /** A few nodes do the rare chores that concern everyone. Doing them twice is harmless. */
+  public boolean isSteward() {
+    return workers().stream().limit(STEWARDS).anyMatch(member -> isSelf(member.id()));
+  }
+
+  public Optional<Member> find(String node) {
+    return Optional.ofNullable(roster().byId().get(node));
+  }
+
+  /** Those of these nodes that are members, the trusted first and otherwise in the order given. */
+  public List<Member> live(List<String> nodes) {
+    return trustedFirst(nodes.stream().map(roster().byId()::get).filter(Objects::nonNull).toList());
+  }
+
+  public List<Member> trustedFirst(List<Member> members) {
+    var trusted = new ArrayList<Member>();
+    var rest = new ArrayList<Member>();
+    members.forEach(member -> (trusts(member.id()) ? trusted : rest).add(member));
+    trusted.addAll(rest);
+    return trusted;
+  }
+
+  /** Whether no call to it has just gone unanswered. */
+  public boolean trusts(String node) {
+    Long failed = failedAtNanos.get(node);
+    return failed == null || System.nanoTime() - failed > DISTRUST.toNanos();
+  }
+
+  /** Up to so many other workers, at random. */
+  public List<Member> sample(int count) {
+    List<Member> workers = workers();
+    return ThreadLocalRandom.current()
+        .ints(workers.isEmpty() ? 0 : 8L * count, 0, Math.max(1, workers.size()))
+        .distinct()
+        .mapToObj(workers::get)
+        .filter(member -> !isSelf(member.id()) && trusts(member.id()))
+        .limit(count)
+        .toList();
+  }
+
+  /** Whether it is away, and has been for less than this long as far as this node has seen. */
+  public boolean leftWithin(String node, Duration time) {
+    long since = leftAtNanos.getOrDefault(node, startedAtNanos);
+    return find(node).isEmpty() && System.nanoTime() - since < time.toNanos();
+  }
+
+  /** The nodes that this one has seen leave, and that have not come back. */
+  public List<String> departed() {
+    return leftAtNanos.keySet().stream().filter(node -> find(node).isEmpty()).sorted().toList();
+  }
+
+  /** Rendezvous hashing: each key puts the members in its own order, the same on every node. */
+  public static List<Member> rank(String key, List<Member> members) {
+    long seed = HashCommon.murmurHash3((long) key.hashCode());
+    return members.stream()
+        .sorted(Comparator.comparingLong(m -> HashCommon.murmurHash3(seed + m.id().hashCode())))
+        .toList();
+  }
+
+  /** Hears of every new session, and of every node that is left without one. Must not block. */
+  public void onChange(Consumer<String> joined, Consumer<String> left) {
+    Set<Member> known = new HashSet<>(coordination.members().list());
+    coordination
+        .members()
+        .onChange(
+            () -> {
+              MemberIndex now = roster();
+              known.stream()
+                  .map(Member::id)
+                  .filter(id -> !now.byId().containsKey(id))
+                  .forEach(left);
+              now.source().stream().filter(m -> !known.contains(m)).map(Member::id).forEach(joined);
+              known.clear();
+              known.addAll(now.source());
+            });
+  }
+
+  /** Hears of a node whose port refused a connection, which means that its process is gone. */
+  public void onRefusal(Consumer<String> listener) {
+    refusalListeners.add(listener);
+  }
+
+  public <T> T get(Member peer, String path, Class<T> type, Duration timeout) throws IOException {
+    return call(peer, path, null, timeout, in -> HttpTransport.JSON.readValue(in, type));
+  }
+
+  /** JSON both ways. */
+  public <T> T post(Member peer, String path, Object body, Class<T> type, Duration timeout)
+      throws IOException {
+    byte[] json = HttpTransport.JSON.writeValueAsBytes(body);
+    return call(peer, path, json, timeout, in -> HttpTransport.JSON.readValue(in, type));
+  }
+
+  /** A hint that may be lost. Returns at once. */
+  public void tell(Member peer, String path) {
+    Thread.startVirtualThread(
+        new FutureTask<>(() -> call(peer, path, new byte[0], DISTRUST, _ -> null)));
+  }
+
+  /** Finds out, at most once a second and without waiting, whether the peer's port is closed. */
+  public void knock(Member peer) {
+    long now = System.nanoTime();
+    long last = knockedAtNanos.merge(peer.id(), now, (a, b) -> b - a > KNOCK_EVERY_NANOS ? b : a);
+    if (last == now && !isSelf(peer.id())) {
+      tell(peer, KNOCK);
+    }
+  }
+
+  public <T> T download(Member peer, String path, HttpTransport.Reader<T> reader)
+      throws IOException {
+    return call(peer, path, null, DOWNLOAD_SILENCE, reader);
+  }
+
+  /**
+   * A GET, or with a body a POST. It fails when the peer has been silent for that long, and as soon
+   * as the peer's session ends or it stops answering knocks, so nothing waits long for a node that
+   * is frozen or cut off.
+   */
+  public <T> T call(
+      Member peer, String path, byte[] body, Duration silence, HttpTransport.Reader<T> reader)
+      throws IOException {
+    var answer =
+        new FutureTask<>(() -> wire.exchange(peer.url().resolve(path), body, silence, reader));
+    Thread.startVirtualThread(answer);
+    Optional<Member> called = find(peer.id());
+    var pulse = new FutureTask<>(() -> keepKnocking(peer));
+    try {
+      for (int beat = 1; ; beat++) {
+        try {
+          return answer.get(BEAT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException slow) {
+          if (called.isEmpty() || !called.equals(find(peer.id()))) {
+            throw new Unavailable(peer.id() + " has left");
+          }
+          if (beat == KNOCK_WHILE_WAITING.dividedBy(BEAT)) {
+            Thread.startVirtualThread(pulse);
+          } else if (pulse.isDone()) {
+            pulse.get();
+          }
+        }
+      }
+    } catch (ExecutionException e) {
+      throw failure(peer, e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("the call to " + peer.id() + " was cancelled", e);
+    } finally {
+      answer.cancel(true);
+      pulse.cancel(true);
+    }
+  }
+
+  /**
+   * Fails once the peer is silent. Its session says nothing if only the way from here is cut, or if
+   * there is no majority of keepers to end it.
+   */
+  private Void keepKnocking(Member peer) throws IOException, InterruptedException {
+    while (true) {
+      wire.exchange(peer.url().resolve(KNOCK), new byte[0], KNOCK_SILENCE, _ -> null);
+      Thread.sleep(KNOCK_WHILE_WAITING);
+    }
+  }
+
+  private Unavailable failure(Member peer, Throwable cause) {
+    if (cause instanceof HttpTransport.Refused || cause instanceof Unavailable) {
+      return new Unavailable(peer.id() + ": " + cause.getMessage(), cause);
+    }
+    failedAtNanos.put(peer.id(), System.nanoTime());
+    if (cause instanceof ConnectException) {
+      refusalListeners.forEach(listener -> listener.accept(peer.id()));
+    }
+    return new Unavailable(peer.id() + ": " + cause, cause);
+  }
+
+  private MemberIndex roster() {
+    List<Member> members = coordination.members().list();
+    MemberIndex known = roster;
+    if (known.source() != members) {
+      roster = known = MemberIndex.of(members);
+    }
+    return known;
+  }
+}

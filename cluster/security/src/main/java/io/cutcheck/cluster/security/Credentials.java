@@ -1,0 +1,136 @@
+package io.cutcheck.cluster.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+
+/**
+ * A cluster's credentials folder, the same on every node. Secrets live in its files alone, and only
+ * the folder's path is ever an argument or logged.
+ */
+public final class Credentials {
+  private static final String AUTHORITY = "ca.pem";
+  private static final String IDENTITY = "node.pem";
+  private static final int TOKEN_BYTES = 32;
+
+  private final Path folder;
+  private final SSLContext tls;
+  private final Map<Role, String> tokens = new EnumMap<>(Role.class);
+
+  private Credentials(Path folder) throws IOException {
+    this.folder = folder.toAbsolutePath();
+    tls = Tls.member(authorityFile(), identityFile());
+    for (Role role : Role.values()) {
+      String token = Files.readString(tokenFile(role)).strip();
+      if (token.length() < TOKEN_BYTES) {
+        throw new IOException(tokenFile(role) + ": a token needs " + TOKEN_BYTES + " characters");
+      }
+      tokens.put(role, token);
+    }
+  }
+
+  public static Credentials read(Path folder) throws IOException {
+    if (!Files.exists(folder.resolve(IDENTITY))) {
+      throw new IOException(
+          folder + " holds no credentials; make them with: cutcheck cluster credentials");
+    }
+    return new Credentials(folder);
+  }
+
+  /**
+   * Makes new credentials, and never overwrites old ones.
+   *
+   * @param hosts names and addresses that curl and browsers will use, besides loopback
+   */
+  public static Credentials create(Path folder, List<String> hosts) throws IOException {
+    Files.createDirectories(folder);
+    if (Files.exists(folder.resolve(IDENTITY))) {
+      throw new FileAlreadyExistsException(folder.toString(), null, "already holds credentials");
+    }
+    CertificateIssuer certificates = CertificateIssuer.issue(hosts);
+    Files.writeString(folder.resolve(AUTHORITY), certificates.authorityPem());
+    for (Role role : Role.values()) {
+      byte[] token = new byte[TOKEN_BYTES];
+      new SecureRandom().nextBytes(token);
+      writeSecret(
+          folder.resolve(tokenName(role)),
+          Base64.getUrlEncoder().withoutPadding().encodeToString(token) + "\n");
+    }
+    writeSecret(folder.resolve(IDENTITY), certificates.identityPem());
+    return new Credentials(folder);
+  }
+
+  /** For servers and peers' clients alike: shows the nodes' certificate and trusts no other. */
+  public SSLContext tls() {
+    return tls;
+  }
+
+  public String token(Role role) {
+    return tokens.get(role);
+  }
+
+  /** The role of a presented token. The time taken does not tell how much of it was right. */
+  public Optional<Role> roleOf(String presented) {
+    byte[] bytes = presented.getBytes(UTF_8);
+    return tokens.keySet().stream()
+        .filter(role -> MessageDigest.isEqual(bytes, token(role).getBytes(UTF_8)))
+        .findFirst();
+  }
+
+  public Path authorityFile() {
+    return folder.resolve(AUTHORITY);
+  }
+
+  public Path tokenFile(Role role) {
+    return folder.resolve(tokenName(role));
+  }
+
+  /** ZooKeeper's TLS settings, each name beginning with the given prefix. */
+  public Map<String, String> zooKeeperProperties(String prefix) {
+    return Map.of(
+        prefix + "keyStore.location",
+        identityFile().toString(),
+        prefix + "keyStore.type",
+        "PEM",
+        prefix + "trustStore.location",
+        authorityFile().toString(),
+        prefix + "trustStore.type",
+        "PEM",
+        prefix + "clientAuth",
+        "NEED",
+        prefix + "hostnameVerification",
+        "false", // See Tls: the authority alone decides.
+        prefix + "protocol",
+        Tls.PROTOCOL,
+        prefix + "enabledProtocols",
+        Tls.PROTOCOL);
+  }
+
+  private Path identityFile() {
+    return folder.resolve(IDENTITY);
+  }
+
+  private static String tokenName(Role role) {
+    return role.name().toLowerCase(Locale.ROOT) + ".token";
+  }
+
+  private static void writeSecret(Path file, String text) throws IOException {
+    Files.deleteIfExists(file);
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(file, text);
+  }
+}

@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.cutcheck</groupId>
+    <artifactId>cutcheck-cluster</artifactId>
+    <version>1.0</version>
+  </parent>
+  <artifactId>cutcheck-store</artifactId>
+  <description>The runs' files: replication, repair, retention, clean-up and recovery.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-catalog</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-peer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+      <version>3.3.1</version>
+    </dependency>
+  </dependencies>
+</project>

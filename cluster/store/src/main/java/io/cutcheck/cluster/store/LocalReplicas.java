@@ -1,0 +1,254 @@
+package io.cutcheck.cluster.store;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
+
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Sha256;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's copies, as {@code runs/RUN/HASH}. It knows only the files that it listed at start or
+ * has written since, so an old or empty disk never passes for a current one.
+ */
+public final class LocalReplicas {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
+
+  /** A run's files, and when they were last promised to anyone. Replaced, never changed. */
+  private record Shelf(Set<Blob> files, long stamp, long touchedAtNanos) {}
+
+  private final Path root;
+  private final Path runs;
+  private final Map<String, Shelf> shelves = new ConcurrentHashMap<>();
+  private final AtomicLong stamps = new AtomicLong();
+  private final AtomicLong damaged = new AtomicLong();
+  private volatile Consumer<String> onDamage = run -> {};
+
+  public LocalReplicas(Path root) throws IOException {
+    this.root = root;
+    this.runs = Files.createDirectories(root.resolve("runs"));
+    sync(root);
+    sync(root.toAbsolutePath().getParent());
+    for (Path folder : list(runs)) {
+      String run = folder.getFileName().toString();
+      if (NameRule.isValid(run) && Files.isDirectory(folder)) {
+        var files = new HashMap<Path, Blob>();
+        for (Path file : list(folder)) {
+          if (Blob.isHash(file.getFileName().toString())) {
+            files.put(file, new Blob(file.getFileName().toString(), Files.size(file)));
+          }
+        }
+        shelves.put(run, new Shelf(Set.copyOf(files.values()), 0, System.nanoTime()));
+      }
+    }
+  }
+
+  /**
+   * Ties the files to one catalog. To any other they would all look like garbage, so a node that is
+   * pointed at the wrong ensemble must not start. The id is a file's name, which no torn write
+   * harms.
+   */
+  public void bindTo(String catalogId) throws IOException {
+    Path mark = root.resolve("catalog-" + catalogId);
+    for (Path other : list(root)) {
+      if (other.getFileName().toString().startsWith("catalog-") && !other.equals(mark)) {
+        if (!shelves.isEmpty()) {
+          throw new IllegalStateException(
+              root + " holds the runs of another cluster; move it away, or join that cluster");
+        }
+        Files.delete(other);
+      }
+    }
+    if (Files.notExists(mark)) {
+      Files.createFile(mark);
+      sync(root);
+    }
+  }
+
+  /** Moves the spool's file in, and returns once file and folders are synced. */
+  public void keep(String run, HashedFile spool) throws IOException {
+    touch(run, null, null);
+    // After a failed sync the kernel may drop the pages and report success the next time.
+    try {
+      sync(spool.file());
+    } catch (IOException e) {
+      spool.close();
+      throw e;
+    }
+    Path file = path(run, spool.blob());
+    Files.createDirectories(file.getParent());
+    Files.move(spool.file(), file, ATOMIC_MOVE);
+    syncFolders(file);
+    touch(run, spool.blob(), null);
+  }
+
+  /**
+   * Whether the file is here. Clean-up that is under way will then leave it alone.
+   *
+   * @param thorough to read it through and sync it, as an acknowledgement requires
+   */
+  boolean confirm(String run, Blob blob, boolean thorough) throws IOException {
+    if (!touch(run, null, null).files().contains(blob)) {
+      return false;
+    }
+    Path file = path(run, blob);
+    if (!thorough) {
+      return file.toFile().length() == blob.bytes();
+    }
+    if (sound(run, blob).isEmpty()) {
+      return false;
+    }
+    sync(file);
+    syncFolders(file);
+    return true;
+  }
+
+  /** The file, if it is here and matches its hash. One that doesn't is reported and disowned. */
+  Optional<Path> sound(String run, Blob blob) {
+    if (!files(run).contains(blob)) {
+      return Optional.empty();
+    }
+    Path file = path(run, blob);
+    String fault = "does not match its hash";
+    try {
+      if (Sha256.of(file).equals(blob)) {
+        return Optional.of(file);
+      }
+    } catch (IOException e) {
+      fault = "can't be read: " + e;
+    }
+    if (files(run).contains(blob) && !Thread.currentThread().isInterrupted()) {
+      LOG.warn("{} {}; fetching another copy", file, fault);
+      damaged.incrementAndGet();
+      touch(run, null, blob);
+      onDamage.accept(run);
+    }
+    return Optional.empty();
+  }
+
+  /** Reads all the run's files through, and returns how many bytes that was. */
+  public long scrub(String run) {
+    Set<Blob> files = files(run);
+    files.forEach(blob -> sound(run, blob));
+    return files.stream().mapToLong(Blob::bytes).sum();
+  }
+
+  /** The file without a check, for a peer that will check it itself. */
+  public Optional<Path> unchecked(String run, Blob blob) {
+    return files(run).contains(blob) ? Optional.of(path(run, blob)) : Optional.empty();
+  }
+
+  /** Changes whenever a file of the run is kept or confirmed. */
+  long stamp(String run) {
+    Shelf shelf = shelves.get(run);
+    return shelf == null ? -1 : shelf.stamp();
+  }
+
+  boolean idleFor(String run, Duration time) {
+    Shelf shelf = shelves.get(run);
+    return shelf == null || System.nanoTime() - shelf.touchedAtNanos() >= time.toNanos();
+  }
+
+  /** Removes all the run's files but these, unless its stamp has changed. */
+  void retainOnly(String run, Set<Blob> needed, long stamp) {
+    shelves.computeIfPresent(
+        run,
+        (_, shelf) -> {
+          if (shelf.stamp() != stamp) {
+            return shelf;
+          }
+          Path folder = runs.resolve(run);
+          try {
+            List<Path> spared = needed.stream().map(blob -> path(run, blob)).toList();
+            for (Path file : Files.isDirectory(folder) ? list(folder) : List.<Path>of()) {
+              if (!spared.contains(file)) {
+                Files.delete(file);
+              }
+            }
+            if (needed.isEmpty()) {
+              Files.deleteIfExists(folder);
+            }
+          } catch (IOException e) {
+            LOG.warn("can't clean {}: {}", folder, e.toString());
+          }
+          var left = Set.copyOf(shelf.files().stream().filter(needed::contains).toList());
+          return needed.isEmpty() ? null : new Shelf(left, stamp, shelf.touchedAtNanos());
+        });
+  }
+
+  public List<String> runs() {
+    return List.copyOf(shelves.keySet());
+  }
+
+  public int runCount() {
+    return shelves.size();
+  }
+
+  public Set<Blob> files(String run) {
+    Shelf shelf = shelves.get(run);
+    return shelf == null ? Set.of() : shelf.files();
+  }
+
+  public long bytes() {
+    return shelves.values().stream().flatMap(s -> s.files().stream()).mapToLong(Blob::bytes).sum();
+  }
+
+  /** How many bad copies were found since the start. */
+  public long damaged() {
+    return damaged.get();
+  }
+
+  void onDamage(Consumer<String> listener) {
+    onDamage = listener;
+  }
+
+  private Shelf touch(String run, Blob added, Blob removed) {
+    return shelves.compute(
+        run,
+        (_, shelf) -> {
+          Blob replaced = added == null ? removed : added;
+          Stream<Blob> old =
+              (shelf == null ? Stream.<Blob>empty() : shelf.files().stream())
+                  .filter(blob -> replaced == null || !blob.hash().equals(replaced.hash()));
+          var files = Set.copyOf(Stream.concat(old, Stream.ofNullable(added)).toList());
+          return new Shelf(files, stamps.incrementAndGet(), System.nanoTime());
+        });
+  }
+
+  private Path path(String run, Blob blob) {
+    return runs.resolve(NameRule.require(run)).resolve(blob.hash());
+  }
+
+  private void syncFolders(Path file) throws IOException {
+    sync(file.getParent());
+    sync(runs);
+  }
+
+  private static void sync(Path fileOrFolder) throws IOException {
+    try (FileChannel channel = FileChannel.open(fileOrFolder, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static List<Path> list(Path folder) throws IOException {
+    try (Stream<Path> entries = Files.list(folder)) {
+      return entries.toList();
+    }
+  }
+}

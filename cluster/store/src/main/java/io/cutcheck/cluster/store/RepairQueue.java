@@ -1,0 +1,111 @@
+package io.cutcheck.cluster.store;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Which of this node's runs need looking at, and when. It remembers with whom each run is shared,
+ * so that a node's coming or going concerns only those who share runs with it. At most one entry a
+ * run, and nothing here must survive a restart.
+ */
+final class RepairQueue {
+  /** Long enough for the write that noticed the lack to be in the catalog. */
+  private static final Duration SOON = Duration.ofSeconds(1);
+
+  private record Due(long atNanos, String run) {}
+
+  private final long origin = System.nanoTime();
+  private final Map<String, List<String>> companions = new HashMap<>();
+  private final Set<String> lacking = new HashSet<>();
+  private final Map<String, Due> dueByRun = new HashMap<>();
+  private final TreeSet<Due> due =
+      new TreeSet<>(Comparator.comparingLong(Due::atNanos).thenComparing(Due::run));
+
+  /** The catalog's word on who holds the run. */
+  synchronized void heldBy(String run, List<String> holders) {
+    companions.put(run, holders.stream().map(String::intern).toList());
+  }
+
+  /** Nodes that may come to hold the run. */
+  synchronized void sharedWith(String run, Collection<String> nodes) {
+    var known = companions.getOrDefault(run, List.of());
+    heldBy(run, Stream.concat(known.stream(), nodes.stream()).distinct().toList());
+  }
+
+  synchronized void forget(String run) {
+    companions.remove(run);
+    lacking.remove(run);
+  }
+
+  /** The run may have fewer copies than it should. */
+  synchronized void lacking(String run) {
+    lacking(run, SOON);
+  }
+
+  synchronized void lacking(String run, Duration delay) {
+    lacking.add(run);
+    schedule(run, delay);
+  }
+
+  synchronized void whole(String run) {
+    lacking.remove(run);
+  }
+
+  synchronized List<String> lackingRuns() {
+    return List.copyOf(lacking);
+  }
+
+  /** It may have come with an old or empty disk, and it may be the spare that others lacked. */
+  synchronized void joined(String node) {
+    List.copyOf(lacking).forEach(run -> schedule(run, Duration.ZERO));
+    sharedRuns(node).forEach(run -> lacking(run, Duration.ZERO));
+  }
+
+  synchronized void left(String node, Duration grace) {
+    sharedRuns(node).forEach(run -> lacking(run, lacking.contains(run) ? Duration.ZERO : grace));
+  }
+
+  private List<String> sharedRuns(String node) {
+    return companions.entrySet().stream()
+        .filter(entry -> entry.getValue().contains(node))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Keeps the earlier time if the run is scheduled already. */
+  synchronized void schedule(String run, Duration delay) {
+    var next = new Due(now() + delay.toNanos(), run);
+    Due old = dueByRun.get(run);
+    if (old == null || next.atNanos() < old.atNanos()) {
+      if (old != null) {
+        due.remove(old);
+      }
+      due.add(next);
+      dueByRun.put(run, next);
+      notifyAll();
+    }
+  }
+
+  synchronized String take() throws InterruptedException {
+    while (due.isEmpty() || due.first().atNanos() > now()) {
+      long nanos = due.isEmpty() ? Long.MAX_VALUE : due.first().atNanos() - now();
+      TimeUnit.NANOSECONDS.timedWait(this, nanos);
+    }
+    String run = due.removeFirst().run();
+    dueByRun.remove(run);
+    return run;
+  }
+
+  private long now() {
+    return System.nanoTime() - origin;
+  }
+}

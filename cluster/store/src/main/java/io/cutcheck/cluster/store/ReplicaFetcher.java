@@ -1,0 +1,203 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
+/** Gets a sound copy of a file to this node: from its own disk, or else from a node that has it. */
+public final class ReplicaFetcher {
+  private static final Duration LONGEST_FETCH = Duration.ofMinutes(10);
+
+  /**
+   * Asks a node to hold files of a run.
+   *
+   * @param nodes those that have the files, or are asked to hold them too; the likeliest first
+   * @param thorough whether files that it has already must be read through and synced
+   */
+  public record Hold(String run, List<Blob> files, List<String> nodes, boolean thorough) {
+    public Hold {
+      NameRule.require(run);
+    }
+
+    Hold byName() {
+      return new Hold(run, files, nodes, false);
+    }
+  }
+
+  /** The answer to a {@link Hold}: the files that the node neither has nor could fetch. */
+  public record Held(List<Blob> missing) {}
+
+  /** Asks a node to pass a {@link Hold} on to one that did not answer the caller. */
+  public record Relay(String node, Hold request) {}
+
+  /** The answer to a {@link Relay}: that of the far node, or null if it failed this one too. */
+  public record Relayed(Held held) {}
+
+  /** Makes something of a file. */
+  public interface Reader<T> {
+    T read(Path file) throws IOException;
+  }
+
+  private interface Sink<T> {
+    /** Null if the bytes were not the ones asked for. */
+    T take(InputStream in) throws IOException;
+  }
+
+  private final LocalReplicas disk;
+  private final ScratchFolder scratch;
+  private final Peers peers;
+  private final Map<String, CountDownLatch> fetching = new ConcurrentHashMap<>();
+
+  public ReplicaFetcher(LocalReplicas disk, ScratchFolder scratch, Peers peers) {
+    this.disk = disk;
+    this.scratch = scratch;
+    this.peers = peers;
+  }
+
+  /**
+   * Returns once the files are synced on this node's disk. It fails without the first. The others
+   * can be computed again, so one that can't be had must not keep a trace from being repaired.
+   */
+  Held hold(Hold request) throws IOException, InterruptedException {
+    hold(request, request.files().getFirst());
+    var missing = new ArrayList<Blob>();
+    for (Blob blob : request.files().subList(1, request.files().size())) {
+      try {
+        hold(request, blob);
+      } catch (Unavailable e) {
+        missing.add(blob);
+      }
+    }
+    return new Held(missing);
+  }
+
+  private void hold(Hold request, Blob blob) throws IOException, InterruptedException {
+    // Both surviving holders ask for the same repair. Let it be fetched once.
+    String key = request.run() + "/" + blob.hash();
+    var mine = new CountDownLatch(1);
+    for (CountDownLatch other; (other = fetching.putIfAbsent(key, mine)) != null; ) {
+      if (!other.await(LONGEST_FETCH.toSeconds(), TimeUnit.SECONDS)) {
+        throw new IOException("still fetching " + key);
+      }
+    }
+    try {
+      if (!disk.confirm(request.run(), blob, request.thorough())) {
+        if (scratch.freeBytes() < blob.bytes() && disk.files(request.run()).isEmpty()) {
+          throw new Unavailable("this node's disk is full");
+        }
+        try (HashedFile spool = fetch(request.run(), blob, request.nodes())) {
+          disk.keep(request.run(), spool);
+        }
+      }
+    } finally {
+      fetching.remove(key);
+      mine.countDown();
+    }
+  }
+
+  /** Reads a sound copy. One that turns bad during the reading is caught by a second check. */
+  public <T> T read(String run, Blob blob, List<String> holders, Reader<T> reader)
+      throws IOException {
+    Optional<Path> local = disk.sound(run, blob);
+    if (local.isPresent()) {
+      try {
+        T result = reader.read(local.get());
+        if (disk.sound(run, blob).isPresent()) {
+          return result;
+        }
+      } catch (IOException e) {
+        if (disk.sound(run, blob).isPresent()) {
+          throw e;
+        }
+      }
+    }
+    try (HashedFile spool = fetch(run, blob, holders)) {
+      return reader.read(spool.file());
+    }
+  }
+
+  /** Hands over a copy that was sound a moment ago, once, to a reader that checks it again. */
+  public <T> T readOnce(String run, Blob blob, List<String> holders, Reader<T> reader)
+      throws IOException {
+    Optional<Path> local = disk.sound(run, blob);
+    if (local.isPresent()) {
+      return reader.read(local.get());
+    }
+    try (HashedFile spool = fetch(run, blob, holders)) {
+      return reader.read(spool.file());
+    }
+  }
+
+  /** The bytes of a small file. Needs no room on the disk. */
+  public byte[] bytes(String run, Blob blob, List<String> holders) throws IOException {
+    Sink<byte[]> sink =
+        in -> {
+          byte[] bytes = in.readNBytes(Math.toIntExact(blob.bytes()));
+          return Sha256.of(bytes).equals(blob) ? bytes : null;
+        };
+    Optional<Path> local = disk.sound(run, blob);
+    if (local.isPresent()) {
+      try (InputStream in = Files.newInputStream(local.get())) {
+        byte[] bytes = sink.take(in);
+        if (bytes != null) {
+          return bytes;
+        }
+      } catch (IOException removedMeanwhile) {
+        return fromPeers(run, blob, holders, sink);
+      }
+    }
+    return fromPeers(run, blob, holders, sink);
+  }
+
+  /** A checked scratch copy from the first of these nodes that has a sound one. */
+  public HashedFile fetch(String run, Blob blob, List<String> nodes) throws IOException {
+    return fromPeers(
+        run,
+        blob,
+        nodes,
+        in -> {
+          HashedFile spool = scratch.spool(in, blob.bytes());
+          if (spool.blob().equals(blob)) {
+            return spool;
+          }
+          spool.close();
+          return null;
+        });
+  }
+
+  private <T> T fromPeers(String run, Blob blob, List<String> nodes, Sink<T> sink)
+      throws IOException {
+    String path = "/peer/files/" + run + "/" + blob.hash() + "?bytes=" + blob.bytes();
+    var failures = new ArrayList<String>();
+    for (Member peer : peers.live(nodes)) {
+      if (!peers.isSelf(peer.id())) {
+        try {
+          T result = peers.download(peer, path, sink::take);
+          if (result != null) {
+            return result;
+          }
+          failures.add(peer.id() + " has a bad copy");
+          peers.tell(peer, "/peer/scrub/" + run);
+        } catch (IOException e) {
+          failures.add(e.getMessage());
+        }
+      }
+    }
+    throw new Unavailable("no sound copy of a file of " + run + " is in reach " + failures);
+  }
+}

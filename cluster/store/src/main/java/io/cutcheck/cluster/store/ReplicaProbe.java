@@ -1,0 +1,140 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.HttpTransport;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.ReplicaFetcher.Held;
+import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a run's live holders say when they are asked to hold its files.
+ *
+ * <p>Silence may be the fault of this node's own links, so it condemns nobody: a second node asks
+ * the holder again. A holder that answers that it can't, as with a full disk, is its own witness.
+ */
+final class ReplicaProbe {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaProbe.class);
+  private static final int MOST_WITNESSES = 3;
+
+  private final Peers peers;
+  private final Replicator replicator;
+  private final Hold request;
+  private final List<Member> sound = new ArrayList<>();
+  private final List<Member> silent = new ArrayList<>();
+  private final Set<Member> silentToTwo;
+  private final Set<Blob> lost;
+  private boolean complete = true;
+
+  private ReplicaProbe(Peers peers, Replicator replicator, Hold request, Set<Member> silentToTwo) {
+    this.silentToTwo = silentToTwo;
+    this.peers = peers;
+    this.replicator = replicator;
+    this.request = request;
+    lost = new HashSet<>(request.files());
+  }
+
+  /**
+   * @param silentToTwo those found so by an earlier inquiry of the same repair; this adds to them.
+   *     If each attempt waited for them anew, a search's checkpoints could overtake every one
+   */
+  static ReplicaProbe of(
+      Peers peers,
+      Replicator replicator,
+      Hold request,
+      List<String> holders,
+      Set<Member> silentToTwo)
+      throws InterruptedException {
+    var inquiry = new ReplicaProbe(peers, replicator, request, silentToTwo);
+    for (Member holder : peers.live(holders)) {
+      inquiry.ask(holder);
+    }
+    inquiry.silent.stream()
+        .filter(h -> !silentToTwo.contains(h))
+        .toList()
+        .forEach(inquiry::askAgain);
+    return inquiry;
+  }
+
+  /** The holders that have the trace. */
+  List<Member> sound() {
+    return sound;
+  }
+
+  /** The files that none of those has. */
+  Set<Blob> lost() {
+    return lost;
+  }
+
+  /** Whether each of them has every file. */
+  boolean complete() {
+    return complete;
+  }
+
+  /**
+   * The members that gave no answer and keep their place all the same: no second node found them
+   * silent, or they may have the only copy of a file.
+   */
+  List<String> spared() {
+    return silent.stream()
+        .filter(holder -> isMember(holder) && !(silentToTwo.contains(holder) && lost.isEmpty()))
+        .map(Member::id)
+        .toList();
+  }
+
+  private void ask(Member holder) throws InterruptedException {
+    if (silentToTwo.contains(holder)) {
+      silent.add(holder);
+      return;
+    }
+    try {
+      heard(holder, replicator.ask(holder, request));
+    } catch (IOException e) {
+      LOG.info("{} can't hold {}: {}", holder.id(), request.run(), e.getMessage());
+      if (!peers.isSelf(holder.id()) && !(e.getCause() instanceof HttpTransport.Refused)) {
+        silent.add(holder);
+      }
+    }
+  }
+
+  private void askAgain(Member holder) {
+    List<Member> witnesses =
+        Stream.concat(
+                sound.stream(), ReplicaPlacement.candidates(peers, request.run(), sound).stream())
+            .filter(node -> !peers.isSelf(node.id()) && !silent.contains(node))
+            .limit(MOST_WITNESSES)
+            .toList();
+    for (int i = 0; i < witnesses.size() && isMember(holder); i++) {
+      try {
+        Held held = replicator.askThrough(witnesses.get(i), holder, request).held();
+        if (held == null) {
+          silentToTwo.add(holder);
+        } else {
+          silent.remove(holder);
+          heard(holder, held);
+        }
+        return;
+      } catch (IOException e) {
+        LOG.debug("no second opinion of {}", holder.id(), e);
+      }
+    }
+  }
+
+  private void heard(Member holder, Held held) {
+    sound.add(holder);
+    lost.retainAll(held.missing());
+    complete &= held.missing().isEmpty();
+  }
+
+  private boolean isMember(Member holder) {
+    return peers.find(holder.id()).isPresent();
+  }
+}

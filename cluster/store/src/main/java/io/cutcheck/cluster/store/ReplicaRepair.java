@@ -1,0 +1,127 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a run back to its full number of copies. Any node may do it at any time: a holder is
+ * replaced only by one that has confirmed the trace, and only if the record has not changed and no
+ * file has been added.
+ */
+final class ReplicaRepair {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaRepair.class);
+
+  /** How a run was left. */
+  enum State {
+    WHOLE,
+    LACKING,
+    GONE
+  }
+
+  private final Catalog catalog;
+  private final Peers peers;
+  private final Replicator replicator;
+  private final RepairQueue backlog;
+  private final Duration grace;
+
+  ReplicaRepair(
+      Catalog catalog, Peers peers, Replicator replicator, RepairQueue backlog, Duration grace) {
+    this.catalog = catalog;
+    this.peers = peers;
+    this.replicator = replicator;
+    this.backlog = backlog;
+    this.grace = grace;
+  }
+
+  State mend(String name) throws IOException, InterruptedException {
+    var silentToTwo = new HashSet<Member>();
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      RunEntry run = catalog.runs().read(name);
+      if (!run.exists()) {
+        return State.GONE;
+      }
+      List<String> holders = run.record().holders();
+      backlog.heldBy(name, holders);
+      var sources = Stream.concat(holders.stream(), Stream.of(peers.self().id())).distinct();
+      List<Blob> files = catalog.runs().files(run);
+      var request = new Hold(name, files, sources.toList(), false);
+      var inquiry = ReplicaProbe.of(peers, replicator, request, holders, silentToTwo);
+      List<Member> sound = inquiry.sound();
+      if (sound.size() >= replicator.majority() && !inquiry.lost().isEmpty()) {
+        recompute(run, inquiry.lost(), sound.getFirst());
+      }
+      List<String> mended = recruit(request, holders, inquiry);
+      if (mended.equals(holders)) {
+        boolean whole = inquiry.complete() && sound.size() >= replicator.wanted();
+        return whole ? State.WHOLE : State.LACKING;
+      }
+      if (catalog.runs().move(run, mended, Set.copyOf(files))) {
+        LOG.info("{} is now held by {}, and was by {}", name, mended, holders);
+      }
+      // Once more: a report may have been added meanwhile, or all must learn the new holders.
+    }
+    throw Catalog.contended(name);
+  }
+
+  /** The holders after filling the gaps, as far as there are nodes to fill them. */
+  private List<String> recruit(Hold request, List<String> holders, ReplicaProbe inquiry)
+      throws InterruptedException {
+    List<Member> sound = inquiry.sound();
+    var doubtful = new ArrayList<>(holders);
+    sound.forEach(holder -> doubtful.remove(holder.id()));
+    var excused = new HashSet<>(inquiry.spared());
+    // A node that is merely restarting keeps its place, unless the run is in danger.
+    if (sound.size() >= replicator.majority()) {
+      doubtful.stream().filter(node -> peers.leftWithin(node, grace)).forEach(excused::add);
+    }
+    var recruits = new ArrayList<String>();
+    for (Member candidate : ReplicaPlacement.candidates(peers, request.run(), sound)) {
+      boolean needed = sound.size() + excused.size() + recruits.size() < replicator.wanted();
+      if (needed && !holders.contains(candidate.id()) && takes(candidate, request)) {
+        recruits.add(candidate.id());
+      }
+    }
+    var mended = new ArrayList<>(holders);
+    mended.addAll(recruits);
+    doubtful.removeAll(excused);
+    while (!recruits.isEmpty() && mended.size() > replicator.wanted() && !doubtful.isEmpty()) {
+      mended.remove(doubtful.removeLast());
+    }
+    return mended;
+  }
+
+  /** Any two majorities of the holders overlap, so a file that a majority lacks has been lost. */
+  private void recompute(RunEntry run, Set<Blob> lost, Member owner) throws IOException {
+    for (CheckEntry check : catalog.checks().of(run.name())) {
+      if (lost.contains(check.record().file())
+          && catalog.change(run).forgetFile(check, owner.id()).commit()) {
+        LOG.warn("no copy is left of the file of {}; it is computed again", check.id());
+      }
+    }
+  }
+
+  /** Whether the node has at least the trace afterwards. */
+  private boolean takes(Member node, Hold request) throws InterruptedException {
+    try {
+      replicator.ask(node, request);
+      return true;
+    } catch (IOException e) {
+      LOG.info("{} can't hold {}: {}", node.id(), request.run(), e.getMessage());
+      return false;
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.cutcheck.cluster.store;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.ReplicaFetcher.Held;
+import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
+import io.cutcheck.cluster.store.ReplicaFetcher.Relay;
+import io.cutcheck.cluster.store.ReplicaFetcher.Relayed;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Gets files onto a majority of a run's holders. It returns as soon as the majority has confirmed;
+ * the last copy finishes in the background, or else is left to repair.
+ */
+public final class Replicator {
+  private static final Duration HEDGE_AFTER = Duration.ofMillis(1500);
+  private static final Duration LONGEST_COPY = Duration.ofMinutes(10);
+  private static final Duration SPARE_FOR = Duration.ofSeconds(10);
+  private static final Duration SECOND_TRY = Duration.ofSeconds(20);
+
+  private record Answer(Member node, Throwable failure) {}
+
+  private final Peers peers;
+  private final ReplicaFetcher copies;
+  private final RepairQueue backlog;
+  private final int wanted;
+  private final Cache<String, Boolean> spared =
+      Caffeine.newBuilder().expireAfterWrite(SPARE_FOR).executor(Runnable::run).build();
+
+  Replicator(Peers peers, ReplicaFetcher copies, RepairQueue backlog, int wanted) {
+    this.peers = peers;
+    this.copies = copies;
+    this.backlog = backlog;
+    this.wanted = wanted;
+  }
+
+  int wanted() {
+    return wanted;
+  }
+
+  int majority() {
+    return wanted / 2 + 1;
+  }
+
+  /** For a while, new runs' copies go elsewhere if they can: the node has other bytes to move. */
+  public void spare(String node) {
+    spared.put(node, true);
+  }
+
+  /** Finds holders for a new run, whose trace this node has just kept. This node comes first. */
+  public List<String> place(String run, Blob trace) throws IOException, InterruptedException {
+    List<Member> self = List.of(peers.self());
+    var nodes = new ArrayList<>(self);
+    nodes.addAll(
+        ReplicaPlacement.candidates(peers, run, self, Set.copyOf(spared.asMap().keySet())));
+    List<String> first = nodes.stream().limit(wanted).map(Member::id).toList();
+    var request = new Hold(run, List.of(trace), first, true);
+    return gather(request, nodes, true).stream()
+        .sorted((a, b) -> Boolean.compare(peers.isSelf(b), peers.isSelf(a)))
+        .toList();
+  }
+
+  /**
+   * Returns once a majority of the run's holders have the file synced and know it to be sound.
+   *
+   * @param justKept whether this node has just written it, and so need not read it through
+   */
+  public void spread(RunEntry run, Blob file, boolean justKept)
+      throws IOException, InterruptedException {
+    List<String> holders = run.record().holders();
+    var nodes = Stream.concat(Stream.of(peers.self().id()), holders.stream()).distinct().toList();
+    List<Member> live = peers.live(holders);
+    if (live.size() < wanted) {
+      backlog.lacking(run.name());
+    }
+    gather(new Hold(run.name(), List.of(file), nodes, true), live, justKept);
+  }
+
+  /** Serves a request to hold files, from a peer or from this node. */
+  public Held hold(Hold request) throws IOException, InterruptedException {
+    backlog.sharedWith(request.run(), request.nodes());
+    return copies.hold(request);
+  }
+
+  /** Serves a peer that wants a second opinion of a holder. */
+  public Relayed relay(Relay relay) {
+    try {
+      Member node = peers.find(relay.node()).orElseThrow(() -> new Unavailable("it has left"));
+      return new Relayed(peers.post(node, "/peer/hold", relay.request(), Held.class, SECOND_TRY));
+    } catch (IOException e) {
+      return new Relayed(null);
+    }
+  }
+
+  Relayed askThrough(Member witness, Member node, Hold request) throws IOException {
+    var relay = new Relay(node.id(), request);
+    return peers.post(witness, "/peer/relay", relay, Relayed.class, SECOND_TRY.multipliedBy(2));
+  }
+
+  Held ask(Member node, Hold request) throws IOException, InterruptedException {
+    return peers.isSelf(node.id())
+        ? hold(request)
+        : peers.post(node, "/peer/hold", request, Held.class, LONGEST_COPY);
+  }
+
+  /**
+   * Asks the first nodes, and one more for each that fails or dawdles. Names the confirmed first.
+   */
+  private List<String> gather(Hold request, List<Member> nodes, boolean justKept)
+      throws IOException, InterruptedException {
+    var spares = new ArrayDeque<>(nodes);
+    var answers = new LinkedBlockingQueue<Answer>();
+    var confirmed = new ArrayList<Member>();
+    var pending = new ArrayList<Member>();
+    var failures = new ArrayList<String>();
+    boolean dawdling = false;
+    while (true) {
+      while (!spares.isEmpty() && (dawdling || confirmed.size() + pending.size() < wanted)) {
+        dawdling = false;
+        Member node = spares.remove();
+        pending.add(node);
+        Hold asked = justKept && peers.isSelf(node.id()) ? request.byName() : request;
+        Thread.startVirtualThread(() -> answers.add(answer(node, asked)));
+      }
+      if (confirmed.size() >= majority()) {
+        var all = Stream.concat(confirmed.stream(), pending.stream()).map(Member::id).toList();
+        backlog.sharedWith(request.run(), all);
+        if (all.size() < wanted) {
+          backlog.lacking(request.run());
+        }
+        return all.subList(0, Math.min(wanted, all.size()));
+      }
+      if (confirmed.size() + pending.size() < majority()) {
+        throw new Unavailable(
+            "fewer than " + majority() + " nodes can store " + request.run() + " now " + failures);
+      }
+      Answer answer = answers.poll(HEDGE_AFTER.toMillis(), TimeUnit.MILLISECONDS);
+      dawdling = answer == null;
+      if (answer != null) {
+        pending.remove(answer.node());
+        if (answer.failure() == null) {
+          confirmed.add(answer.node());
+        } else {
+          failures.add(answer.failure().getMessage());
+        }
+      }
+    }
+  }
+
+  private Answer answer(Member node, Hold request) {
+    try {
+      ask(node, request);
+      return new Answer(node, null);
+    } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError e) {
+      backlog.lacking(request.run());
+      return new Answer(node, e);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.Unavailable;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Expires runs by the cluster's own clock. */
+final class RetentionPolicy {
+  private static final Logger LOG = LoggerFactory.getLogger(RetentionPolicy.class);
+
+  private final Catalog catalog;
+  private final Duration keep;
+  private final Duration tick;
+  private long batchesSweptAt;
+
+  RetentionPolicy(Catalog catalog, Duration keep) {
+    this.catalog = catalog;
+    this.keep = keep;
+    this.tick = Duration.ofMillis(Math.clamp(keep.toMillis() / 10, 100, 60_000));
+  }
+
+  /** For a steward to call often. */
+  void advance() throws Unavailable {
+    catalog.clock().advance(tick);
+    long now = catalog.clock().now();
+    if (now - batchesSweptAt >= 10 * tick.toMillis()) {
+      batchesSweptAt = now;
+      for (String batch : catalog.batches().names()) {
+        catalog.batches().expire(batch, cutoff(now, 1));
+      }
+    }
+  }
+
+  /** Deletes the run if its time is up. One with an unfinished check gets as long again. */
+  boolean expire(RunEntry run, long now) throws Unavailable {
+    long clock = run.record().clock();
+    if (clock >= cutoff(now, 1)) {
+      return false;
+    }
+    if (clock >= cutoff(now, 2)
+        && catalog.checks().of(run.name()).stream().anyMatch(c -> !c.record().finished())) {
+      return false;
+    }
+    boolean deleted = catalog.runs().delete(run);
+    if (deleted) {
+      LOG.info("{} has expired", run.name());
+    }
+    return deleted;
+  }
+
+  /** A record's clock may have been a tick behind when it was written. */
+  private long cutoff(long now, int periods) {
+    return now - periods * keep.toMillis() - tick.toMillis();
+  }
+}

@@ -1,0 +1,141 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/**
+ * The folder through which every byte enters this node. It is emptied at start, and stops taking
+ * bytes while there is still room, so that the keeper's log on the same disk never runs out.
+ */
+public final class ScratchFolder {
+  private static final long CHECK_ROOM_EVERY_BYTES = 1 << 20;
+
+  private interface Filler<T> {
+    T fill(Path file, OutputStream out) throws IOException;
+  }
+
+  private final Path folder;
+  private final FileStore volume;
+  private final long reserveBytes;
+  private final AtomicLong names = new AtomicLong();
+
+  /** A negative reserve means a tenth of the disk, and at most 1 GiB. */
+  public ScratchFolder(Path folder, long reserveBytes) throws IOException {
+    this.folder = Files.createDirectories(folder);
+    this.volume = Files.getFileStore(folder);
+    this.reserveBytes =
+        reserveBytes >= 0 ? reserveBytes : Math.min(1 << 30, volume.getTotalSpace() / 10);
+    List<Path> leftovers;
+    try (Stream<Path> all = Files.walk(folder)) {
+      leftovers = all.skip(1).toList();
+    }
+    for (Path leftover : leftovers.reversed()) {
+      Files.delete(leftover);
+    }
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  public long reserveBytes() {
+    return reserveBytes;
+  }
+
+  /** Room for new runs. */
+  public long freeBytes() {
+    try {
+      return Math.max(0, volume.getUsableSpace() - reserveBytes);
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  /**
+   * Takes in a new run. It may use a quarter of the reserve, but then only on its way to a peer.
+   */
+  public ReceivedUpload upload(InputStream in, long maxBytes) throws IOException {
+    var summed = new ChecksumInputStream(in);
+    return fill(
+        reserveBytes - reserveBytes / 4,
+        (file, out) -> {
+          long bytes = Sha256.copyUnhashed(summed, out, maxBytes);
+          return new ReceivedUpload(file, bytes, summed.checksum());
+        });
+  }
+
+  /**
+   * Takes in a peer's {@link ReceivedUpload}, and fails unless it is what the client sent there.
+   */
+  public HashedFile passedOn(InputStream in, long bytes, long checksum) throws IOException {
+    var summed = new ChecksumInputStream(in);
+    return fill(
+        reserveBytes / 2,
+        (file, out) -> {
+          Blob blob = Sha256.copy(summed, out, bytes);
+          summed.require(bytes, checksum);
+          return new HashedFile(file, blob);
+        });
+  }
+
+  /** Takes in a file that work already acknowledged needs. It may use half of the reserve. */
+  public HashedFile spool(InputStream in, long maxBytes) throws IOException {
+    return fill(
+        reserveBytes / 2, (file, out) -> new HashedFile(file, Sha256.copy(in, out, maxBytes)));
+  }
+
+  private <T> T fill(long keepFree, Filler<T> filler) throws IOException {
+    Path file = folder.resolve("spool-" + names.incrementAndGet());
+    boolean filled = false;
+    try {
+      T result;
+      try (OutputStream out = guarded(Files.newOutputStream(file), keepFree)) {
+        result = filler.fill(file, out);
+      }
+      filled = true;
+      return result;
+    } finally {
+      if (!filled) {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+
+  private OutputStream guarded(OutputStream file, long keepFree) {
+    return new OutputStream() {
+      private long unchecked = CHECK_ROOM_EVERY_BYTES;
+
+      @Override
+      public void write(int b) throws IOException {
+        write(new byte[] {(byte) b}, 0, 1);
+      }
+
+      @Override
+      public void write(byte[] bytes, int from, int count) throws IOException {
+        if (unchecked >= CHECK_ROOM_EVERY_BYTES) {
+          unchecked = 0;
+          if (volume.getUsableSpace() < keepFree + count) {
+            throw new Unavailable("this node's disk is full");
+          }
+        }
+        unchecked += count;
+        file.write(bytes, from, count);
+      }
+
+      @Override
+      public void close() throws IOException {
+        file.close();
+      }
+    };
+  }
+}

@@ -1,0 +1,41 @@
+package io.cutcheck.cluster.store;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/**
+ * Reads the disk slowly, to find damage that no reader would. Runs stand in line, and go to its end
+ * once read, so none waits for longer than one reading of the whole disk.
+ */
+final class Scrubber {
+  private static final long BYTES_A_SECOND = 8 << 20;
+  private static final long STINT_MILLIS = 15_000;
+
+  private final LocalReplicas disk;
+  private final SequencedSet<String> line = new LinkedHashSet<>();
+
+  Scrubber(LocalReplicas disk) {
+    this.disk = disk;
+  }
+
+  /** Reads no run twice, and rests if there are too few to fill the stint. */
+  void stint() throws InterruptedException {
+    var runs = new ArrayList<>(disk.runs());
+    // A node that restarts often must not always begin with the same ones.
+    Collections.shuffle(runs);
+    line.retainAll(Set.copyOf(runs));
+    line.addAll(runs);
+    long millisLeft = STINT_MILLIS;
+    for (int unread = line.size(); unread > 0 && millisLeft > 0; unread--) {
+      String run = line.removeFirst();
+      line.add(run);
+      long millis = 1 + 1000 * disk.scrub(run) / BYTES_A_SECOND;
+      millisLeft -= millis;
+      Thread.sleep(millis);
+    }
+    Thread.sleep(Math.max(0, millisLeft));
+  }
+}

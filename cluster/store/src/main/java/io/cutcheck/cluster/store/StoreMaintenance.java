@@ -1,0 +1,142 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.ReplicaRepair.State;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The store's background work. Events (a node came or went, a copy failed or is bad) put runs on
+ * the backlog at once; a slow patrol and a scrubber find whatever no event has announced.
+ */
+final class StoreMaintenance {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreMaintenance.class);
+  private static final int REPAIRERS = 2;
+
+  private static final Duration SHORTEST_ROUND = Duration.ofSeconds(15);
+  private static final Duration RETRY = Duration.ofSeconds(5);
+
+  /** So the whole cluster samples at most 20 runs a second. */
+  private static final Duration SAMPLE_PAUSE_A_NODE = Duration.ofMillis(50);
+
+  /** Spares an upload in progress from having to send its files again. Safety doesn't need it. */
+  private static final Duration QUIET = Duration.ofSeconds(10);
+
+  private final Catalog catalog;
+  private final Peers peers;
+  private final LocalReplicas disk;
+  private final RepairQueue backlog;
+  private final ReplicaRepair repair;
+  private final GarbageCollector cleaner;
+  private final RetentionPolicy retention;
+  private final StoreSettings settings;
+
+  StoreMaintenance(
+      Catalog catalog,
+      Peers peers,
+      LocalReplicas disk,
+      RepairQueue backlog,
+      ReplicaRepair repair,
+      GarbageCollector cleaner,
+      RetentionPolicy retention,
+      StoreSettings settings) {
+    this.catalog = catalog;
+    this.peers = peers;
+    this.disk = disk;
+    this.backlog = backlog;
+    this.repair = repair;
+    this.cleaner = cleaner;
+    this.retention = retention;
+    this.settings = settings;
+  }
+
+  void start(BackgroundTasks chores) {
+    disk.onDamage(run -> backlog.lacking(run, Duration.ZERO));
+    peers.onChange(backlog::joined, node -> backlog.left(node, settings.repairAfter()));
+    for (int i = 0; i < REPAIRERS; i++) {
+      chores.repeat("repair", Duration.ZERO, () -> review(backlog.take()));
+    }
+    chores.repeat("patrol", Duration.ofSeconds(1), this::patrol);
+    chores.repeat("scrub", Duration.ZERO, new Scrubber(disk)::stint);
+    chores.repeat("sample", Duration.ofSeconds(5), this::sample);
+  }
+
+  private void review(String run) throws InterruptedException {
+    try {
+      State state = repair.mend(run);
+      if (state == State.LACKING) {
+        boolean here = disk.files(run).size() > catalog.runs().read(run).checks();
+        backlog.lacking(run, here ? unlessHopeless(RETRY) : RETRY);
+        return;
+      }
+      backlog.whole(run);
+      if (cleaner.seesGarbage(run)) {
+        if (!disk.idleFor(run, QUIET) && state == State.GONE) {
+          backlog.schedule(run, QUIET);
+          return;
+        }
+        cleaner.clean(run, state == State.WHOLE);
+      }
+      if (disk.stamp(run) < 0) {
+        backlog.forget(run);
+      }
+    } catch (IOException e) {
+      LOG.debug("can't look after {} now", run, e);
+      backlog.schedule(run, RETRY);
+    }
+  }
+
+  /** With too few nodes, only one that joins can help, and that is an event. */
+  private Duration unlessHopeless(Duration delay) {
+    return peers.all().size() < settings.copies() ? Duration.ofHours(1) : delay;
+  }
+
+  /**
+   * Compares the disk with the records and the other holders. The catalog's load from this is the
+   * same at any size.
+   */
+  private void patrol() throws IOException, InterruptedException {
+    List<String> names = disk.runs();
+    long now = catalog.clock().now();
+    var census = new FileCountAudit(peers, backlog);
+    for (RunEntry run : catalog.runs().readAll(names)) {
+      if (!run.exists() || retention.expire(run, now)) {
+        backlog.schedule(run.name(), Duration.ZERO);
+        continue;
+      }
+      RunRecord record = run.record();
+      backlog.sharedWith(run.name(), record.holders());
+      if (!record.holders().contains(peers.self().id())
+          || disk.files(run.name()).size() > 1 + run.checks()) {
+        backlog.schedule(run.name(), QUIET);
+      } else if (!disk.files(run.name()).contains(record.trace())) {
+        backlog.lacking(run.name());
+      } else if (peers.live(record.holders()).size() < settings.copies()) {
+        backlog.lacking(run.name(), unlessHopeless(settings.repairAfter()));
+      } else {
+        census.expect(run.name(), disk.files(run.name()).size(), record.holders());
+      }
+    }
+    census.take();
+    long millis = Math.max(1000L * peers.all().size(), 10L * names.size());
+    Thread.sleep(
+        Math.min(Math.max(millis, SHORTEST_ROUND.toMillis()), settings.retention().toMillis() / 4));
+  }
+
+  /** The patrol only counts reports. This finds one that is missing, or left over, in time. */
+  private void sample() throws InterruptedException {
+    List<String> names = disk.runs();
+    if (!names.isEmpty()) {
+      backlog.schedule(names.get(ThreadLocalRandom.current().nextInt(names.size())), QUIET);
+    }
+    Thread.sleep(SAMPLE_PAUSE_A_NODE.multipliedBy(peers.all().size()));
+  }
+}

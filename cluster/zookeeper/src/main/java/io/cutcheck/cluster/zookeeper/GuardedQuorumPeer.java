@@ -1,0 +1,186 @@
+package io.cutcheck.cluster.zookeeper;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.Vote;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
+import org.apache.zookeeper.server.quorum.flexible.QuorumVerifier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * ZooKeeper's server, with two changes. Until it has caught up once, it accepts the result of an
+ * election only if the winner has reached the floor of a {@link RecoveryCheck}. And it keeps its
+ * epochs and ensemble in the {@link EpochFile}.
+ */
+final class GuardedQuorumPeer extends QuorumPeer {
+  private static final Logger LOG = LoggerFactory.getLogger(GuardedQuorumPeer.class);
+
+  private final DataDirectory disk;
+  private final StatusProtocol standings;
+  private volatile RecoveryCheck comparison;
+  private volatile boolean caughtUp;
+
+  GuardedQuorumPeer(DataDirectory disk, StatusProtocol standings, RecoveryCheck comparison)
+      throws IOException {
+    this.disk = disk;
+    this.standings = standings;
+    this.comparison = comparison;
+    caughtUp = comparison.vouched();
+    setDaemon(true);
+    setMyid(comparison.ensemble().idOf(comparison.self()).orElseThrow());
+    setTxnFactory(disk.log());
+    setZKDatabase(disk.database());
+    super.setQuorumVerifier(disk.seal().committed().verifier(), false);
+    super.setLastSeenQuorumVerifier(disk.seal().proposed().verifier(), false);
+  }
+
+  ServerStatus standing() {
+    if (getZabState() != ZabState.BROADCAST) {
+      return disk.standing(ServerStatus.Phase.JOINING);
+    }
+    return disk.standing(
+        leader != null ? ServerStatus.Phase.LEADING : ServerStatus.Phase.FOLLOWING);
+  }
+
+  @Override
+  protected Election makeLEStrategy() {
+    Election election = super.makeLEStrategy();
+    return new Election() {
+      @Override
+      public Vote lookForLeader() throws InterruptedException {
+        Vote winner = election.lookForLeader();
+        if (winner == null || disk.failure().isEmpty() && (caughtUp || accepts(winner.getId()))) {
+          return winner;
+        }
+        Thread.sleep(getTickTime());
+        throw new IllegalStateException("refused the winner"); // ZooKeeper holds another election.
+      }
+
+      @Override
+      public void shutdown() {
+        election.shutdown();
+      }
+    };
+  }
+
+  private boolean accepts(long winner) {
+    Ensemble known = disk.seal().proposed();
+    Optional<ServerStatus> standing =
+        winner == getMyId()
+            ? Optional.of(standing())
+            : Optional.ofNullable(known.keepers().get(winner))
+                .or(() -> Optional.ofNullable(disk.seal().committed().keepers().get(winner)))
+                .flatMap(standings::ask);
+    long floor = comparison.floor();
+    if (standing.isPresent() && standing.get().position() >= floor) {
+      return true;
+    }
+    LOG.warn(
+        "keeper {} won an election, but may lack writes up to 0x{}",
+        winner,
+        Long.toHexString(floor));
+    // The floor may have been an uncommitted tail that is gone by now. Any full comparison will do.
+    RecoveryCheck again = standings.compare(comparison.self(), standing(), known.addresses());
+    if (again.heardEnough()) {
+      comparison = again;
+    }
+    return false;
+  }
+
+  /**
+   * A new leader would first write a snapshot, and with a full catalog all would wait seconds for
+   * it. Its logs hold the same, and the regular snapshots are written by another thread.
+   */
+  @Override
+  protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
+    return new Leader(
+        this,
+        new LeaderZooKeeperServer(log, this, disk.database()) {
+          @Override
+          public File takeSnapshot() throws IOException {
+            return Thread.currentThread() == GuardedQuorumPeer.this ? null : super.takeSnapshot();
+          }
+        });
+  }
+
+  /**
+   * ZooKeeper greets one caller of the election port at a time, so each that says nothing stalls it
+   * for 5 s. Told that there is SASL, it greets them side by side, and changes nothing else.
+   */
+  @Override
+  public QuorumCnxManager createCnxnManager() {
+    return new QuorumCnxManager(
+        this,
+        getMyId(),
+        getView(),
+        new NullQuorumAuthServer(),
+        new NullQuorumAuthLearner(),
+        getTickTime() * getSyncLimit(),
+        getQuorumListenOnAllIPs(),
+        ServerTuning.SILENT_CALLERS,
+        isSslQuorum());
+  }
+
+  @Override
+  public void setZabState(ZabState state) {
+    if (state == ZabState.BROADCAST && !caughtUp) {
+      caughtUp = true;
+      try {
+        disk.voucher(comparison.self()).issue();
+      } catch (IOException e) {
+        disk.fail(e);
+      }
+    }
+    super.setZabState(state);
+  }
+
+  @Override
+  public int getInitLimit() {
+    return ServerTuning.catchUpTicks(Math.max(comparison.znodes(), disk.database().getNodeCount()));
+  }
+
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    disk.reseal(seal -> seal.inEpoch(epoch, disk.log().syncedZxid()));
+    super.setCurrentEpoch(epoch);
+  }
+
+  @Override
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    disk.reseal(seal -> seal.accepting(epoch));
+    super.setAcceptedEpoch(epoch);
+  }
+
+  @Override
+  public QuorumVerifier setQuorumVerifier(QuorumVerifier verifier, boolean writeToDisk) {
+    QuorumVerifier previous = super.setQuorumVerifier(verifier, false);
+    sealEnsembles();
+    return previous;
+  }
+
+  @Override
+  public void setLastSeenQuorumVerifier(QuorumVerifier verifier, boolean writeToDisk) {
+    super.setLastSeenQuorumVerifier(verifier, false);
+    sealEnsembles();
+  }
+
+  private void sealEnsembles() {
+    Ensemble committed = Ensemble.of(getQuorumVerifier());
+    Ensemble proposed = Ensemble.of(getLastSeenQuorumVerifier());
+    try {
+      disk.reseal(seal -> seal.among(seal.committed().orNewer(committed), proposed));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

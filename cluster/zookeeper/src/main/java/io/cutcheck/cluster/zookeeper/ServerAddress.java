@@ -1,0 +1,42 @@
+package io.cutcheck.cluster.zookeeper;
+
+/**
+ * Where a keeper listens: on {@link #PORTS} ports in a row, of which ZooKeeper's clients use the
+ * first.
+ */
+public record ServerAddress(String host, int port) {
+  public static final int DEFAULT_PORT = 7181;
+  public static final int PORTS = 4;
+
+  public ServerAddress {
+    host = host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host;
+    if (host.isBlank() || port < 1 || port + PORTS > 65536) {
+      throw new IllegalArgumentException("\"" + host + ":" + port + "\" is no keeper's address");
+    }
+  }
+
+  /** Reads HOST or HOST:PORT. */
+  public static ServerAddress parse(String text, int defaultPort) {
+    int colon = text.lastIndexOf(':');
+    return colon < 0 || text.endsWith("]")
+        ? new ServerAddress(text, defaultPort)
+        : new ServerAddress(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
+  }
+
+  public int quorumPort() {
+    return port + 1;
+  }
+
+  public int electionPort() {
+    return port + 2;
+  }
+
+  public int standingPort() {
+    return port + 3;
+  }
+
+  @Override
+  public String toString() {
+    return host + ":" + port;
+  }
+}

@@ -1,0 +1,121 @@
+package io.cutcheck.cluster.zookeeper;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.cutcheck.cluster.security.Credentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLServerSocket;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** How keepers tell each other their {@link ServerStatus}: connect, and read one JSON object. */
+final class StatusProtocol {
+  private static final Logger LOG = LoggerFactory.getLogger(StatusProtocol.class);
+  private static final ObjectMapper JSON =
+      new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+  private static final int TIMEOUT_MILLIS = (int) Duration.ofSeconds(3).toMillis();
+  private static final int MAX_BYTES = 64 << 10;
+  private static final int MAX_CALLERS = ServerTuning.SILENT_CALLERS;
+
+  private final Optional<Credentials> credentials;
+
+  StatusProtocol(Optional<Credentials> credentials) {
+    this.credentials = credentials;
+  }
+
+  /** Answers callers until the returned socket is closed. */
+  ServerSocket serve(InetSocketAddress address, Supplier<Optional<ServerStatus>> standing)
+      throws IOException {
+    ServerSocket server =
+        credentials.isPresent()
+            ? credentials.get().tls().getServerSocketFactory().createServerSocket()
+            : new ServerSocket();
+    if (server instanceof SSLServerSocket tls) {
+      tls.setNeedClientAuth(true);
+    }
+    try {
+      server.setReuseAddress(true);
+      server.bind(address, MAX_CALLERS);
+    } catch (IOException e) {
+      server.close();
+      throw new IOException("the keeper can't listen on " + address + ": " + e.getMessage(), e);
+    }
+    Thread.ofPlatform().name("standings").daemon().start(() -> accept(server, standing));
+    return server;
+  }
+
+  private static void accept(ServerSocket server, Supplier<Optional<ServerStatus>> standing) {
+    Semaphore callers = new Semaphore(MAX_CALLERS);
+    while (!server.isClosed()) {
+      try {
+        Socket caller = server.accept();
+        callers.acquireUninterruptibly();
+        Thread.startVirtualThread(
+            () -> {
+              answer(caller, standing);
+              callers.release();
+            });
+      } catch (IOException e) {
+        LOG.debug("could not accept a caller", e);
+      }
+    }
+  }
+
+  private static void answer(Socket caller, Supplier<Optional<ServerStatus>> standing) {
+    try (caller) {
+      caller.setSoTimeout(TIMEOUT_MILLIS);
+      caller.getOutputStream().write(JSON.writeValueAsBytes(standing.get().orElse(null)));
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("could not answer {}", caller, e);
+    }
+  }
+
+  /** Empty if the keeper is down, out of reach or still reading its disk. */
+  Optional<ServerStatus> ask(ServerAddress keeper) {
+    try (Socket socket =
+        credentials.isPresent()
+            ? credentials.get().tls().getSocketFactory().createSocket()
+            : new Socket()) {
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+      socket.connect(new InetSocketAddress(keeper.host(), keeper.standingPort()), TIMEOUT_MILLIS);
+      byte[] answer = socket.getInputStream().readNBytes(MAX_BYTES);
+      return Optional.ofNullable(JSON.readValue(answer, ServerStatus.class));
+    } catch (IOException e) {
+      LOG.debug("no word from {}", keeper, e);
+      return Optional.empty();
+    }
+  }
+
+  /** Asks the given keepers, and every further keeper that the answers name. */
+  RecoveryCheck compare(ServerAddress self, ServerStatus own, Collection<ServerAddress> known) {
+    Map<ServerAddress, ServerStatus> heard = new ConcurrentHashMap<>();
+    Set<ServerAddress> asked = new HashSet<>(List.of(self));
+    Set<ServerAddress> toAsk = new HashSet<>(known);
+    while (true) {
+      RecoveryCheck comparison = new RecoveryCheck(self, own, heard);
+      comparison.ensemblesInForce().forEach(ensemble -> toAsk.addAll(ensemble.addresses()));
+      toAsk.removeAll(asked);
+      if (!asked.addAll(toAsk)) {
+        return comparison;
+      }
+      try (ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor()) {
+        toAsk.forEach(k -> calls.execute(() -> ask(k).ifPresent(answer -> heard.put(k, answer))));
+      }
+    }
+  }
+}
