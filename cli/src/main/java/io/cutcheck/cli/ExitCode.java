@@ -45,7 +45,7 @@ enum ExitCode {
         switch (verdict.status()) {
           case HELD, NEVER_HELD, AVOIDABLE -> verdict.isUnexpected() ? UNEXPECTED : OK;
           case INVALID -> INVALID;
-          case INCOMPLETE, RUNNING -> INCOMPLETE;
+          case INCOMPLETE, RUNNING, CANCELLED -> INCOMPLETE;
         };
     return strict && !verdict.warnings().isEmpty() ? code.and(INVALID) : code;
   }

@@ -44,6 +44,7 @@ final class VerdictText {
       case Outcome.Invalid invalid ->
           List.of(invalid.message(), invalid.span().underline(verdict.query()));
       case Outcome.Running running -> List.of(running.progress());
+case Outcome.Cancelled _ -> List.of(query, "Cancelled, so this is NOT a pass. Submit it again to resume.");
     };
   }
 

@@ -54,9 +54,9 @@ public record Report(
     throw new IOException("the run was rejected, and has no verdicts");
   }
 
-  /** Whether nothing in it is still running. */
+  /** Whether nothing in it is running or cancelled. */
   public boolean isFinal() {
-    return verdicts.stream().noneMatch(verdict -> verdict.status() == Status.RUNNING);
+    return verdicts.stream().allMatch(verdict -> verdict.status().isFinal());
   }
 
   public Report withRun(String name) {

@@ -2,14 +2,16 @@ package io.cutcheck.query;
 
 import java.util.Locale;
 
-/** What a verdict says. All but {@link #RUNNING} are final. */
+/** What a verdict says. All but {@link #RUNNING} and {@link #CANCELLED} are final. */
 public enum Status {
   HELD,
   NEVER_HELD,
   AVOIDABLE,
   INCOMPLETE,
   INVALID,
-  RUNNING;
+  RUNNING,
+ /** Stopped on request, in a cluster. Asking again resumes it. */
+ CANCELLED;
 
   /** The spelling in suites and reports. */
   public String word() {
@@ -30,7 +32,10 @@ public enum Status {
     throw new IllegalArgumentException("no status " + Json.quote(word));
   }
 
-  /** Whether the question has its answer. */
+  /** Whether a verdict with this status will never change. */
+public boolean isFinal() { return this != RUNNING && this != CANCELLED; }
+
+/** Whether the question has its answer. */
   public boolean isDecided() {
     return this == HELD || this == NEVER_HELD || this == AVOIDABLE;
   }

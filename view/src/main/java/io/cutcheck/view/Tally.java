@@ -33,6 +33,7 @@ public final class Tally {
           switch (verdict.outcome()) {
             case Outcome.Invalid invalid -> invalid.message();
             case Outcome.Incomplete _ -> "the budget ran out";
+case Outcome.Cancelled _ -> "cancelled";
             case Outcome _ when !verdict.isUnexpected() -> warning;
             case Outcome.Avoidable _ -> "some schedule avoids it";
             case Outcome.NeverHeld _ -> "false at every consistent cut";
@@ -46,7 +47,7 @@ public final class Tally {
       return switch (status) {
         case RUNNING -> null;
         case INVALID -> Kind.INVALID;
-        case INCOMPLETE -> Kind.INCOMPLETE;
+        case INCOMPLETE, CANCELLED -> Kind.INCOMPLETE;
         default -> status != expect ? Kind.FAILED : warned ? Kind.WARNED : null;
       };
     }
