@@ -3,6 +3,7 @@ package io.cutcheck.check;
 import io.cutcheck.detect.search.Search;
 import io.cutcheck.detect.search.Spill;
 import io.cutcheck.detect.search.Workers;
+import io.cutcheck.query.meter.SafePoint;
 import java.nio.file.Path;
 
 /**
@@ -13,9 +14,15 @@ import java.nio.file.Path;
  * @param certify whether the independent checker examines every verdict before it is published
  * @param workers where a search's units run; this never changes a verdict
  * @param spill where a search keeps what does not fit in memory
+ * @param safePoint where the work can be paused or cancelled
  */
 public record CheckOptions(
-    long budget, boolean proofs, boolean certify, Workers workers, Spill spill) {
+    long budget,
+    boolean proofs,
+    boolean certify,
+    Workers workers,
+    Spill spill,
+    SafePoint safePoint) {
   public static final long DEFAULT_BUDGET = Search.DEFAULT_BUDGET;
 
   public static final CheckOptions DEFAULT =
@@ -24,7 +31,8 @@ public record CheckOptions(
           false,
           false,
           Workers.inline(),
-          DiskSpill.in(Path.of(System.getProperty("java.io.tmpdir"))));
+          DiskSpill.in(Path.of(System.getProperty("java.io.tmpdir"))),
+          SafePoint.ON_INTERRUPT);
 
   public CheckOptions {
     if (budget < 0) {
@@ -33,22 +41,26 @@ public record CheckOptions(
   }
 
   public CheckOptions withBudget(long steps) {
-    return new CheckOptions(steps, proofs, certify, workers, spill);
+    return new CheckOptions(steps, proofs, certify, workers, spill, safePoint);
   }
 
   public CheckOptions withProofs(boolean full) {
-    return new CheckOptions(budget, full, certify, workers, spill);
+    return new CheckOptions(budget, full, certify, workers, spill, safePoint);
   }
 
   public CheckOptions withCertify(boolean every) {
-    return new CheckOptions(budget, proofs, every, workers, spill);
+    return new CheckOptions(budget, proofs, every, workers, spill, safePoint);
   }
 
   public CheckOptions withWorkers(Workers others) {
-    return new CheckOptions(budget, proofs, certify, others, spill);
+    return new CheckOptions(budget, proofs, certify, others, spill, safePoint);
   }
 
   public CheckOptions withSpill(Spill other) {
-    return new CheckOptions(budget, proofs, certify, workers, other);
+    return new CheckOptions(budget, proofs, certify, workers, other, safePoint);
+  }
+
+  public CheckOptions withSafePoint(SafePoint other) {
+    return new CheckOptions(budget, proofs, certify, workers, spill, other);
   }
 }
