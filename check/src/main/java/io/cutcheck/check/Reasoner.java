@@ -2,7 +2,7 @@ package io.cutcheck.check;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
-import io.cutcheck.query.Expr.ProcessRef;
+import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
 import io.cutcheck.trace.Trace;
@@ -76,7 +76,7 @@ final class Reasoner {
     }
     switch (expr) {
       case Expr.VariableOf read ->
-          findings.addVariable(process(read.process(), scope), read.variable());
+          findings.addVariable(process(read.state(), scope), read.variable());
       case Expr.FieldOf read -> findings.addField(scope.memberOf(read.message()), read.field());
       case Expr.And _, Expr.Or _ -> {
         long settling = expr instanceof Expr.Or ? 1 : 0;
@@ -119,7 +119,7 @@ final class Reasoner {
     for (int[] members : terms.deciding()) {
       Scope scope = new Scope(names, members);
       for (int bound = outer.names().size(); bound < members.length; bound++) {
-        if (aggregate.domain() instanceof Domain.InFlight) {
+        if (aggregate.domain() instanceof Domain.MessageSet) {
           findings.addMessage(members[bound]);
         } else {
           findings.addProcess(members[bound]);
@@ -133,10 +133,11 @@ final class Reasoner {
     int[] domain =
         switch (aggregate.domain()) {
           case Domain.Processes processes -> run.matching(processes.glob());
-          case Domain.Pairs pairs -> run.matching(pairs.glob());
-          case Domain.InFlight _ -> evaluator.inFlight().toIntArray();
+          case Domain.ProcessPairs pairs -> run.matching(pairs.glob());
+          case Domain.MessageSet _ -> evaluator.inFlight().toIntArray();
+          default -> throw new UnsupportedOperationException("a form of 2.0");
         };
-    boolean pairs = aggregate.domain() instanceof Domain.Pairs;
+    boolean pairs = aggregate.domain() instanceof Domain.ProcessPairs;
     int[] firsts = pairs ? domain : new int[] {-1};
     int[] members = scope.members();
     ToLongFunction<int[]> body = function(aggregate.body(), scope);
@@ -157,10 +158,11 @@ final class Reasoner {
     return terms;
   }
 
-  private int process(ProcessRef reference, Scope scope) {
+  private int process(StateRef reference, Scope scope) {
     return switch (reference) {
-      case ProcessRef.Bound bound -> scope.memberOf(bound.name());
-      case ProcessRef.Named named -> run.named(named.process());
+      case StateRef.Bound bound -> scope.memberOf(bound.name());
+      case StateRef.Named named -> run.named(named.process());
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 

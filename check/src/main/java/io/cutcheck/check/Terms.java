@@ -131,8 +131,9 @@ final class Terms {
     return number
         + switch (aggregate.domain()) {
           case Domain.Processes _ -> number == 1 ? " process" : " processes";
-          case Domain.Pairs _ -> number == 1 ? " pair" : " pairs";
-          case Domain.InFlight _ -> number == 1 ? " message in flight" : " messages in flight";
+          case Domain.ProcessPairs _ -> number == 1 ? " pair" : " pairs";
+          case Domain.MessageSet _ -> number == 1 ? " message in flight" : " messages in flight";
+          default -> throw new UnsupportedOperationException("a form of 2.0");
         };
   }
 
@@ -141,18 +142,19 @@ final class Terms {
     List<String> names = run.names();
     return switch (aggregate.domain()) {
       case Domain.Processes _ -> names.get(last);
-      case Domain.Pairs _ ->
+      case Domain.ProcessPairs _ ->
           "(" + names.get(members[members.length - 2]) + ", " + names.get(last) + ")";
-      case Domain.InFlight _ ->
+      case Domain.MessageSet _ ->
           "a message from "
               + names.get(run.processOf(run.send(last)))
               + " to "
               + names.get(run.destination(last));
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 
   private boolean isOverMessages() {
-    return aggregate.domain() instanceof Domain.InFlight;
+    return aggregate.domain() instanceof Domain.MessageSet;
   }
 
   /** As in "a, b and c", or "a, b and 7 more" where the items are the first of {@code count}. */

@@ -127,6 +127,7 @@ class ForgedProofsTest {
               "q",
               text,
               verdict.expect(),
+              verdict.skew(),
               outcome,
               List.of(),
               Map.of(Verifier.PROOF, proof),

@@ -1,31 +1,55 @@
 package io.cutcheck.query;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** The syntax tree of a predicate, as it was written, but for long sums: those are regrouped. */
+/**
+ * The syntax tree of a predicate, as it was written, but for long sums: those are regrouped. Every
+ * expression has an integer, a boolean or a string as its value. States, messages and maps are not
+ * values: expressions refer to them by a {@link StateRef}, a bound name and a {@link MapRef}.
+ */
 public sealed interface Expr {
   Span span();
 
-  /** The expressions directly inside this one. */
+  /** The expressions directly inside this one. Of an aggregate: its body, then its filters. */
   default List<Expr> children() {
     return switch (this) {
-      case IntegerLiteral _, BooleanLiteral _, StringLiteral _ -> List.of();
-      case VariableOf _, NameOf _, FieldOf _, EnvelopeOf _ -> List.of();
+      case IntegerLiteral _, BooleanLiteral _, StringLiteral _, Ended _ -> List.of();
+      case VariableOf _, NameOf _, StateProperty _, FieldOf _, EnvelopeOf _ -> List.of();
+      case KeyName _, MapSize _, Before _, SameState _, SameMessage _ -> List.of();
+      case MapEntry entry -> List.of(entry.key());
+      case HasKey has -> List.of(has.key());
       case Not not -> List.of(not.operand());
       case And and -> and.operands();
       case Or or -> or.operands();
       case Conditional choice -> List.of(choice.condition(), choice.then(), choice.otherwise());
       case Comparison comparison -> List.of(comparison.left(), comparison.right());
-      case Membership membership -> List.of(membership.value());
+      case InList membership -> List.of(membership.value());
       case Arithmetic arithmetic -> List.of(arithmetic.left(), arithmetic.right());
       case Negate negate -> List.of(negate.operand());
       case Abs abs -> List.of(abs.operand());
       case Extreme extreme -> extreme.operands();
-      case Aggregate aggregate ->
-          aggregate.filter().isPresent()
-              ? List.of(aggregate.body(), aggregate.filter().get())
-              : List.of(aggregate.body());
+      case Aggregate aggregate -> {
+        List<Expr> children = new ArrayList<>(List.of(aggregate.body()));
+        aggregate.clauses().forEach(clause -> clause.filter().ifPresent(children::add));
+        yield children;
+      }
+    };
+  }
+
+  /** The states that this expression itself reads, without those of its children and domains. */
+  default List<StateRef> states() {
+    return switch (this) {
+      case VariableOf read -> List.of(read.state());
+      case NameOf read -> List.of(read.state());
+      case StateProperty read -> List.of(read.state());
+      case MapEntry read -> List.of(read.map().state());
+      case HasKey read -> List.of(read.map().state());
+      case MapSize read -> List.of(read.map().state());
+      case Before before -> List.of(before.earlier(), before.later());
+      case SameState same -> List.of(same.left(), same.right());
+      default -> List.of();
     };
   }
 
@@ -36,17 +60,47 @@ public sealed interface Expr {
 
   record StringLiteral(String value, Span span) implements Expr {}
 
-  /** {@code p.x}: a variable of a process. */
-  record VariableOf(ProcessRef process, String variable, Span span) implements Expr {}
+  /** {@code s.x}: a plain variable in a state. */
+  record VariableOf(StateRef state, String variable, Span span) implements Expr {}
 
-  /** {@code name(p)}. */
-  record NameOf(ProcessRef process, Span span) implements Expr {}
+  /** {@code name(s)}: the name of a state's process. */
+  record NameOf(StateRef state, Span span) implements Expr {}
+
+  /** {@code seq(s)}, {@code label(s)} or {@code ts(s)}. */
+  record StateProperty(StateRef state, Property property, Span span) implements Expr {}
 
   /** {@code m.x}: a field of the message that an aggregate binds to that name. */
   record FieldOf(String message, String field, Span span) implements Expr {}
 
-  /** {@code src(m)}, {@code dst(m)} or {@code lost(m)}. */
+  /** {@code src(m)}, {@code dst(m)}, {@code lost(m)} or {@code deliveries(m)}. */
   record EnvelopeOf(String message, Envelope part, Span span) implements Expr {}
+
+  /** {@code s.txn[key]}. An integer key stands for its decimal text. */
+  record MapEntry(MapRef map, Expr key, Span span) implements Expr {}
+
+  /** {@code key in s.txn}, or {@code not in}. */
+  record HasKey(MapRef map, Expr key, boolean negated, Span span) implements Expr {}
+
+  /** {@code len(s.txn)}. */
+  record MapSize(MapRef map, Span span) implements Expr {}
+
+  /**
+   * The key that an aggregate binds to this name. It is an integer if all keys of its map are, but
+   * one that is compared with a string is compared as its text.
+   */
+  record KeyName(String name, Span span) implements Expr {}
+
+  /** {@code before(earlier, later)}. */
+  record Before(StateRef earlier, StateRef later, Span span) implements Expr {}
+
+  /** {@code a == b} for two states, or {@code !=}. */
+  record SameState(StateRef left, StateRef right, boolean negated, Span span) implements Expr {}
+
+  /** {@code m == n} for the messages that are bound to two names, or {@code !=}. */
+  record SameMessage(String left, String right, boolean negated, Span span) implements Expr {}
+
+  /** {@code ended}: true at the full cut only. */
+  record Ended(Span span) implements Expr {}
 
   record Not(Expr operand, Span span) implements Expr {}
 
@@ -60,7 +114,7 @@ public sealed interface Expr {
   record Comparison(Relation relation, Expr left, Expr right, Span span) implements Expr {}
 
   /** {@code value in [literals]}, or {@code not in}. */
-  record Membership(Expr value, List<Expr> literals, boolean negated, Span span) implements Expr {}
+  record InList(Expr value, List<Expr> literals, boolean negated, Span span) implements Expr {}
 
   /** The right side of a division or remainder is a positive {@link IntegerLiteral}. */
   record Arithmetic(Operator operator, Expr left, Expr right, Span span) implements Expr {}
@@ -72,42 +126,139 @@ public sealed interface Expr {
   /** {@code max(a, b, ...)} or {@code min(a, b, ...)}. */
   record Extreme(boolean greatest, List<Expr> operands, Span span) implements Expr {}
 
-  /** {@code fold(body for ... in domain if filter)}. */
-  record Aggregate(Fold fold, Expr body, Domain domain, Optional<Expr> filter, Span span)
-      implements Expr {}
+  /**
+   * {@code fold(body for ... if ... for ...)}. The clauses are nested loops, outermost first: each
+   * sees the names of those before it, and no two bind the same name.
+   */
+  record Aggregate(Fold fold, Expr body, List<Clause> clauses, Span span) implements Expr {
+    /** An aggregate with one clause. */
+    public Aggregate(Fold fold, Expr body, Domain domain, Optional<Expr> filter, Span span) {
+      this(fold, body, List.of(new Clause(domain, filter)), span);
+    }
 
-  /** Which process a variable is read from. */
-  sealed interface ProcessRef {
-    /** The process that an aggregate binds to this name. */
-    record Bound(String name) implements ProcessRef {}
+    /** The domain of an aggregate that has only one clause. */
+    public Domain domain() {
+      return onlyClause().domain();
+    }
 
-    /** {@code proc("n1")}. */
-    record Named(String process, Span span) implements ProcessRef {}
+    /** The filter of an aggregate that has only one clause. */
+    public Optional<Expr> filter() {
+      return onlyClause().filter();
+    }
+
+    private Clause onlyClause() {
+      if (clauses.size() != 1) {
+        throw new IllegalStateException("this aggregate has " + clauses.size() + " clauses");
+      }
+      return clauses.getFirst();
+    }
   }
 
-  /** What an aggregate ranges over, with the names that it binds. Plain procs is the glob "*". */
-  sealed interface Domain {
-    Span span();
+  /** {@code for ... in domain if filter}. Several {@code if}s are one {@link And}. */
+  record Clause(Domain domain, Optional<Expr> filter) {}
 
-    default boolean binds(String name) {
+  /** A process after some number of its events. */
+  sealed interface StateRef {
+    /** The bound name that the state is reached through; none if it starts from {@link Named}. */
+    default Optional<String> boundName() {
       return switch (this) {
-        case Processes processes -> processes.name().equals(name);
-        case Pairs pairs -> pairs.first().equals(name) || pairs.second().equals(name);
-        case InFlight inFlight -> inFlight.name().equals(name);
+        case Bound bound -> Optional.of(bound.name());
+        case Named _ -> Optional.empty();
+        case Previous previous -> previous.state().boundName();
+        case Sender sender -> Optional.of(sender.message());
+        case Receiver receiver -> Optional.of(receiver.message());
       };
     }
 
+    /** The state that an aggregate binds to this name. */
+    record Bound(String name) implements StateRef {}
+
+    /** {@code proc("n1")}: that process's state at the cut. */
+    record Named(String process, Span span) implements StateRef {}
+
+    /** {@code prev(s)}. State 0 is its own. */
+    record Previous(StateRef state) implements StateRef {}
+
+    /** {@code sender(m)}: the state after the event that sends the message. */
+    record Sender(String message) implements StateRef {}
+
+    /** {@code receiver(m)}. A query fits no run unless it draws m from {@code received}. */
+    record Receiver(String message, Span span) implements StateRef {}
+  }
+
+  /** {@code s.txn}: a map in a state. */
+  record MapRef(StateRef state, String map, Span span) {}
+
+  /** What a clause ranges over, with the names that it binds. Plain procs is the glob "*". */
+  sealed interface Domain {
+    Span span();
+
+    /** The names that it binds: two for pairs, else one. */
+    default List<String> names() {
+      return switch (this) {
+        case Processes domain -> List.of(domain.name());
+        case ProcessPairs domain -> List.of(domain.first(), domain.second());
+        case MessageSet domain -> List.of(domain.name());
+        case StateHistory domain -> List.of(domain.name());
+        case EventStates domain -> List.of(domain.name());
+        case PresentKeys domain -> List.of(domain.name());
+        case AllKeys domain -> List.of(domain.name());
+      };
+    }
+
+    default boolean binds(String name) {
+      return names().contains(name);
+    }
+
+    /** The state that the members depend on, if any. */
+    default Optional<StateRef> source() {
+      return switch (this) {
+        case StateHistory history -> Optional.of(history.state());
+        case PresentKeys keys -> Optional.of(keys.map().state());
+        default -> Optional.empty();
+      };
+    }
+
+    /** {@code procs("glob")}: the state at the cut of each process. */
     record Processes(String name, Glob glob, Span span) implements Domain {}
 
-    record Pairs(String first, String second, Glob glob, Span span) implements Domain {}
+    /** {@code pairs(procs("glob"))}: every ordered pair of two different processes. */
+    record ProcessPairs(String first, String second, Glob glob, Span span) implements Domain {}
 
-    record InFlight(String name, Span span) implements Domain {}
+    /** {@code inflight}, {@code sent} or {@code received}. */
+    record MessageSet(String name, MessageStage stage, Span span) implements Domain {}
+
+    /** {@code history(s)}: the states of its process from 0 up to and including s. */
+    record StateHistory(String name, StateRef state, Span span) implements Domain {}
+
+    /** {@code events("glob")}: the state after each event in the cut. */
+    record EventStates(String name, Glob glob, Span span) implements Domain {}
+
+    /** {@code s.txn}: the keys that are present in that state. */
+    record PresentKeys(String name, MapRef map, Span span) implements Domain {}
+
+    /** {@code keys("txn")}: every key that the map ever has, on any process. */
+    record AllKeys(String name, String map, Span span) implements Domain {}
+  }
+
+  /** Which messages of a cut a domain takes. */
+  enum MessageStage {
+    IN_FLIGHT,
+    SENT,
+    RECEIVED
+  }
+
+  enum Property {
+    SEQ,
+    LABEL,
+    TS
   }
 
   enum Envelope {
     SRC,
     DST,
-    LOST
+    LOST,
+    DELIVERIES
   }
 
   enum Operator {

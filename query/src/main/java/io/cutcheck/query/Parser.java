@@ -23,13 +23,18 @@ final class Parser {
   private static final Map<String, Operator> FACTORS =
       Map.of("*", Operator.MULTIPLY, "//", Operator.DIVIDE, "%", Operator.REMAINDER);
 
+  private static final String CONTAINER =
+      "a list of literals, such as [1, 2], or a map such as p.txn";
+
   private final Tokens tokens;
   private final AtomParser atoms;
+  private final ReferenceParser references;
   private int depth;
 
   Parser(Tokens tokens) {
     this.tokens = tokens;
-    this.atoms = new AtomParser(tokens, this);
+    this.references = new ReferenceParser(tokens);
+    this.atoms = new AtomParser(tokens, this, references);
   }
 
   Expr expression() {
@@ -74,6 +79,14 @@ final class Parser {
   }
 
   private Expr comparison() {
+    Expr result = references.atIdentity() ? references.identity() : comparisonOfValues();
+    if (atComparison()) {
+      throw tokens.peek().error("comparisons don't chain; write a < b and b < c");
+    }
+    return result;
+  }
+
+  private Expr comparisonOfValues() {
     int start = tokens.position();
     Expr left = sum();
     if (!atComparison()) {
@@ -81,14 +94,21 @@ final class Parser {
     }
     boolean negated = tokens.accept("not");
     Token operator = tokens.next();
-    Expr result =
-        operator.is("in")
-            ? new Expr.Membership(left, literals(), negated, tokens.since(start))
-            : new Expr.Comparison(RELATIONS.get(operator.text()), left, sum(), tokens.since(start));
-    if (atComparison()) {
-      throw tokens.peek().error("comparisons don't chain; write a < b and b < c");
+    if (!operator.is("in")) {
+      return new Expr.Comparison(RELATIONS.get(operator.text()), left, sum(), tokens.since(start));
     }
-    return result;
+    int ahead = 0;
+    while (tokens.peek(ahead).is("(")) {
+      ahead++;
+    }
+    Token first = tokens.peek(ahead);
+    boolean domain =
+        DomainParser.DOMAINS.contains(first.text()) && !references.isBound(first.text());
+    if (first.kind() != Kind.NAME || domain) {
+      return new Expr.InList(left, literals(), negated, tokens.since(start));
+    }
+    Expr.MapRef map = ReferenceParser.asMap(atoms.atom(), "expected " + CONTAINER);
+    return new Expr.HasKey(map, left, negated, tokens.since(start));
   }
 
   private boolean atComparison() {
@@ -101,7 +121,7 @@ final class Parser {
   private List<Expr> literals() {
     int parentheses = tokens.open();
     if (!tokens.accept("[")) {
-      throw tokens.unexpected("a list of literals, such as [1, 2]");
+      throw tokens.unexpected(CONTAINER);
     }
     List<Expr> literals = new ArrayList<>();
     while (!tokens.accept("]")) {

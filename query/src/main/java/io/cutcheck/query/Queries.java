@@ -1,7 +1,5 @@
 package io.cutcheck.query;
 
-import java.util.List;
-
 /** Turns the text of a query into its syntax tree. */
 public final class Queries {
   /** The longest query, in characters. */
@@ -30,7 +28,7 @@ public final class Queries {
     if (tokens.peek().kind() != Token.Kind.END) {
       throw tokens.unexpected("an operator or the end of the query");
     }
-    requireShallow(predicate);
+    requireShallow(predicate, 0);
     return new Query(text, modality, predicate);
   }
 
@@ -45,14 +43,13 @@ public final class Queries {
         "a query starts with \"possibly\" or \"definitely\"", tokens.peek().span());
   }
 
-  private static void requireShallow(Expr predicate) {
-    List<Expr> level = List.of(predicate);
-    for (int depth = 1; !level.isEmpty(); depth++) {
-      if (depth > MAX_DEPTH) {
-        throw tooDeep(level.getFirst().span());
-      }
-      level = level.stream().flatMap(expr -> expr.children().stream()).toList();
+  /** Each clause of an aggregate counts as a level, since it is a loop of its own. */
+  private static void requireShallow(Expr expr, int depth) {
+    int inside = depth + (expr instanceof Expr.Aggregate loops ? loops.clauses().size() : 1);
+    if (inside > MAX_DEPTH) {
+      throw tooDeep(expr.span());
     }
+    expr.children().forEach(child -> requireShallow(child, inside));
   }
 
   static QueryError tooDeep(Span span) {

@@ -1,6 +1,5 @@
 package io.cutcheck.query;
 
-import io.cutcheck.trace.ValueType;
 import java.util.Map;
 import java.util.OptionalLong;
 
@@ -9,9 +8,15 @@ import java.util.OptionalLong;
  *
  * @param budget the search's limit in steps, where the suite gives one
  * @param unset the variables and fields that a healthy run may lack, with their types
+ * @param skew the nearest setting: the query's own, the command line's or the suite's
  */
 public record Question(
-    String name, Query query, Status expect, OptionalLong budget, Map<String, ValueType> unset) {
+    String name,
+    Query query,
+    Status expect,
+    OptionalLong budget,
+    Map<String, UnsetType> unset,
+    ClockSkew skew) {
   public Question {
     unset = Map.copyOf(unset);
   }
@@ -19,7 +24,7 @@ public record Question(
   /** A question with every default. */
   public static Question of(String name, Query query) {
     Status expect = query.modality() == Modality.POSSIBLY ? Status.NEVER_HELD : Status.HELD;
-    return new Question(name, query, expect, OptionalLong.empty(), Map.of());
+    return new Question(name, query, expect, OptionalLong.empty(), Map.of(), ClockSkew.UNBOUNDED);
   }
 
   /**
@@ -32,6 +37,10 @@ public record Question(
   }
 
   public Question withBudget(long steps) {
-    return new Question(name, query, expect, OptionalLong.of(steps), unset);
+    return new Question(name, query, expect, OptionalLong.of(steps), unset, skew);
+  }
+
+  public Question withSkew(ClockSkew newSkew) {
+    return new Question(name, query, expect, budget, unset, newSkew);
   }
 }

@@ -7,10 +7,12 @@ import com.fasterxml.jackson.dataformat.toml.TomlFactory;
 import io.cutcheck.trace.ValueType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** The questions that are asked of a run, in the order in which they are answered. */
@@ -18,7 +20,7 @@ public record Suite(List<Question> questions) {
   /** The longest suite, in characters. */
   public static final int MAX_LENGTH = 1 << 22;
 
-  private static final List<String> KEYS = List.of("query", "expect", "budget", "unset");
+  private static final List<String> KEYS = List.of("query", "expect", "budget", "unset", "skew");
 
   public Suite {
     questions = List.copyOf(questions);
@@ -26,15 +28,26 @@ public record Suite(List<Question> questions) {
 
   /** Parses a suite's TOML. One fault anywhere refuses all of it. */
   public static Suite parse(String toml) throws SuiteError {
+    return parse(toml, Optional.empty());
+  }
+
+  /** Parses a suite with the command line's skew, which wins over all but a query's own. */
+  public static Suite parse(String toml, Optional<ClockSkew> commandLineSkew) throws SuiteError {
     if (toml.length() > MAX_LENGTH) {
       throw new SuiteError("the suite is longer than " + MAX_LENGTH + " characters");
     }
     String text = toml.startsWith("\uFEFF") ? toml.substring(1) : toml;
     List<Question> questions = new ArrayList<>();
+    Map<String, ClockSkew> ownSkews = new HashMap<>();
+    ClockSkew suiteSkew = ClockSkew.UNBOUNDED;
     try (JsonParser parser = new TomlFactory().createParser(text)) {
       parser.nextToken();
       for (String name; (name = parser.nextFieldName()) != null; ) {
-        questions.add(question(name, parser));
+        if (parser.nextToken() != JsonToken.START_OBJECT && name.equals("skew")) {
+          suiteSkew = skew("the suite", parser);
+        } else {
+          questions.add(question(name, parser, ownSkews));
+        }
       }
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : "line " + e.getLocation().getLineNr() + ": ";
@@ -45,18 +58,22 @@ public record Suite(List<Question> questions) {
     if (questions.isEmpty()) {
       throw new SuiteError("no queries; write a [table] for each, with query = 'possibly ...'");
     }
+    ClockSkew usual = commandLineSkew.orElse(suiteSkew);
+    questions.replaceAll(
+        question -> question.withSkew(ownSkews.getOrDefault(question.name(), usual)));
     return new Suite(questions);
   }
 
-  private static Question question(String name, JsonParser parser) throws IOException, SuiteError {
+  private static Question question(String name, JsonParser parser, Map<String, ClockSkew> ownSkews)
+      throws IOException, SuiteError {
     require(
-        parser.nextToken() == JsonToken.START_OBJECT,
+        parser.currentToken() == JsonToken.START_OBJECT,
         name,
         "must be a table: write [name], and under it query = 'possibly ...'");
     Query query = null;
     String expect = null;
     OptionalLong budget = OptionalLong.empty();
-    Map<String, ValueType> unset = Map.of();
+    Map<String, UnsetType> unset = Map.of();
     for (String key; (key = parser.nextFieldName()) != null; ) {
       parser.nextToken();
       switch (key) {
@@ -64,6 +81,7 @@ public record Suite(List<Question> questions) {
         case "expect" -> expect = string(name, parser);
         case "budget" -> budget = OptionalLong.of(budget(name, parser));
         case "unset" -> unset = unset(name, parser);
+        case "skew" -> ownSkews.put(name, skew(name, parser));
         default ->
             throw new SuiteError(name + ": unknown key " + Json.quote(key) + Near.hint(key, KEYS));
       }
@@ -71,7 +89,7 @@ public record Suite(List<Question> questions) {
     require(query != null, name, "has no query");
     Status status =
         expect == null ? Question.of(name, query).expect() : expect(name, expect, query);
-    return new Question(name, query, status, budget, unset);
+    return new Question(name, query, status, budget, unset, ClockSkew.UNBOUNDED);
   }
 
   private static Query query(String name, String text) throws SuiteError {
@@ -101,23 +119,52 @@ public record Suite(List<Question> questions) {
     return parser.getLongValue();
   }
 
-  private static Map<String, ValueType> unset(String name, JsonParser parser)
+  private static Map<String, UnsetType> unset(String name, JsonParser parser)
       throws IOException, SuiteError {
     String advice = "unset gives each name its type's zero, as in { a = 0, b = false, c = \"\" }";
     require(parser.currentToken() == JsonToken.START_OBJECT, name, advice);
-    Map<String, ValueType> types = new HashMap<>();
+    Map<String, UnsetType> types = new HashMap<>();
     for (String key; (key = parser.nextFieldName()) != null; ) {
-      ValueType type =
-          switch (parser.nextToken()) {
-            case VALUE_FALSE -> ValueType.BOOLEAN;
-            case VALUE_NUMBER_INT -> parser.getText().equals("0") ? ValueType.INTEGER : null;
-            case VALUE_STRING -> parser.getText().isEmpty() ? ValueType.STRING : null;
-            default -> null;
-          };
-      require(type != null, name, advice);
-      types.put(key, type);
+      boolean map = parser.nextToken() == JsonToken.START_OBJECT;
+      types.put(key, map ? mapSample(name, parser) : UnsetType.plain(zero(name, parser, advice)));
     }
     return types;
+  }
+
+  private static UnsetType mapSample(String name, JsonParser parser)
+      throws IOException, SuiteError {
+    String advice =
+        "unset declares a map by one key with its type's zero, as in { txn = { t0 = \"\" } }";
+    String key = parser.nextFieldName();
+    require(key != null, name, advice);
+    parser.nextToken();
+    ValueType value = zero(name, parser, advice);
+    require(parser.nextFieldName() == null, name, advice);
+    boolean integer = key.matches("0|-?[1-9][0-9]{0,18}") && new BigInteger(key).bitLength() < 64;
+    return new UnsetType(value, integer ? ValueType.INTEGER : ValueType.STRING);
+  }
+
+  private static ValueType zero(String name, JsonParser parser, String advice)
+      throws IOException, SuiteError {
+    ValueType type =
+        switch (parser.currentToken()) {
+          case VALUE_FALSE -> ValueType.BOOLEAN;
+          case VALUE_NUMBER_INT -> parser.getText().equals("0") ? ValueType.INTEGER : null;
+          case VALUE_STRING -> parser.getText().isEmpty() ? ValueType.STRING : null;
+          default -> null;
+        };
+    require(type != null, name, advice);
+    return type;
+  }
+
+  private static ClockSkew skew(String name, JsonParser parser) throws IOException, SuiteError {
+    // The TOML parser keeps every finite number exact, and gives inf and nan as doubles.
+    String text = parser.currentToken().isNumeric() ? parser.getText() : "";
+    try {
+      return ClockSkew.parse(text.replace("Infinity", "inf"));
+    } catch (IllegalArgumentException e) {
+      throw new SuiteError(name + ": " + e.getMessage());
+    }
   }
 
   private static String string(String name, JsonParser parser) throws IOException, SuiteError {

@@ -86,6 +86,19 @@ final class Tokens {
     }
   }
 
+  /** A string literal, perhaps in parentheses. */
+  String string() {
+    int parentheses = open();
+    String value = expect(Kind.STRING, "a string in double quotes").text();
+    close(parentheses);
+    return value;
+  }
+
+  /** How many tokens ahead the bracket closes that opens so many ahead. */
+  int closer(int ahead) {
+    return closers[at + ahead] - at;
+  }
+
   /** Ends an argument list, which may have a trailing comma. */
   void closeCall() {
     accept(",");
@@ -138,7 +151,7 @@ final class Tokens {
               case "False" -> "; write false";
               case "None" -> "; an unset value reads as 0, false or \"\"";
               case "is" -> "; write == or !=";
-              case "for" -> "; an aggregate has one \"for\", as in any(p.x for p in procs)";
+              case "for" -> "; \"for\" belongs in an aggregate, as in any(p.x for p in procs)";
               default -> "";
             };
     return token.error("expected " + expected + ", found " + found + hint);

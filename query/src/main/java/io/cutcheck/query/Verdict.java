@@ -12,6 +12,7 @@ import java.util.TreeMap;
  * The answer to one question about one run. All but {@code stats} is a pure function of the logs,
  * the question and the engine's version.
  *
+ * @param skew the bound on the clocks under which it was answered
  * @param details further keys of the JSON object, in order, such as a reason or a proof. After
  *     {@link #parse} they are {@link Json.Raw}, so a verdict passes unchanged through any reader.
  */
@@ -19,6 +20,7 @@ public record Verdict(
     String name,
     String query,
     Status expect,
+    ClockSkew skew,
     Outcome outcome,
     List<String> warnings,
     Map<String, Json> details,
@@ -33,7 +35,14 @@ public record Verdict(
   public static Verdict of(Question question, Outcome outcome, List<String> warnings) {
     String text = question.query().text();
     return new Verdict(
-        question.name(), text, question.expect(), outcome, warnings, Map.of(), Map.of());
+        question.name(),
+        text,
+        question.expect(),
+        question.skew(),
+        outcome,
+        warnings,
+        Map.of(),
+        Map.of());
   }
 
   public static Verdict running(Question question, String progress) {
@@ -57,11 +66,11 @@ public record Verdict(
   public Verdict withDetail(String key, Json value) {
     Map<String, Json> more = new LinkedHashMap<>(details);
     more.put(key, value);
-    return new Verdict(name, query, expect, outcome, warnings, more, stats);
+    return new Verdict(name, query, expect, skew, outcome, warnings, more, stats);
   }
 
   public Verdict withStats(Map<String, Long> newStats) {
-    return new Verdict(name, query, expect, outcome, warnings, details, newStats);
+    return new Verdict(name, query, expect, skew, outcome, warnings, details, newStats);
   }
 
   /** The part that is the same in every execution. */

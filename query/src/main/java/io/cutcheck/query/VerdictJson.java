@@ -16,6 +16,7 @@ final class VerdictJson {
   private String query;
   private Status status;
   private Status expect;
+  private ClockSkew skew = ClockSkew.UNBOUNDED;
   private String method = "";
   private String coverage = "";
   private String progress = "";
@@ -35,6 +36,10 @@ final class VerdictJson {
     json.writeStringField("query", verdict.query());
     json.writeStringField("status", verdict.status().word());
     json.writeStringField("expect", verdict.expect().word());
+    if (verdict.skew().isBounded()) {
+      json.writeFieldName("skew");
+      json.writeNumber(verdict.skew().toString());
+    }
     if (!verdict.outcome().method().isEmpty()) {
       json.writeStringField("method", verdict.outcome().method());
     }
@@ -126,7 +131,8 @@ case CANCELLED -> new Outcome.Cancelled();
     String query = json.required(keys.query, "query");
     Status usual = query.strip().startsWith("definitely") ? Status.HELD : Status.NEVER_HELD;
     Status expect = keys.expect == null ? usual : keys.expect;
-    return new Verdict(keys.name, query, expect, outcome, keys.warnings, keys.details, keys.stats);
+    return new Verdict(
+        keys.name, query, expect, keys.skew, outcome, keys.warnings, keys.details, keys.stats);
   }
 
   private void readKey(String key, JsonReader json) throws IOException {
@@ -135,6 +141,7 @@ case CANCELLED -> new Outcome.Cancelled();
       case "query" -> query = json.string();
       case "status" -> status = Status.of(json.string());
       case "expect" -> expect = Status.of(json.string());
+      case "skew" -> skew = ClockSkew.parse(json.scalar());
       case "method" -> method = json.string();
       case "coverage" -> coverage = json.string();
       case "progress" -> progress = json.string();

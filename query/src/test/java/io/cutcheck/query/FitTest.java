@@ -19,8 +19,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FitTest {
   static final Trace TRACE = trace();
 
-  private static final Map<String, ValueType> UNSET =
-      Map.of("crashed", ValueType.BOOLEAN, "errors", ValueType.INTEGER, "mood", ValueType.STRING);
+  private static final Map<String, UnsetType> UNSET =
+      Map.of(
+          "crashed",
+          UnsetType.plain(ValueType.BOOLEAN),
+          "errors",
+          UnsetType.plain(ValueType.INTEGER),
+          "mood",
+          UnsetType.plain(ValueType.STRING));
 
   private static Trace trace() {
     Map<String, String> logs =

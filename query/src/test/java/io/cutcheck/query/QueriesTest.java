@@ -42,6 +42,11 @@ class QueriesTest {
           any((p.x) for p in procs if p.a if p.b) means any(p.x for p in procs if p.a and p.b)
           any(p.x for (p, q,) in pairs((procs),)) means any(p.x for p, q in pairs(procs))
           sum(1 if p.a else 0 for p in procs if p.b) means sum((1 if p.a else 0) for p in procs if (p.b))
+          any((p["a"])[(k)] for p in procs for k in ((p).a)) means any(p.a[k] for p in procs for k in p.a)
+          any(not 1 + 1 in (prev((p)).a) for p in procs) means any(not ((1 + 1) in prev(p).a) for p in procs)
+          any(not (sender(m)) != (p) for p in procs for m in (sent)) means any(not (sender(m) != p) for p in procs for m in sent)
+          any(ended.x for ended in procs) and (ended) means any(ended["x"] for ended in procs) and ended
+          any(k == 1 for keys in procs for k in keys.a) means any((k) == 1 for keys in procs for k in keys["a"])
           max((1), (2)) means max(1, 2)
           max((sum(p.x for p in procs)), 2) means max(sum(p.x for p in procs), 2)
           any(proc.count > count(true for name in procs) for proc in procs) means any(proc["count"] > count(true for name in procs) for proc in procs)
@@ -61,7 +66,7 @@ class QueriesTest {
   @Test
   void anInnerNameHidesAnOuterOne() {
     assertThat(shape("any(any(x.a for x in inflight) and x.b for x in procs)"))
-        .contains("FieldOf[message=x, field=a", "VariableOf[process=Bound[name=x], variable=b");
+        .contains("FieldOf[message=x, field=a", "VariableOf[state=Bound[name=x], variable=b");
   }
 
   @Test
@@ -104,10 +109,24 @@ class QueriesTest {
           possibly p.x                                   @ p        @ not bound
           possibly any(true for p in procs) and p.x      @ p        @ not bound
           possibly any(m.from == "a" for m in inflight)  @ from     @ ["from"]
-          possibly any(p == q for p, q in pairs(procs))  @ p        @ name(p)
+          possibly any(p == "n1" for p in procs)         @ p        @ name(p)
+          possibly any(p < q for p, q in pairs(procs))   @ p        @ name(p)
+          possibly any(p == m for p in procs for m in sent) @ p     @ only a state
+          possibly any(m == p for p in procs for m in sent) @ m     @ only a message
+          possibly any((p if true else p).x for p in procs) @ p     @ not a value
+          possibly any(before(m, m) for m in sent)       @ m        @ use sender(m)
+          possibly any(seq(k) > 0 for k in keys("a"))    @ k        @ this is a key
+          possibly any(k.x for k in keys("a"))           @ k        @ p.txn[k]
+          possibly any(sender(p).x for p in procs)       @ p        @ takes a message
+          possibly any(m.a["k"] for m in sent)           @ m.a      @ no maps
+          possibly any(p.a["k"]["j"] for p in procs)     @ p.a["k"] @ only a map
+          possibly len("abc") > 1                        @ "abc"    @ takes a map
+          possibly any(true for sent in procs for m in sent) @ sent @ hides
+          possibly any(true for s in history(p) for p in procs) @ p @ not bound
+          possibly "a" in keys("a")                      @ keys     @ list of literals
           possibly any(lost(p) for p in procs)           @ p        @ takes a message
           possibly any(name(m) == "" for m in inflight)  @ m        @ takes a process
-          possibly any(p.x for p in procs for q in procs) @ for     @ one "for"
+          possibly any(p.x for p in procs for p in procs) @ p in procs @ twice
           possibly any(p.x for p, p in pairs(procs))     @ p        @ different names
           possibly any(p.x for p in pairs(procs))        @ pairs    @ two names
           possibly any(p.x for p, q in procs)            @ procs    @ two names

@@ -27,7 +27,7 @@ class QueryFuzzTest {
     try {
       Query query = Queries.parse(text);
       new Fitter(FitTest.TRACE)
-          .fit(query, Map.of("unset", ValueType.STRING))
+          .fit(query, Map.of("unset", UnsetType.plain(ValueType.STRING)))
           .error()
           .ifPresent(error -> assertPointsInto(text, error));
     } catch (QueryError error) {

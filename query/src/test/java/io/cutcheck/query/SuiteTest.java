@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutcheck.trace.ValueType;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,7 +40,45 @@ class SuiteTest {
     assertThat(questions.getFirst().budget()).hasValue(100_000_000);
     assertThat(questions.getLast().budget()).isEmpty();
     assertThat(questions.getFirst().unset())
-        .isEqualTo(Map.of("a", ValueType.INTEGER, "b", ValueType.BOOLEAN, "c d", ValueType.STRING));
+        .isEqualTo(
+            Map.of(
+                "a",
+                UnsetType.plain(ValueType.INTEGER),
+                "b",
+                UnsetType.plain(ValueType.BOOLEAN),
+                "c d",
+                UnsetType.plain(ValueType.STRING)));
+  }
+
+  @Test
+  void theNearestSkewWins() throws SuiteError {
+    String toml =
+        """
+        skew = 1_0
+        [plain]
+        query = 'possibly true'
+        [exact]
+        query = 'possibly true'
+        skew = 1799020800123456789.000000001
+        [skew2]
+        query = 'possibly true'
+        skew = inf
+        """;
+    assertThat(Suite.parse(toml).questions())
+        .map(question -> question.skew().toString())
+        .containsExactly("10", "1799020800123456789.000000001", "inf");
+    assertThat(Suite.parse(toml, Optional.of(ClockSkew.parse("2.50"))).questions())
+        .map(question -> question.skew().toString())
+        .containsExactly("2.5", "1799020800123456789.000000001", "inf");
+    assertThat(Suite.parse("[skew]\nquery = 'possibly true'").questions()).hasSize(1);
+  }
+
+  @Test
+  void aSampleDeclaresAMap() throws SuiteError {
+    String toml = "[a]\nquery = 'possibly true'\nunset = { t = { t0 = '' }, l = { 1 = 0 } }";
+    assertThat(Suite.parse(toml).questions().getFirst().unset())
+        .containsEntry("t", new UnsetType(ValueType.STRING, ValueType.STRING))
+        .containsEntry("l", new UnsetType(ValueType.INTEGER, ValueType.INTEGER));
   }
 
   @ParameterizedTest
@@ -71,6 +110,12 @@ class SuiteTest {
           [a];query = 'possibly true';budget = 99999999999999999999 @ number of steps
           [a];query = 'possibly true';unset = { x = 1 }         @ type's zero
           [a];query = 'possibly true';unset = { x = true }      @ type's zero
+          [a];query = 'possibly true';unset = { x = {} }        @ by one key
+          [a];query = 'possibly true';skew = -1                 @ a: skew must be a number
+          [a];query = 'possibly true';skew = nan                @ a: skew must be a number
+          [a];query = 'possibly true';skew = -inf               @ a: skew must be a number
+          [a];query = 'possibly true';skew = 1e999999999        @ a: skew must lie
+          skew = "10";[a];query = 'possibly true'               @ the suite: skew must be
           [a];query = 'possibly true';unset = ["x"]             @ type's zero
           """)
   void oneFaultRefusesAll(String lines, String message) {

@@ -2,7 +2,7 @@ package io.cutcheck.testkit;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
-import io.cutcheck.query.Expr.ProcessRef;
+import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Glob;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Field;
@@ -56,8 +56,8 @@ final class Evaluation {
       case Expr.IntegerLiteral e -> e.value();
       case Expr.BooleanLiteral e -> flag(e.value());
       case Expr.StringLiteral e -> text(e.value());
-      case Expr.VariableOf e -> variable(e.variable(), process(e.process(), scope));
-      case Expr.NameOf e -> trace.processNames().get(process(e.process(), scope));
+      case Expr.VariableOf e -> variable(e.variable(), process(e.state(), scope));
+      case Expr.NameOf e -> trace.processNames().get(process(e.state(), scope));
       case Expr.FieldOf e -> field(e.field(), scope.find(e.message()));
       case Expr.EnvelopeOf e -> envelope(e.part(), scope.find(e.message()));
       case Expr.Not e -> flag(!truth(e.operand(), scope));
@@ -66,7 +66,7 @@ final class Evaluation {
       case Expr.Conditional e ->
           value(truth(e.condition(), scope) ? e.then() : e.otherwise(), scope);
       case Expr.Comparison e -> flag(compare(e, scope));
-      case Expr.Membership e -> {
+      case Expr.InList e -> {
         Object value = value(e.value(), scope);
         yield flag(
             e.negated() != e.literals().stream().anyMatch(l -> value.equals(value(l, scope))));
@@ -85,6 +85,7 @@ final class Evaluation {
               scopes(e.domain(), scope).stream()
                   .filter(inner -> e.filter().map(filter -> truth(filter, inner)).orElse(true))
                   .mapToLong(inner -> number(e.body(), inner)));
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 
@@ -126,7 +127,7 @@ final class Evaluation {
     switch (domain) {
       case Domain.Processes d ->
           matching(d.glob()).forEach(p -> scopes.add(new Scope(d.name(), p, outer)));
-      case Domain.Pairs d ->
+      case Domain.ProcessPairs d ->
           matching(d.glob())
               .forEach(
                   p ->
@@ -136,10 +137,11 @@ final class Evaluation {
                               q ->
                                   scopes.add(
                                       new Scope(d.second(), q, new Scope(d.first(), p, outer)))));
-      case Domain.InFlight d ->
+      case Domain.MessageSet d ->
           IntStream.range(0, messages.count())
               .filter(this::isInFlight)
               .forEach(m -> scopes.add(new Scope(d.name(), m, outer)));
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     }
     return scopes;
   }
@@ -154,10 +156,11 @@ final class Evaluation {
         && (receive == Messages.LOST || !events.isIn(receive, cut));
   }
 
-  private int process(ProcessRef reference, Scope scope) {
+  private int process(StateRef reference, Scope scope) {
     return switch (reference) {
-      case ProcessRef.Bound bound -> scope.find(bound.name());
-      case ProcessRef.Named named -> trace.processNamed(named.process());
+      case StateRef.Bound bound -> scope.find(bound.name());
+      case StateRef.Named named -> trace.processNamed(named.process());
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 
@@ -176,6 +179,7 @@ final class Evaluation {
       case SRC -> trace.processNames().get(events.processOf(messages.sendEvent(message)));
       case DST -> trace.processNames().get(messages.destination(message));
       case LOST -> flag(messages.receiveEvent(message) == Messages.LOST);
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 

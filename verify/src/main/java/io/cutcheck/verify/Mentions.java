@@ -2,7 +2,7 @@ package io.cutcheck.verify;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
-import io.cutcheck.query.Expr.ProcessRef;
+import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Glob;
 import io.cutcheck.verify.run.Run;
 import java.util.Optional;
@@ -41,19 +41,21 @@ final class Mentions {
     switch (expr) {
       case Expr.VariableOf it -> {
         variables.add(it.variable());
-        add(it.process());
+        add(it.state());
       }
-      case Expr.NameOf it -> add(it.process());
+      case Expr.NameOf it -> add(it.state());
       case Expr.FieldOf it -> fields.add(it.field());
-      case Expr.Aggregate(_, _, Domain.Processes it, _, _) -> globs.add(it.glob().pattern());
-      case Expr.Aggregate(_, _, Domain.Pairs it, _, _) -> globs.add(it.glob().pattern());
+      case Expr.Aggregate all when all.domain() instanceof Domain.Processes it ->
+          globs.add(it.glob().pattern());
+      case Expr.Aggregate all when all.domain() instanceof Domain.ProcessPairs it ->
+          globs.add(it.glob().pattern());
       default -> {}
     }
     expr.children().forEach(this::visit);
   }
 
-  private void add(ProcessRef process) {
-    if (process instanceof ProcessRef.Named named) {
+  private void add(StateRef process) {
+    if (process instanceof StateRef.Named named) {
       processes.add(named.process());
     }
   }

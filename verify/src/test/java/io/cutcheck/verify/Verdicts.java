@@ -1,5 +1,6 @@
 package io.cutcheck.verify;
 
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Schedule;
@@ -28,7 +29,15 @@ final class Verdicts {
   }
 
   static Verdict of(Query query, Outcome outcome) {
-    return new Verdict("q", query.text(), Status.HELD, outcome, List.of(), Map.of(), Map.of());
+    return new Verdict(
+        "q",
+        query.text(),
+        Status.HELD,
+        ClockSkew.UNBOUNDED,
+        outcome,
+        List.of(),
+        Map.of(),
+        Map.of());
   }
 
   static Verdict of(Query query, Outcome outcome, Proof proof) {

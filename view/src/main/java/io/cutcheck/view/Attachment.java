@@ -107,6 +107,7 @@ public final class Attachment {
         verdict.name(),
         verdict.query(),
         verdict.expect(),
+        verdict.skew(),
         outcome,
         verdict.warnings(),
         details,

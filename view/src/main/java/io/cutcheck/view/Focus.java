@@ -47,7 +47,7 @@ final class Focus {
   private void visit(Expr expr) {
     if (expr instanceof Expr.VariableOf read) {
       variables.add(read.variable());
-      if (read.process() instanceof Expr.ProcessRef.Named name
+      if (read.state() instanceof Expr.StateRef.Named name
           && trace.processNamed(name.process()) >= 0) {
         named.add(trace.processNamed(name.process()));
       }

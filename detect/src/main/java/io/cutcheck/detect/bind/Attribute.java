@@ -109,6 +109,7 @@ record Attribute(String field, Expr.Envelope part) {
       case SRC -> trace.events().processOf(trace.messages().sendEvent(message));
       case DST -> trace.messages().destination(message);
       case LOST -> trace.messages().receiveEvent(message) == Messages.LOST ? 1 : 0;
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 

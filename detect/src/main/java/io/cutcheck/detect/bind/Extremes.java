@@ -23,7 +23,7 @@ final class Extremes {
     // The filter is written twice, which must not double again at each level of nesting.
     if (!((onLeft ? comparison.left() : comparison.right()) instanceof Aggregate extreme
             && (onLeft ? comparison.right() : comparison.left()) instanceof Expr.IntegerLiteral)
-        || !(extreme.domain() instanceof Expr.Domain.InFlight)
+        || !(extreme.domain() instanceof Expr.Domain.MessageSet)
         || extreme.filter().filter(OuterReads::hasAggregate).isPresent()
         || extreme.fold() != Fold.MAX && extreme.fold() != Fold.MIN
         || relation == Relation.EQUAL

@@ -27,7 +27,7 @@ final class MessageMembers {
 
   MessageMembers(Translator translator, Expr.Aggregate aggregate) {
     this.translator = translator;
-    this.slot = translator.scope.enter(((Expr.Domain.InFlight) aggregate.domain()).name());
+    this.slot = translator.scope.enter(((Expr.Domain.MessageSet) aggregate.domain()).name());
     for (List<Equality> equalities : Equality.demandedBy(aggregate)) {
       List<Equality> choices =
           equalities.stream().map(it -> isDemand(it) ? it : it.exchanged()).toList();

@@ -32,12 +32,11 @@ final class OuterReads {
   private void visit(Expr expr, List<String> inner) {
     switch (expr) {
       case Expr.VariableOf variable -> {
-        if (variable.process() instanceof Expr.ProcessRef.Bound(String name)
-            && !inner.contains(name)) {
+        if (variable.state() instanceof Expr.StateRef.Bound(String name) && !inner.contains(name)) {
           variables.add(variable);
         }
       }
-      case Expr.NameOf(Expr.ProcessRef.Bound(String name), _) -> readsMore |= !inner.contains(name);
+      case Expr.NameOf(Expr.StateRef.Bound(String name), _) -> readsMore |= !inner.contains(name);
       case Expr.FieldOf field -> readsMore |= !inner.contains(field.message());
       case Expr.EnvelopeOf envelope -> readsMore |= !inner.contains(envelope.message());
       case Expr.Aggregate aggregate -> {
@@ -45,8 +44,9 @@ final class OuterReads {
         names.addAll(
             switch (aggregate.domain()) {
               case Expr.Domain.Processes processes -> List.of(processes.name());
-              case Expr.Domain.Pairs pairs -> List.of(pairs.first(), pairs.second());
-              case Expr.Domain.InFlight messages -> List.of(messages.name());
+              case Expr.Domain.ProcessPairs pairs -> List.of(pairs.first(), pairs.second());
+              case Expr.Domain.MessageSet messages -> List.of(messages.name());
+              default -> throw new UnsupportedOperationException("a form of 2.0");
             });
         expr.children().forEach(child -> visit(child, names));
       }

@@ -88,7 +88,7 @@ final class ProcessAggregates {
     Members(Expr.Aggregate aggregate) {
       Expr.Domain domain = aggregate.domain();
       Glob glob;
-      if (domain instanceof Expr.Domain.Pairs pairs) {
+      if (domain instanceof Expr.Domain.ProcessPairs pairs) {
         glob = pairs.glob();
         first = translator.scope.enter(pairs.first());
         second = translator.scope.enter(pairs.second());
@@ -112,7 +112,7 @@ final class ProcessAggregates {
     }
 
     private boolean namesMember(Equality equality) {
-      return equality.side() instanceof Expr.NameOf(Expr.ProcessRef.Bound(String name), _)
+      return equality.side() instanceof Expr.NameOf(Expr.StateRef.Bound(String name), _)
           && name.equals(first.name)
           && equality.other() instanceof Expr.EnvelopeOf;
     }

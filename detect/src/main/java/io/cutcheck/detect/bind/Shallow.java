@@ -87,15 +87,16 @@ public final class Shallow {
   private static List<String> namesOf(Aggregate aggregate) {
     return switch (aggregate.domain()) {
       case Expr.Domain.Processes processes -> List.of(processes.name());
-      case Expr.Domain.Pairs pairs -> List.of(pairs.first(), pairs.second());
-      case Expr.Domain.InFlight _ -> List.of();
+      case Expr.Domain.ProcessPairs pairs -> List.of(pairs.first(), pairs.second());
+      case Expr.Domain.MessageSet _ -> List.of();
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 
   private static boolean reads(Expr expr, List<String> names) {
     return switch (expr) {
-      case Expr.VariableOf(Expr.ProcessRef.Bound(String name), _, _) -> names.contains(name);
-      case Expr.NameOf(Expr.ProcessRef.Bound(String name), _) -> names.contains(name);
+      case Expr.VariableOf(Expr.StateRef.Bound(String name), _, _) -> names.contains(name);
+      case Expr.NameOf(Expr.StateRef.Bound(String name), _) -> names.contains(name);
       default -> expr.children().stream().anyMatch(child -> reads(child, names));
     };
   }

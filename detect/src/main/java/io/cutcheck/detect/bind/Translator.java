@@ -98,7 +98,7 @@ final class Translator {
         Supplier<Term> right = term(comparison.right());
         yield () -> formulas.compare(comparison.relation(), left.get(), right.get());
       }
-      case Expr.Membership membership -> membership(membership);
+      case Expr.InList membership -> membership(membership);
       case Expr.Conditional conditional -> {
         Supplier<Formula> condition = formula(conditional.condition());
         Supplier<Formula> then = formula(conditional.then());
@@ -110,7 +110,7 @@ final class Translator {
         };
       }
       case Expr.Aggregate aggregate ->
-          aggregate.domain() instanceof Expr.Domain.InFlight
+          aggregate.domain() instanceof Expr.Domain.MessageSet
               ? messageAggregates.formula(aggregate)
               : processAggregates.formula(aggregate);
       default -> {
@@ -134,7 +134,7 @@ final class Translator {
     };
   }
 
-  private Supplier<Formula> membership(Expr.Membership membership) {
+  private Supplier<Formula> membership(Expr.InList membership) {
     Supplier<Term> value = term(membership.value());
     List<Term> literals = membership.literals().stream().map(item -> term(item).get()).toList();
     Relation relation = membership.negated() ? Relation.NOT_EQUAL : Relation.EQUAL;
@@ -153,11 +153,11 @@ final class Translator {
       case Expr.BooleanLiteral literal -> () -> literal.value() ? Terms.ONE : Terms.ZERO;
       case Expr.StringLiteral literal -> () -> values.string(literal.value());
       case Expr.VariableOf variable -> {
-        IntSupplier process = process(variable.process());
+        IntSupplier process = process(variable.state());
         yield () -> values.variable(variable.variable(), process.getAsInt());
       }
       case Expr.NameOf name -> {
-        IntSupplier process = process(name.process());
+        IntSupplier process = process(name.state());
         yield () -> values.name(process.getAsInt());
       }
       case Expr.FieldOf field -> attribute(field.message(), new Attribute(field.field(), null));
@@ -188,7 +188,7 @@ final class Translator {
       }
       case Expr.Aggregate aggregate
           when aggregate.fold() != Expr.Fold.ALL && aggregate.fold() != Expr.Fold.ANY ->
-          aggregate.domain() instanceof Expr.Domain.InFlight
+          aggregate.domain() instanceof Expr.Domain.MessageSet
               ? messageAggregates.term(aggregate)
               : processAggregates.term(aggregate);
       case Expr.Aggregate _,
@@ -196,10 +196,11 @@ final class Translator {
           Expr.And _,
           Expr.Or _,
           Expr.Comparison _,
-          Expr.Membership _ -> {
+          Expr.InList _ -> {
         Supplier<Formula> condition = translateFormula(expr);
         yield () -> terms.indicator(condition.get());
       }
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 
@@ -246,16 +247,17 @@ final class Translator {
     return () -> values.attribute(attribute, slot.value());
   }
 
-  private IntSupplier process(Expr.ProcessRef reference) {
+  private IntSupplier process(Expr.StateRef reference) {
     return switch (reference) {
-      case Expr.ProcessRef.Bound(String name) -> {
+      case Expr.StateRef.Bound(String name) -> {
         Scope.Slot slot = scope.read(name);
         yield slot::value;
       }
-      case Expr.ProcessRef.Named(String name, _) -> {
+      case Expr.StateRef.Named(String name, _) -> {
         int process = trace.processNamed(name);
         yield () -> process;
       }
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 

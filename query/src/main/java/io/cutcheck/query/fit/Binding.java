@@ -1,7 +1,7 @@
 package io.cutcheck.query.fit;
 
 import io.cutcheck.query.Expr.Domain;
-import io.cutcheck.query.Expr.ProcessRef;
+import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.trace.Trace;
 
 /**
@@ -45,10 +45,11 @@ final class Binding {
   }
 
   /** The process that the reference now stands for, or {@link #OPEN}. */
-  static int process(ProcessRef reference, Binding scope, Trace trace) {
+  static int process(StateRef reference, Binding scope, Trace trace) {
     return switch (reference) {
-      case ProcessRef.Bound bound -> scope.find(bound.name()).subject;
-      case ProcessRef.Named named -> trace.processNamed(named.process());
+      case StateRef.Bound bound -> scope.find(bound.name()).subject;
+      case StateRef.Named named -> trace.processNamed(named.process());
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 }

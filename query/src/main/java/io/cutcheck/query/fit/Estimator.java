@@ -2,7 +2,7 @@ package io.cutcheck.query.fit;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Fold;
-import io.cutcheck.query.Expr.ProcessRef;
+import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
@@ -38,7 +38,7 @@ final class Estimator {
       case Expr.BooleanLiteral literal -> literal.value() ? Range.TRUE : Range.FALSE;
       case Expr.StringLiteral literal -> code(literal.value());
       case Expr.VariableOf read -> variable(read, scope);
-      case Expr.NameOf name -> name(Binding.process(name.process(), scope, trace));
+      case Expr.NameOf name -> name(Binding.process(name.state(), scope, trace));
       case Expr.FieldOf read -> ranges.ofField(read.field(), scope.find(read.message()).subject);
       case Expr.EnvelopeOf read -> envelope(read.part(), scope.find(read.message()).subject);
       case Expr.Not not -> of(not.operand(), scope).not();
@@ -48,21 +48,20 @@ final class Estimator {
           combine(extreme.operands(), scope, extreme.greatest() ? Math::max : Math::min);
       case Expr.Conditional choice -> choose(choice, scope);
       case Expr.Comparison comparison -> compare(comparison, scope);
-      case Expr.Membership membership -> member(membership, scope);
+      case Expr.InList membership -> member(membership, scope);
       case Expr.Arithmetic term -> arithmetic(term, scope);
       case Expr.Negate negate -> exact(of(negate.operand(), scope), Range.of(-1), (a, b) -> a * b);
       case Expr.Abs abs -> exact(of(abs.operand(), scope), Range.of(0), (a, _) -> Math.abs(a));
       case Expr.Aggregate aggregate ->
           aggregate.fold() == Fold.ALL || aggregate.fold() == Fold.ANY ? Range.MAYBE : Range.ANY;
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 
   private Range variable(Expr.VariableOf read, Binding scope) {
-    int process = Binding.process(read.process(), scope, trace);
+    int process = Binding.process(read.state(), scope, trace);
     int state =
-        read.process() instanceof ProcessRef.Bound(String name)
-            ? scope.find(name).state
-            : Binding.OPEN;
+        read.state() instanceof StateRef.Bound(String name) ? scope.find(name).state : Binding.OPEN;
     Variable variable = trace.variables().get(read.variable());
     return state == Binding.OPEN || variable == null
         ? ranges.ofVariable(read.variable(), process)
@@ -78,6 +77,7 @@ final class Estimator {
       case SRC -> name(trace.events().processOf(messages.sendEvent(message)));
       case DST -> name(messages.destination(message));
       case LOST -> messages.receiveEvent(message) == Messages.LOST ? Range.TRUE : Range.FALSE;
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 
@@ -129,7 +129,7 @@ final class Estimator {
     };
   }
 
-  private Range member(Expr.Membership membership, Binding scope) {
+  private Range member(Expr.InList membership, Binding scope) {
     Range value = of(membership.value(), scope);
     Range found = Range.FALSE;
     for (Expr literal : membership.literals()) {

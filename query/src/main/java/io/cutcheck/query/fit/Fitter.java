@@ -3,6 +3,7 @@ package io.cutcheck.query.fit;
 import io.cutcheck.query.Fit;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
+import io.cutcheck.query.UnsetType;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import java.util.List;
@@ -20,7 +21,7 @@ public final class Fitter {
   }
 
   /** {@code unset} has the types of the variables and fields that the run is allowed to lack. */
-  public Fit fit(Query query, Map<String, ValueType> unset) {
+  public Fit fit(Query query, Map<String, UnsetType> unset) {
     Names names = new Names(trace, unset);
     try {
       new Types(names, query.text()).require(query.predicate(), ValueType.BOOLEAN);

@@ -1,7 +1,7 @@
 package io.cutcheck.query.fit;
 
 import io.cutcheck.query.Expr;
-import io.cutcheck.query.Expr.ProcessRef;
+import io.cutcheck.query.Expr.StateRef;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,9 +32,9 @@ record Guard(Expr condition, boolean truth, Binding scope) {
 
   private void collect(Expr expr, Map<Binding, Set<String>> reads) {
     switch (expr) {
-      case Expr.VariableOf(ProcessRef.Bound(String name), String variable, _) ->
+      case Expr.VariableOf(StateRef.Bound(String name), String variable, _) ->
           through(name, reads).add(variable);
-      case Expr.NameOf(ProcessRef.Bound(String name), _) -> through(name, reads);
+      case Expr.NameOf(StateRef.Bound(String name), _) -> through(name, reads);
       case Expr.FieldOf read -> through(read.message(), reads);
       case Expr.EnvelopeOf read -> through(read.message(), reads);
       case Expr.Aggregate _ -> {}

@@ -69,7 +69,7 @@ final class GuardSolver {
     if (binding.subject != Binding.OPEN) {
       return rest.getAsBoolean();
     }
-    boolean message = binding.domain instanceof Domain.InFlight;
+    boolean message = binding.domain instanceof Domain.MessageSet;
     int[] processes = names.processes(binding.domain);
     int count = message ? names.trace().messages().count() : processes.length;
     boolean found = false;

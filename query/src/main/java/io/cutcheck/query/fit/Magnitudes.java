@@ -43,7 +43,7 @@ final class Magnitudes {
     return switch (expr) {
       case Expr.IntegerLiteral literal -> Math.abs(literal.value());
       case Expr.VariableOf read when names.variableType(read.variable()) == ValueType.INTEGER -> {
-        int process = Binding.process(read.process(), scope, names.trace());
+        int process = Binding.process(read.state(), scope, names.trace());
         yield magnitude(ranges.ofVariable(read.variable(), process));
       }
       case Expr.FieldOf read when names.fieldType(read.field()) == ValueType.INTEGER ->
@@ -82,8 +82,7 @@ final class Magnitudes {
       case Expr.IntegerLiteral literal -> literal.value() >= 0;
       case Expr.VariableOf read ->
           ranges
-                  .ofVariable(
-                      read.variable(), Binding.process(read.process(), scope, names.trace()))
+                  .ofVariable(read.variable(), Binding.process(read.state(), scope, names.trace()))
                   .low()
               >= 0;
       case Expr.FieldOf read ->
@@ -101,8 +100,9 @@ final class Magnitudes {
     long size =
         switch (aggregate.domain()) {
           case Domain.Processes _ -> count;
-          case Domain.Pairs _ -> count * (count - 1L);
-          case Domain.InFlight _ -> names.trace().messages().count();
+          case Domain.ProcessPairs _ -> count * (count - 1L);
+          case Domain.MessageSet _ -> names.trace().messages().count();
+          default -> throw new UnsupportedOperationException("a form of 2.0");
         };
     boolean sum = aggregate.fold() == Fold.SUM;
     long total = 0;
@@ -110,11 +110,12 @@ final class Magnitudes {
     for (; walked < size && termsLeft > 0; walked++) {
       switch (aggregate.domain()) {
         case Domain.Processes _ -> scope.subject = processes[(int) walked];
-        case Domain.InFlight _ -> scope.subject = (int) walked;
-        case Domain.Pairs _ -> {
+        case Domain.MessageSet _ -> scope.subject = (int) walked;
+        case Domain.ProcessPairs _ -> {
           scope.outer.subject = processes[(int) (walked % count)];
           scope.subject = processes[(int) ((walked + 1 + walked / count) % count)];
         }
+        default -> throw new UnsupportedOperationException("a form of 2.0");
       }
       long element = element(aggregate, scope);
       total = sum ? add(total, element, aggregate) : greater(total, element);

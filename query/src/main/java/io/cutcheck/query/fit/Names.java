@@ -3,6 +3,7 @@ package io.cutcheck.query.fit;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Glob;
+import io.cutcheck.query.UnsetType;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import java.util.HashMap;
@@ -13,10 +14,10 @@ import java.util.stream.IntStream;
 /** What the names in one query stand for in one run. */
 final class Names {
   private final Trace trace;
-  private final Map<String, ValueType> unset;
+  private final Map<String, UnsetType> unset;
   private final Map<Glob, int[]> matches = new HashMap<>();
 
-  Names(Trace trace, Map<String, ValueType> unset) {
+  Names(Trace trace, Map<String, UnsetType> unset) {
     this.trace = trace;
     this.unset = unset;
   }
@@ -29,12 +30,17 @@ final class Names {
   ValueType variableType(String name) {
     return trace.variables().containsKey(name)
         ? trace.variables().get(name).type()
-        : unset.get(name);
+        : declared(name);
   }
 
   /** The field's type, or null if it is neither in the run nor declared. */
   ValueType fieldType(String name) {
-    return trace.fields().containsKey(name) ? trace.fields().get(name).type() : unset.get(name);
+    return trace.fields().containsKey(name) ? trace.fields().get(name).type() : declared(name);
+  }
+
+  private ValueType declared(String name) {
+    UnsetType type = unset.get(name);
+    return type == null || type.hasKeys() ? null : type.value();
   }
 
   /** Whether the expression reads something that the run lacks, as its suite allows. */
@@ -50,8 +56,9 @@ final class Names {
   int[] processes(Domain domain) {
     return switch (domain) {
       case Domain.Processes processes -> matching(processes.glob());
-      case Domain.Pairs pairs -> matching(pairs.glob());
-      case Domain.InFlight _ -> new int[0];
+      case Domain.ProcessPairs pairs -> matching(pairs.glob());
+      case Domain.MessageSet _ -> new int[0];
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 
@@ -64,8 +71,9 @@ final class Names {
   static List<String> boundBy(Domain domain) {
     return switch (domain) {
       case Domain.Processes processes -> List.of(processes.name());
-      case Domain.Pairs pairs -> List.of(pairs.first(), pairs.second());
-      case Domain.InFlight inFlight -> List.of(inFlight.name());
+      case Domain.ProcessPairs pairs -> List.of(pairs.first(), pairs.second());
+      case Domain.MessageSet inFlight -> List.of(inFlight.name());
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 

@@ -1,7 +1,7 @@
 package io.cutcheck.query.fit;
 
 import io.cutcheck.query.Expr;
-import io.cutcheck.query.Expr.ProcessRef;
+import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
@@ -37,7 +37,7 @@ final class StringValues {
           mayBe(choice.then(), value, scope) || mayBe(choice.otherwise(), value, scope);
       case Expr.StringLiteral literal -> literal.value().equals(value);
       case Expr.NameOf name ->
-          Arrays.binarySearch(processes(name.process(), scope), trace.processNamed(value)) >= 0;
+          Arrays.binarySearch(processes(name.state(), scope), trace.processNamed(value)) >= 0;
       case Expr.EnvelopeOf read -> isEndOfAMessage(read.part(), trace.processNamed(value));
       default -> {
         int code = trace.strings().codeOf(value);
@@ -85,7 +85,7 @@ final class StringValues {
   private BitSet codes(Expr expr, Binding scope) {
     if (expr instanceof Expr.VariableOf read) {
       Variable variable = trace.variables().get(read.variable());
-      int[] processes = processes(read.process(), scope);
+      int[] processes = processes(read.state(), scope);
       Object group = processes.length == 1 ? processes[0] : processes;
       return scanned.computeIfAbsent(List.of(variable, group), _ -> scan(variable, processes));
     }
@@ -113,8 +113,8 @@ final class StringValues {
     return codes;
   }
 
-  private int[] processes(ProcessRef reference, Binding scope) {
-    return reference instanceof ProcessRef.Bound(String name)
+  private int[] processes(StateRef reference, Binding scope) {
+    return reference instanceof StateRef.Bound(String name)
         ? names.processes(scope.find(name).domain)
         : new int[] {Binding.process(reference, scope, trace)};
   }

@@ -8,7 +8,7 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Envelope;
 import io.cutcheck.query.Expr.Fold;
-import io.cutcheck.query.Expr.ProcessRef;
+import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Near;
 import io.cutcheck.query.QueryError;
@@ -46,6 +46,11 @@ final class Types {
   }
 
   private ValueType typeOf(Expr expr) {
+    if (expr.states().stream()
+            .anyMatch(s -> !(s instanceof StateRef.Bound || s instanceof StateRef.Named))
+        || (expr instanceof Expr.EnvelopeOf read && read.part() == Envelope.DELIVERIES)) {
+      throw unsupported(expr.span());
+    }
     return switch (expr) {
       case Expr.IntegerLiteral _ -> INTEGER;
       case Expr.BooleanLiteral _ -> BOOLEAN;
@@ -53,7 +58,7 @@ final class Types {
       case Expr.VariableOf read -> variable(read);
       case Expr.FieldOf read -> field(read);
       case Expr.NameOf name -> {
-        requireProcess(name.process());
+        requireProcess(name.state());
         yield STRING;
       }
       case Expr.EnvelopeOf envelope -> envelope.part() == Envelope.LOST ? BOOLEAN : STRING;
@@ -73,11 +78,12 @@ final class Types {
         }
         yield BOOLEAN;
       }
-      case Expr.Membership membership -> {
+      case Expr.InList membership -> {
         requireComparable(membership.value(), membership.literals());
         yield BOOLEAN;
       }
       case Expr.Aggregate aggregate -> aggregate(aggregate);
+      default -> throw unsupported(expr.span());
     };
   }
 
@@ -109,15 +115,24 @@ final class Types {
         .allMatch(branch -> branch instanceof Expr.NameOf || branch instanceof Expr.EnvelopeOf)) {
       for (Expr branch : Names.branches(other)) {
         if (branch instanceof Expr.StringLiteral(String process, Span span)) {
-          requireProcess(new ProcessRef.Named(process, span));
+          requireProcess(new StateRef.Named(process, span));
         }
       }
     }
   }
 
   private ValueType aggregate(Expr.Aggregate aggregate) {
+    if (aggregate.clauses().size() > 1) {
+      throw unsupported(aggregate.span());
+    }
     Domain domain = aggregate.domain();
-    if (!(domain instanceof Domain.InFlight) && names.processes(domain).length == 0) {
+    if (!(domain instanceof Domain.Processes
+        || domain instanceof Domain.ProcessPairs
+        || (domain instanceof Domain.MessageSet set
+            && set.stage() == Expr.MessageStage.IN_FLIGHT))) {
+      throw unsupported(domain.span());
+    }
+    if (!(domain instanceof Domain.MessageSet) && names.processes(domain).length == 0) {
       throw new QueryError(
           "no process of this run matches; their names are like "
               + Json.quote(trace.processNames().getFirst()),
@@ -130,7 +145,7 @@ final class Types {
   }
 
   private ValueType variable(Expr.VariableOf read) {
-    requireProcess(read.process());
+    requireProcess(read.state());
     String name = read.variable();
     ValueType type = names.variableType(name);
     if (type == null) {
@@ -169,12 +184,15 @@ final class Types {
     return new QueryError("no " + kind + " " + Json.quote(name) + " in this run" + wayOut, place);
   }
 
-  private void requireProcess(ProcessRef process) {
-    if (process instanceof ProcessRef.Named(String name, Span span)
-        && trace.processNamed(name) < 0) {
+  private void requireProcess(StateRef process) {
+    if (process instanceof StateRef.Named(String name, Span span) && trace.processNamed(name) < 0) {
       String hint = Near.hint(name, trace.processNames());
       throw new QueryError("no process " + Json.quote(name) + " in this run" + hint, span);
     }
+  }
+
+  private static QueryError unsupported(Span span) {
+    return new QueryError("this form can't be decided yet", span);
   }
 
   private static String describe(ValueType type) {

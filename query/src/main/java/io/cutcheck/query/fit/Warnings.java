@@ -3,7 +3,7 @@ package io.cutcheck.query.fit;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
-import io.cutcheck.query.Expr.ProcessRef;
+import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Near;
 import io.cutcheck.query.Query;
@@ -74,7 +74,7 @@ final class Warnings {
         checkStrings(comparison.right(), Names.branches(comparison.left()), place.scope());
         visitChildren(expr, place.within(List.of(), true));
       }
-      case Expr.Membership membership -> {
+      case Expr.InList membership -> {
         checkStrings(membership.value(), membership.literals(), place.scope());
         visitChildren(expr, place.within(List.of(), true));
       }
@@ -107,7 +107,7 @@ final class Warnings {
   }
 
   private void visitAggregate(Expr.Aggregate aggregate, Place place) {
-    if (aggregate.domain() instanceof Domain.InFlight
+    if (aggregate.domain() instanceof Domain.MessageSet
         && names.trace().variables().containsKey(Trace.INFERRED_MESSAGES)) {
       found.add(
           "this run was imported, and its messages only stand for known order: real ones may be"
@@ -130,9 +130,9 @@ final class Warnings {
 
   private boolean maySelect(Domain domain, Guard filter) {
     boolean empty =
-        domain instanceof Domain.InFlight
+        domain instanceof Domain.MessageSet
             ? names.trace().messages().count() == 0
-            : domain instanceof Domain.Pairs && names.processes(domain).length < 2;
+            : domain instanceof Domain.ProcessPairs && names.processes(domain).length < 2;
     List<Guard> parts = filter.parts();
     // Each part alone first: one that fails spares the search through the combinations.
     return !empty
@@ -158,10 +158,10 @@ final class Warnings {
       return;
     }
     Binding binding =
-        read.process() instanceof ProcessRef.Bound(String name) ? place.scope().find(name) : null;
+        read.state() instanceof StateRef.Bound(String name) ? place.scope().find(name) : null;
     IntStream readers =
         binding == null
-            ? IntStream.of(Binding.process(read.process(), null, names.trace()))
+            ? IntStream.of(Binding.process(read.state(), null, names.trace()))
             : IntStream.of(names.processes(binding.domain));
     int[] lacking = readers.filter(p -> variable.first(p) == variable.first(p + 1)).toArray();
     if (binding != null && lacking.length > 0) {

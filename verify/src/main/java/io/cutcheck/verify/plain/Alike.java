@@ -38,6 +38,7 @@ public final class Alike {
       case SRC -> message -> names[run.processOf(run.send(message))];
       case DST -> message -> names[run.destination(message)];
       case LOST -> message -> run.receive(message) == Run.LOST ? 1 : 0;
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 

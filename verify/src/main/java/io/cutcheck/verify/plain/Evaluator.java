@@ -2,7 +2,7 @@ package io.cutcheck.verify.plain;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
-import io.cutcheck.query.Expr.ProcessRef;
+import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Relation;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -87,8 +87,8 @@ public final class Evaluator {
       case Expr.IntegerLiteral literal -> constant(literal.value());
       case Expr.BooleanLiteral literal -> constant(literal.value() ? 1 : 0);
       case Expr.StringLiteral literal -> constant(run.code(literal.value()));
-      case Expr.VariableOf it -> ofProcess(it.process(), scope, p -> valueOf(it.variable(), p));
-      case Expr.NameOf it -> ofProcess(it.process(), scope, p -> run.code(run.names().get(p)));
+      case Expr.VariableOf it -> ofProcess(it.state(), scope, p -> valueOf(it.variable(), p));
+      case Expr.NameOf it -> ofProcess(it.state(), scope, p -> run.code(run.names().get(p)));
       case Expr.FieldOf it -> ofMessage(scope.get(it.message()), it);
       case Expr.EnvelopeOf it -> ofMessage(scope.get(it.message()), it);
       case Expr.Not it -> apply((a, _) -> 1 - a, compile(it.operand(), scope), constant(0));
@@ -105,13 +105,14 @@ public final class Evaluator {
         LongSupplier[] parts = compile(List.of(it.condition(), it.then(), it.otherwise()), scope);
         yield () -> parts[parts[0].getAsLong() != 0 ? 1 : 2].getAsLong();
       }
-      case Expr.Membership it -> {
+      case Expr.InList it -> {
         LongSupplier value = compile(it.value(), scope);
         var literals = it.literals().stream().map(e -> compile(e, scope).getAsLong()).toList();
         yield () -> literals.contains(value.getAsLong()) != it.negated() ? 1 : 0;
       }
       case Expr.Extreme it -> extreme(it.greatest(), compile(it.operands(), scope));
       case Expr.Aggregate it -> remembered(aggregate(it, scope), Reads.freeNames(it), scope);
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 
@@ -126,7 +127,7 @@ public final class Evaluator {
     Slot second = scope.get(Reads.bound(aggregate.domain()).getLast());
     LongSupplier body = compile(aggregate.body(), scope);
     LongSupplier filter = aggregate.filter().map(it -> compile(it, scope)).orElse(constant(1));
-    boolean pairs = aggregate.domain() instanceof Domain.Pairs;
+    boolean pairs = aggregate.domain() instanceof Domain.ProcessPairs;
     Members members = members(aggregate, !outer.isEmpty());
     int[] ids = members.ids();
     return () -> {
@@ -158,14 +159,15 @@ public final class Evaluator {
   private Members members(Expr.Aggregate aggregate, boolean nested) {
     return switch (aggregate.domain()) {
       case Domain.Processes processes -> new Members(run.matching(processes.glob()));
-      case Domain.Pairs pairs -> new Members(run.matching(pairs.glob()));
-      case Domain.InFlight _ when !nested -> new Members(inFlight().toIntArray());
-      case Domain.InFlight _ -> {
+      case Domain.ProcessPairs pairs -> new Members(run.matching(pairs.glob()));
+      case Domain.MessageSet _ when !nested -> new Members(inFlight().toIntArray());
+      case Domain.MessageSet _ -> {
         List<IntArrayList> groups = Alike.groups(run, aggregate, inFlight());
         yield new Members(
             groups.stream().mapToInt(group -> group.getInt(0)).toArray(),
             groups.stream().mapToInt(List::size).toArray());
       }
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 
@@ -209,14 +211,15 @@ public final class Evaluator {
     return low == 0 ? 0 : assignments.value(low - 1);
   }
 
-  private LongSupplier ofProcess(ProcessRef ref, Map<String, Slot> scope, IntToLongFunction value) {
+  private LongSupplier ofProcess(StateRef ref, Map<String, Slot> scope, IntToLongFunction value) {
     return switch (ref) {
-      case ProcessRef.Named named -> constant(value.applyAsLong(run.named(named.process())));
-      case ProcessRef.Bound bound -> {
+      case StateRef.Named named -> constant(value.applyAsLong(run.named(named.process())));
+      case StateRef.Bound bound -> {
         Slot slot = scope.get(bound.name());
         long[] values = IntStream.range(0, run.processes()).mapToLong(value).toArray();
         yield () -> values[slot.member];
       }
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 

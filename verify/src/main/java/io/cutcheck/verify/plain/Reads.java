@@ -2,7 +2,7 @@ package io.cutcheck.verify.plain;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
-import io.cutcheck.query.Expr.ProcessRef;
+import io.cutcheck.query.Expr.StateRef;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,8 +21,8 @@ public final class Reads {
   /** The reads through names that the expression does not bind. */
   public static Stream<Read> free(Expr expr) {
     return switch (expr) {
-      case Expr.VariableOf(ProcessRef.Bound(String name), _, _) -> Stream.of(new Read(name, expr));
-      case Expr.NameOf(ProcessRef.Bound(String name), _) -> Stream.of(new Read(name, expr));
+      case Expr.VariableOf(StateRef.Bound(String name), _, _) -> Stream.of(new Read(name, expr));
+      case Expr.NameOf(StateRef.Bound(String name), _) -> Stream.of(new Read(name, expr));
       case Expr.FieldOf field -> Stream.of(new Read(field.message(), expr));
       case Expr.EnvelopeOf envelope -> Stream.of(new Read(envelope.message(), expr));
       case Expr.Aggregate aggregate ->
@@ -39,8 +39,9 @@ public final class Reads {
   public static List<String> bound(Domain domain) {
     return switch (domain) {
       case Domain.Processes processes -> List.of(processes.name());
-      case Domain.Pairs pairs -> List.of(pairs.first(), pairs.second());
-      case Domain.InFlight inFlight -> List.of(inFlight.name());
+      case Domain.ProcessPairs pairs -> List.of(pairs.first(), pairs.second());
+      case Domain.MessageSet inFlight -> List.of(inFlight.name());
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 }

@@ -2,7 +2,7 @@ package io.cutcheck.verify.term;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
-import io.cutcheck.query.Expr.ProcessRef;
+import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.verify.plain.Alike;
 import io.cutcheck.verify.plain.Reads;
 import io.cutcheck.verify.run.Run;
@@ -75,8 +75,8 @@ public final class Grounding {
       case Expr.IntegerLiteral literal -> new Constant(literal.value());
       case Expr.BooleanLiteral literal -> literal.value() ? Term.ONE : Term.ZERO;
       case Expr.StringLiteral literal -> new Constant(run.code(literal.value()));
-      case Expr.VariableOf it -> variable(it.variable(), process(it.process(), scope));
-      case Expr.NameOf it -> new Constant(run.code(run.names().get(process(it.process(), scope))));
+      case Expr.VariableOf it -> variable(it.variable(), process(it.state(), scope));
+      case Expr.NameOf it -> new Constant(run.code(run.names().get(process(it.state(), scope))));
       case Expr.FieldOf it -> attribute(it, scope.lookUp(it.message()));
       case Expr.EnvelopeOf it -> attribute(it, scope.lookUp(it.message()));
       case Expr.Not it -> logic.not(ground(it.operand(), scope));
@@ -89,7 +89,7 @@ public final class Grounding {
               ground(it.otherwise(), scope));
       case Expr.Comparison it ->
           comparison(it, ground(it.left(), scope), ground(it.right(), scope));
-      case Expr.Membership it -> {
+      case Expr.InList it -> {
         Term value = ground(it.value(), scope);
         List<Term> matches = new ArrayList<>(List.of(Term.ZERO));
         it.literals().forEach(literal -> matches.add(logic.equal(value, ground(literal, scope))));
@@ -106,6 +106,7 @@ public final class Grounding {
       case Expr.Extreme it ->
           logic.extreme(it.greatest(), it.operands().stream().map(e -> ground(e, scope)).toList());
       case Expr.Aggregate it -> Folding.of(it.fold(), members(it, scope), logic);
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 
@@ -154,7 +155,7 @@ public final class Grounding {
           addMember(members, aggregate, Term.ONE, new Scope(name, process, outer));
         }
       }
-      case Domain.Pairs(String first, String second, var glob, _) -> {
+      case Domain.ProcessPairs(String first, String second, var glob, _) -> {
         int[] processes = run.matching(glob);
         for (int p : processes) {
           for (int q : processes) {
@@ -165,12 +166,13 @@ public final class Grounding {
           }
         }
       }
-      case Domain.InFlight(String name, _) -> {
+      case Domain.MessageSet(String name, _, _) -> {
         for (Term group : messageGroups.computeIfAbsent(aggregate, _ -> groups(aggregate))) {
           addMember(
               members, aggregate, group, new Scope(name, ((Traffic) group).messages()[0], outer));
         }
       }
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     }
     return members;
   }
@@ -218,10 +220,11 @@ public final class Grounding {
         attributes.computeIfAbsent(leaf, _ -> Alike.attribute(run, leaf)).applyAsLong(message));
   }
 
-  private int process(ProcessRef ref, Scope scope) {
+  private int process(StateRef ref, Scope scope) {
     return switch (ref) {
-      case ProcessRef.Bound bound -> scope.lookUp(bound.name());
-      case ProcessRef.Named named -> run.named(named.process());
+      case StateRef.Bound bound -> scope.lookUp(bound.name());
+      case StateRef.Named named -> run.named(named.process());
+      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 }

@@ -6,10 +6,11 @@ import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.jobs.Assignment;
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
-import io.cutcheck.trace.ValueType;
+import io.cutcheck.query.UnsetType;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -25,7 +26,8 @@ public record Invitation(
     String run,
     Blob trace,
     String query,
-    Map<String, ValueType> unset,
+    Map<String, UnsetType> unset,
+    String skew,
     long fingerprint) {
   public Invitation {
     NameRule.require(run);
@@ -44,17 +46,24 @@ public record Invitation(
         assignment.run().record().trace(),
         question.query().text(),
         question.unset(),
+        question.skew().toString(),
         fingerprint);
   }
 
   /** Names the search, in calls and in the store. */
   String key() {
-    String text = String.join("\n", engine, trace.hash(), query, "" + new TreeMap<>(unset));
+    String text = String.join("\n", engine, trace.hash(), query, skew, "" + new TreeMap<>(unset));
     return Sha256.of((text + fingerprint).getBytes(UTF_8)).hash();
   }
 
   Question question() {
     Question plain = Question.of("query", Queries.parse(query));
-    return new Question(plain.name(), plain.query(), plain.expect(), OptionalLong.empty(), unset);
+    return new Question(
+        plain.name(),
+        plain.query(),
+        plain.expect(),
+        OptionalLong.empty(),
+        unset,
+        ClockSkew.parse(skew));
   }
 }

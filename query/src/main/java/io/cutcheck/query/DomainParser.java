@@ -1,0 +1,112 @@
+package io.cutcheck.query;
+
+import io.cutcheck.query.Expr.Domain;
+import io.cutcheck.query.Expr.MessageStage;
+import io.cutcheck.query.Token.Kind;
+import java.util.List;
+
+/** Parses the part of a clause between {@code for} and its filter: {@code p in procs}. */
+final class DomainParser {
+  static final List<String> DOMAINS =
+      List.of("procs", "pairs", "inflight", "sent", "received", "events", "history", "keys");
+
+  private static final String EXPECTED =
+      "procs, procs(\"glob\"), pairs(procs), inflight, sent, received, events, history(p),"
+          + " keys(\"map\") or a map such as p.txn";
+
+  private final Tokens tokens;
+  private final ReferenceParser references;
+
+  DomainParser(Tokens tokens, ReferenceParser references) {
+    this.tokens = tokens;
+    this.references = references;
+  }
+
+  Domain domain() {
+    int parentheses = tokens.open();
+    Token first = newName();
+    Token second = tokens.accept(",") ? newName() : null;
+    tokens.accept(",");
+    tokens.close(parentheses);
+    tokens.expect("in");
+    parentheses = 0;
+    while (!references.atMember() && tokens.accept("(")) {
+      parentheses++;
+    }
+    boolean map = references.atMember();
+    if ((!map && tokens.peek().is("pairs")) != (second != null)) {
+      throw tokens.peek().error("two names go with pairs, as in \"for p, q in pairs(procs)\"");
+    }
+    Domain domain = map ? keysOf(first) : second != null ? pairs(first, second) : builtIn(first);
+    tokens.close(parentheses);
+    return domain;
+  }
+
+  private Domain keysOf(Token name) {
+    Expr.MapRef map = ReferenceParser.asMap(references.member(), "expected " + EXPECTED);
+    return new Domain.PresentKeys(name.text(), map, map.span());
+  }
+
+  private Domain pairs(Token first, Token second) {
+    int start = tokens.position();
+    if (first.is(second.text())) {
+      throw second.error("the two processes of a pair need different names");
+    }
+    tokens.expect("pairs");
+    tokens.expect("(");
+    int parentheses = tokens.open();
+    if (!tokens.accept("procs")) {
+      throw tokens.unexpected("procs or procs(\"glob\")");
+    }
+    Glob glob = glob();
+    tokens.close(parentheses);
+    tokens.closeCall();
+    return new Domain.ProcessPairs(first.text(), second.text(), glob, tokens.since(start));
+  }
+
+  private Domain builtIn(Token bound) {
+    int start = tokens.position();
+    Token word = tokens.peek();
+    if (word.kind() != Kind.NAME || !DOMAINS.contains(word.text())) {
+      throw tokens.unexpected(EXPECTED);
+    }
+    references.requireVisible(tokens.next());
+    String name = bound.text();
+    return switch (word.text()) {
+      case "procs" -> new Domain.Processes(name, glob(), tokens.since(start));
+      case "events" -> new Domain.EventStates(name, glob(), tokens.since(start));
+      case "inflight" -> new Domain.MessageSet(name, MessageStage.IN_FLIGHT, word.span());
+      case "sent" -> new Domain.MessageSet(name, MessageStage.SENT, word.span());
+      case "received" -> new Domain.MessageSet(name, MessageStage.RECEIVED, word.span());
+      case "history" -> {
+        tokens.expect("(");
+        Expr.StateRef state = references.state("history() takes");
+        tokens.closeCall();
+        yield new Domain.StateHistory(name, state, tokens.since(start));
+      }
+      default -> {
+        tokens.expect("(");
+        String map = tokens.string();
+        tokens.closeCall();
+        yield new Domain.AllKeys(name, map, tokens.since(start));
+      }
+    };
+  }
+
+  private Token newName() {
+    Token name = tokens.expect(Kind.NAME, "a name");
+    if (name.is("true") || name.is("false")) {
+      throw name.error("a literal can't be used as a name");
+    }
+    return name;
+  }
+
+  private Glob glob() {
+    if (!tokens.accept("(")) {
+      return Glob.ALL;
+    }
+    Glob glob = new Glob(tokens.string());
+    tokens.closeCall();
+    return glob;
+  }
+}
