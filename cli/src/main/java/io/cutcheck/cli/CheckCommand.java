@@ -53,7 +53,7 @@ final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--budget",
       paramLabel = "STEPS",
-      converter = Steps.class,
+      converter = StepCountConverter.class,
       description = "The search's limit, for queries that give none (default: ${DEFAULT-VALUE}).")
   private long budget = CheckOptions.DEFAULT_BUDGET;
 
@@ -71,7 +71,7 @@ final class CheckCommand implements Callable<Integer> {
       throw new UsageError("cutcheck: --threads must be from 1 to " + MOST_THREADS);
     }
     Suite suite = questions.suite();
-    List<RunSource> sources = runs.stream().map(Inputs::run).toList();
+    List<RunSource> sources = runs.stream().map(InputFiles::run).toList();
     CheckOptions options =
         CheckOptions.DEFAULT
             .withBudget(budget)
@@ -80,7 +80,7 @@ final class CheckCommand implements Callable<Integer> {
             .withWorkers(Workers.threads(threads));
     Batch batch = new Batch(suite, options, limits.limits(), threads);
     CommandLine line = spec.commandLine();
-    Results results =
+    ResultPrinter results =
         output.open(line.getOut(), line.getErr(), sources.size(), suite, limits.limits());
     batch.check(sources, results);
     return results.finish();

@@ -27,7 +27,7 @@ final class CutsCommand implements Callable<Integer> {
 
   @Option(
       names = "--budget",
-      converter = Steps.class,
+      converter = StepCountConverter.class,
       paramLabel = "STEPS",
       description = "Give up, with exit code 3, after so many steps. The default is no limit.")
   private long budget = Long.MAX_VALUE;
@@ -43,7 +43,8 @@ final class CutsCommand implements Callable<Integer> {
       throw new UsageError("cutcheck: --threads must be from 1 to 1024");
     }
     Cuts cuts =
-        Cuts.count(Traces.read(Inputs.run(run), limits.limits()), budget, Workers.threads(threads));
+        Cuts.count(
+            Traces.read(InputFiles.run(run), limits.limits()), budget, Workers.threads(threads));
     if (!cuts.complete()) {
       spec.commandLine()
           .getErr()

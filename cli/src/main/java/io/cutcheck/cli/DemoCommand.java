@@ -59,7 +59,7 @@ final class DemoCommand implements Callable<Integer> {
         in them a replica takes the lease on a timeout, without having heard that the
         last holder let go. By the timestamps, the two never hold it at once.
         """,
-        PROCESSES, Text.number(EVENTS));
+        PROCESSES, TextFormat.number(EVENTS));
     Path run = plantedRun().writeTo(folder.resolve("payments"));
     Path suite = run.resolve("suite.toml");
     int exit = local ? type("check", run, "--suite", suite) : submit(folder, run, suite);
@@ -105,7 +105,9 @@ final class DemoCommand implements Callable<Integer> {
     String[] arguments = Stream.of(words).map(Object::toString).toArray(String[]::new);
     PrintWriter out = spec.commandLine().getOut();
     out.println(
-        "\n" + Colors.ofStandardOutput().strong("$ cutcheck " + String.join(" ", arguments)));
+        "\n"
+            + TerminalColors.ofStandardOutput()
+                .strong("$ cutcheck " + String.join(" ", arguments)));
     return Main.run(out, spec.commandLine().getErr(), arguments);
   }
 

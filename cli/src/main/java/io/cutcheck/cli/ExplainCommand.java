@@ -35,12 +35,12 @@ final class ExplainCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, RejectedRun {
     Suite suite = questions.suite();
-    Checker checker = new Checker(Traces.read(Inputs.run(run), limits.limits()));
+    Checker checker = new Checker(Traces.read(InputFiles.run(run), limits.limits()));
     PrintWriter out = spec.commandLine().getOut();
     ExitCode exit = ExitCode.OK;
     for (Question question : suite.questions()) {
       String query = question.query().text();
-      out.println(Text.printable(question.name() + ": " + query.strip()));
+      out.println(TextFormat.printable(question.name() + ": " + query.strip()));
       StringBuilder text = new StringBuilder();
       try {
         Checker.Explanation explanation = checker.explain(question);
@@ -53,7 +53,7 @@ final class ExplainCommand implements Callable<Integer> {
             .append(e.span().underline(query));
         exit = ExitCode.INVALID;
       }
-      Text.printable(text.toString()).lines().forEach(line -> out.println("  " + line));
+      TextFormat.printable(text.toString()).lines().forEach(line -> out.println("  " + line));
     }
     return exit.number();
   }

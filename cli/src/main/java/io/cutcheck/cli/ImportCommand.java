@@ -44,10 +44,10 @@ final class ImportCommand {
       try {
         imported = read();
       } catch (ImportException e) {
-        throw new UsageError(Text.printable(e.getMessage()));
+        throw new UsageError(TextFormat.printable(e.getMessage()));
       }
       PrintWriter err = spec.commandLine().getErr();
-      imported.notes().forEach(note -> err.println("note: " + Text.printable(note)));
+      imported.notes().forEach(note -> err.println("note: " + TextFormat.printable(note)));
       for (ImportResult.ImportedRun run : imported.runs()) {
         Path folder = imported.runs().size() == 1 ? out : out.resolve(run.name());
         run.writeTo(folder);

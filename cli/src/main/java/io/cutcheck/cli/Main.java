@@ -91,10 +91,10 @@ public final class Main {
               .setExpandAtFiles(false)
               .setCaseInsensitiveEnumValuesAllowed(true)
               .setParameterExceptionHandler((e, _) -> refuse(e, err))
-              .setExecutionExceptionHandler((e, _, _) -> Failures.report(e, err))
+              .setExecutionExceptionHandler((e, _, _) -> FailureReporter.report(e, err))
               .execute(arguments);
     } catch (RuntimeException | Error e) {
-      exit = Failures.report(e, err);
+      exit = FailureReporter.report(e, err);
     }
     if (out.checkError()) {
       err.println("cutcheck: could not write the results");

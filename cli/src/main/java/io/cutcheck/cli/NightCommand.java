@@ -1,10 +1,10 @@
 package io.cutcheck.cli;
 
-import io.cutcheck.cluster.night.Night;
+import io.cutcheck.cluster.night.NightDriver;
 import io.cutcheck.cluster.night.NightPlan;
 import io.cutcheck.cluster.night.NightRecord;
-import io.cutcheck.cluster.night.Pace;
-import io.cutcheck.cluster.night.Stock;
+import io.cutcheck.cluster.night.RunCache;
+import io.cutcheck.cluster.night.UploadPacing;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -146,7 +146,7 @@ final class NightCommand implements Callable<Integer> {
         if (dir == null) {
           throw new UsageError("--prepare needs --dir");
         }
-        Night.prepare(plan(), Stock.keptIn(dir));
+        NightDriver.prepare(plan(), RunCache.keptIn(dir));
         return ExitCode.OK.number();
       }
       NightRecord record = shares == null ? drive() : merge();
@@ -179,20 +179,20 @@ final class NightCommand implements Callable<Integer> {
 
   private NightRecord drive() throws IOException, InterruptedException, ExecutionException {
     NightPlan plan = plan();
-    Pace pace =
-        new Pace(
+    UploadPacing pace =
+        new UploadPacing(
             Instant.ofEpochSecond(startAt),
             rate,
             parallel,
             skew,
             Duration.ofSeconds(timeoutSeconds));
     PrintWriter err = spec.commandLine().getErr();
-    try (Stock stock = dir == null ? Stock.temporary() : Stock.keptIn(dir);
-        Night night = new Night(plan, pace, stock, servers.urls(), servers::connect)) {
+    try (RunCache stock = dir == null ? RunCache.temporary() : RunCache.keptIn(dir);
+        NightDriver night = new NightDriver(plan, pace, stock, servers.urls(), servers::connect)) {
       int clusterCores = cores > 0 ? cores : night.clusterCores();
       if (!stream) {
         err.println("generating the runs");
-        Night.prepare(plan, stock);
+        NightDriver.prepare(plan, stock);
       }
       if (startAt > 0 && Instant.now().isAfter(pace.start())) {
         err.println("warning: this share starts late, as --start-at has passed");

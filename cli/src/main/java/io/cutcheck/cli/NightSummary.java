@@ -1,8 +1,8 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.cluster.night.NightRecord;
+import io.cutcheck.cluster.night.NightScore;
 import io.cutcheck.cluster.night.RunScore;
-import io.cutcheck.cluster.night.Score;
 import java.io.PrintWriter;
 import java.util.Locale;
 
@@ -11,7 +11,7 @@ final class NightSummary {
   private NightSummary() {}
 
   static void print(NightRecord record, PrintWriter out) {
-    Score score = record.score();
+    NightScore score = record.score();
     out.printf(
         Locale.ROOT,
         """
@@ -47,15 +47,16 @@ final class NightSummary {
   }
 
   static void printTrouble(RunScore run, PrintWriter err) {
-    run.wrong().forEach(verdict -> err.println(run.run() + ": WRONG: " + Text.printable(verdict)));
+    run.wrong()
+        .forEach(verdict -> err.println(run.run() + ": WRONG: " + TextFormat.printable(verdict)));
     run.incomplete().forEach(query -> err.println(run.run() + ": incomplete: " + query));
     if (run.failure() != null) {
-      err.println(run.run() + ": failed: " + Text.printable(run.failure()));
+      err.println(run.run() + ": failed: " + TextFormat.printable(run.failure()));
     }
   }
 
   static ExitCode exitCode(NightRecord record) {
-    Score score = record.score();
+    NightScore score = record.score();
     return (score.failed() + record.missing() > 0 ? ExitCode.FAILED : ExitCode.OK)
         .and(score.wrong() > 0 ? ExitCode.UNEXPECTED : ExitCode.OK)
         .and(score.incomplete() > 0 ? ExitCode.INCOMPLETE : ExitCode.OK);

@@ -8,7 +8,7 @@ import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
 import io.cutcheck.cluster.coordination.CoordinationOptions;
 import io.cutcheck.cluster.jobs.CrashPoint;
-import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.StoreSettings;
 import java.io.IOException;
@@ -167,7 +167,7 @@ final class NodeCommand implements Callable<Integer> {
           data,
           place,
           new StoreSettings(copies, retention, repairAfter, reserveMib << 20),
-          new Jobs.Settings(
+          new JobServices.Settings(
               cores,
               memoryMib << 20,
               querySpaceMib << 20,

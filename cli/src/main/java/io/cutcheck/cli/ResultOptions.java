@@ -35,16 +35,19 @@ final class ResultOptions {
   }
 
   /** Starts printing the results of so many runs. */
-  Results open(PrintWriter out, PrintWriter err, int runs, Suite suite, Limits limits)
+  ResultPrinter open(PrintWriter out, PrintWriter err, int runs, Suite suite, Limits limits)
       throws IOException {
-    List<Results.Sink> sinks = new ArrayList<>();
-    sinks.add(json ? new JsonLines(out) : new Terminal(out, Colors.ofStandardOutput()));
+    List<ResultPrinter.Sink> sinks = new ArrayList<>();
+    sinks.add(
+        json
+            ? new JsonLinesOutput(out)
+            : new TerminalOutput(out, TerminalColors.ofStandardOutput()));
     if (junit != null) {
-      sinks.add(new JUnitXml(junit, strict));
+      sinks.add(new JUnitXmlOutput(junit, strict));
     }
     if (html != null) {
-      sinks.add(HtmlFile.create(html, new Attachment(suite, limits)));
+      sinks.add(HtmlOutput.create(html, new Attachment(suite, limits)));
     }
-    return new Results(sinks, strict, err, new Progress(err, runs, "run"));
+    return new ResultPrinter(sinks, strict, err, new ProgressLine(err, runs, "run"));
   }
 }

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.ClusterException;
-import io.cutcheck.cluster.client.Upload;
+import io.cutcheck.cluster.client.UploadResult;
 import io.cutcheck.cluster.common.NameRule;
-import io.cutcheck.cluster.jobs.Loader;
+import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.RunResult;
 import io.cutcheck.trace.RunSource;
@@ -110,15 +110,16 @@ final class SubmitCommand implements Callable<Integer> {
       uploaders = pool(parallel > 0 ? parallel : usualParallel());
       var items = new ArrayDeque<Item>();
       for (Path path : runs) {
-        RunSource logs = Inputs.run(path);
-        Future<Upload> upload =
+        RunSource logs = InputFiles.run(path);
+        Future<UploadResult> upload =
             uploaders.submit(() -> cluster.upload(logs.name(), path, suite, batch));
         items.add(item(logs.name(), Optional.of(logs), upload, readers));
       }
       if (runs.isEmpty()) {
         JsonNode names = cluster.get("/v1/batches/" + batch).path("runs");
         cluster.checkBatch(batch, suite);
-        Future<Upload> stored = CompletableFuture.completedFuture(new Upload.Stored(false));
+        Future<UploadResult> stored =
+            CompletableFuture.completedFuture(new UploadResult.Stored(false));
         names.forEach(name -> items.add(item(name.asText(), Optional.empty(), stored, readers)));
       }
       return print(items);
@@ -137,8 +138,8 @@ final class SubmitCommand implements Callable<Integer> {
     if (runs.isEmpty() && batch == null) {
       throw new UsageError("cutcheck: give runs to upload, or the --batch to ask");
     }
-    Inputs.suite(suiteFile);
-    var names = new ArrayList<>(runs.stream().map(path -> Inputs.run(path).name()).toList());
+    InputFiles.suite(suiteFile);
+    var names = new ArrayList<>(runs.stream().map(path -> InputFiles.run(path).name()).toList());
     Optional.ofNullable(batch).ifPresent(names::add);
     for (String name : names) {
       if (!NameRule.isValid(name)) {
@@ -153,17 +154,18 @@ final class SubmitCommand implements Callable<Integer> {
   }
 
   private Item item(
-      String name, Optional<RunSource> logs, Future<Upload> upload, ExecutorService readers) {
+      String name, Optional<RunSource> logs, Future<UploadResult> upload, ExecutorService readers) {
     return new Item(name, logs, readers.submit(() -> result(name, upload.get())));
   }
 
-  private RunResult result(String run, Upload upload) throws IOException, InterruptedException {
+  private RunResult result(String run, UploadResult upload)
+      throws IOException, InterruptedException {
     JsonNode json =
         switch (upload) {
-          case Upload.Rejected rejected -> rejected.report();
-          case Upload.Conflict _ ->
+          case UploadResult.Rejected rejected -> rejected.report();
+          case UploadResult.Conflict _ ->
               throw new UsageError(run + ": the cluster has other logs under this name");
-          case Upload.Stored _ ->
+          case UploadResult.Stored _ ->
               await
                   ? cluster.awaitReport(run, suite, proofs)
                   : cluster.report(run, suite, 0, false);
@@ -174,13 +176,13 @@ final class SubmitCommand implements Callable<Integer> {
   /** In the order given, as check does. Lets go of each report, since a night has many. */
   private int print(Queue<Item> items) throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
-    Results results =
+    ResultPrinter results =
         output.open(
             out,
             spec.commandLine().getErr(),
             items.size(),
-            Inputs.suite(suiteFile),
-            Loader.ADMITTED);
+            InputFiles.suite(suiteFile),
+            TraceLoader.ADMITTED);
     while (!items.isEmpty()) {
       Item item = items.remove();
       try {

@@ -30,6 +30,6 @@ final class SuiteOptions {
     if ((file == null) == (query == null)) {
       throw new UsageError("cutcheck: give either --suite FILE or --query TEXT");
     }
-    return file == null ? Inputs.query(query) : Inputs.suite(file);
+    return file == null ? InputFiles.query(query) : InputFiles.suite(file);
   }
 }

@@ -15,7 +15,7 @@ final class VerdictText {
 
   private VerdictText() {}
 
-  static List<String> of(Verdict verdict, Excerpts excerpts) {
+  static List<String> of(Verdict verdict, LogExcerpts excerpts) {
     if (verdict.status() == verdict.expect()) {
       return List.of();
     }
@@ -44,11 +44,12 @@ final class VerdictText {
       case Outcome.Invalid invalid ->
           List.of(invalid.message(), invalid.span().underline(verdict.query()));
       case Outcome.Running running -> List.of(running.progress());
-case Outcome.Cancelled _ -> List.of(query, "Cancelled, so this is NOT a pass. Submit it again to resume.");
+      case Outcome.Cancelled _ ->
+          List.of(query, "Cancelled, so this is NOT a pass. Submit it again to resume.");
     };
   }
 
-  private static List<String> reason(Reason reason, Outcome.Witness witness, Excerpts excerpts) {
+  private static List<String> reason(Reason reason, Outcome.Witness witness, LogExcerpts excerpts) {
     List<String> lines = new ArrayList<>(reason.sentences());
     List<Reason.Place> places = new ArrayList<>();
     List<String> facts = new ArrayList<>();
@@ -71,7 +72,7 @@ case Outcome.Cancelled _ -> List.of(query, "Cancelled, so this is NOT a pass. Su
               ? ""
               : excerpts.of(witness.processes().indexOf(place.process()), place.event());
       lines.add(
-          ("  " + Text.padded(facts.get(index), width) + "  " + where + "  " + excerpt)
+          ("  " + TextFormat.padded(facts.get(index), width) + "  " + where + "  " + excerpt)
               .stripTrailing());
     }
     return lines;
@@ -81,7 +82,9 @@ case Outcome.Cancelled _ -> List.of(query, "Cancelled, so this is NOT a pass. Su
     int size = witness.processes().size();
     if (size > LARGEST_CUT_SHOWN) {
       long events = witness.states().stream().mapToLong(Integer::longValue).sum();
-      return "a consistent cut of " + Text.count(events, "event") + "; --json gives it in full";
+      return "a consistent cut of "
+          + TextFormat.count(events, "event")
+          + "; --json gives it in full";
     }
     return IntStream.range(0, size)
         .mapToObj(process -> witness.processes().get(process) + "=" + witness.states().get(process))

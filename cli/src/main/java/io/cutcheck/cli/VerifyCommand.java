@@ -43,7 +43,7 @@ final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--budget",
       paramLabel = "STEPS",
-      converter = Steps.class,
+      converter = StepCountConverter.class,
       description =
           "Raise the checker's limit for each verdict, to confirm a long search (default:"
               + " ${DEFAULT-VALUE}).")
@@ -51,7 +51,7 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Inputs.run(run);
+    InputFiles.run(run);
     if (!Files.exists(report) || Files.isDirectory(report)) {
       throw new UsageError(report + ": no such report");
     }
@@ -63,7 +63,7 @@ final class VerifyCommand implements Callable<Integer> {
         budget,
         (String name, Finding finding) -> {
           counts.merge(finding.level(), 1, Integer::sum);
-          out.println(Text.printable(name + ": " + finding));
+          out.println(TextFormat.printable(name + ": " + finding));
         });
     out.println(
         counts.isEmpty()

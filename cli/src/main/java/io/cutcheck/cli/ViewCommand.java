@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cutcheck.cluster.Node;
 import io.cutcheck.cluster.NodeSettings;
 import io.cutcheck.cluster.client.ClusterClient;
-import io.cutcheck.cluster.client.Upload;
+import io.cutcheck.cluster.client.UploadResult;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.query.Rejection;
@@ -84,7 +84,7 @@ final class ViewCommand implements Callable<Integer> {
   private Map<String, Path> named() {
     Map<String, Path> named = new LinkedHashMap<>();
     for (Path run : runs) {
-      String own = Inputs.run(run).name();
+      String own = InputFiles.run(run).name();
       String stem = own.substring(0, Math.min(own.length(), LONGEST_NAME));
       stem = NameRule.isValid(stem) ? stem : "run-" + stem.replaceAll("[^A-Za-z0-9_.-]", "_");
       named.put(named.containsKey(stem) ? stem + "@" + (named.size() + 1) : stem, run);
@@ -103,12 +103,12 @@ final class ViewCommand implements Callable<Integer> {
       }
       String suite = toml.isPresent() ? SUITE : null;
       for (Map.Entry<String, Path> run : named.entrySet()) {
-        Upload upload = client.upload(run.getKey(), run.getValue(), suite, BATCH);
-        if (upload instanceof Upload.Rejected rejected
+        UploadResult upload = client.upload(run.getKey(), run.getValue(), suite, BATCH);
+        if (upload instanceof UploadResult.Rejected rejected
             && RunResult.parse(rejected.report().toString().getBytes(UTF_8))
                 instanceof Rejection why) {
           why.problems()
-              .forEach(problem -> err.println(Text.printable(run.getKey() + ": " + problem)));
+              .forEach(problem -> err.println(TextFormat.printable(run.getKey() + ": " + problem)));
         } else if (stored++ == 0) {
           String place = named.size() == 1 ? "runs/" + run.getKey() : "batches/" + BATCH;
           spec.commandLine().getOut().println(url.resolve("/#/" + place));

@@ -178,7 +178,7 @@ class CheckCommandTest {
   @Test
   void theProgressBarIsClearedBeforeResultsArePrinted() {
     StringWriter err = new StringWriter();
-    Progress progress = new Progress(new PrintWriter(err), 2, "run", true);
+    ProgressLine progress = new ProgressLine(new PrintWriter(err), 2, "run", true);
     progress.advance();
     progress.hide();
     progress.working("too late");

@@ -1,7 +1,7 @@
 package io.cutcheck.cluster;
 
 import io.cutcheck.cluster.coordination.Coordination;
-import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.store.ReplicatedStore;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 
 /** The metrics that are read off a node's state. Events are counted where they happen. */
 record Gauges(MeterRegistry metrics) {
-  void watch(BooleanSupplier ready, Coordination coordination, ReplicatedStore store, Jobs jobs) {
+  void watch(BooleanSupplier ready, Coordination coordination, ReplicatedStore store, JobServices jobs) {
     new JvmMemoryMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
     add("ready", "1 while /readyz says 200", () -> ready.getAsBoolean() ? 1 : 0);

@@ -7,7 +7,7 @@ import io.cutcheck.cluster.http.BatchRoutes;
 import io.cutcheck.cluster.http.CheckRoutes;
 import io.cutcheck.cluster.http.ClusterRoutes;
 import io.cutcheck.cluster.http.HttpServer;
-import io.cutcheck.cluster.http.Lookup;
+import io.cutcheck.cluster.http.ResourceLookup;
 import io.cutcheck.cluster.http.NodeStatus;
 import io.cutcheck.cluster.http.PageRoutes;
 import io.cutcheck.cluster.http.PeerRoutes;
@@ -15,9 +15,9 @@ import io.cutcheck.cluster.http.Routes;
 import io.cutcheck.cluster.http.RunRoutes;
 import io.cutcheck.cluster.http.SearchRoutes;
 import io.cutcheck.cluster.http.SuiteRoutes;
-import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.search.Searches;
+import io.cutcheck.cluster.search.SearchService;
 import io.cutcheck.cluster.store.ReplicatedStore;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -47,7 +47,7 @@ public final class Node implements AutoCloseable {
   private final Catalog catalog;
   private final Peers peers;
   private final ReplicatedStore store;
-  private final Jobs jobs;
+  private final JobServices jobs;
   private final Routes routes = new Routes();
 
   /** Returns as soon as the node listens. It serves clients after {@link #catchUp}. */
@@ -60,7 +60,7 @@ public final class Node implements AutoCloseable {
       catalog = new Catalog(coordination.curator());
       peers = new Peers(coordination, settings.place().credentials());
       store = new ReplicatedStore(settings.data(), settings.store(), catalog, peers);
-      jobs = new Jobs(settings.jobs(), catalog, peers, store, metrics, chores);
+      jobs = new JobServices(settings.jobs(), catalog, peers, store, metrics, chores);
       new Gauges(metrics).watch(this::ready, coordination, store, jobs);
       addRoutes();
       own(new HttpServer(settings.place(), routes, caughtUp, metrics));
@@ -71,14 +71,14 @@ public final class Node implements AutoCloseable {
   }
 
   private void addRoutes() {
-    var lookup = new Lookup(catalog, jobs.questions());
+    var lookup = new ResourceLookup(catalog, jobs.questions());
     new SuiteRoutes(catalog).addTo(routes);
     new RunRoutes(lookup, store, jobs.intake(), settings.jobs().limits().logBytes()).addTo(routes);
     new CheckRoutes(lookup, jobs.orders(), jobs.reports()).addTo(routes);
     new BatchRoutes(lookup, jobs.orders()).addTo(routes);
     new PageRoutes(lookup, jobs, settings.place().url()).addTo(routes);
     new PeerRoutes(store, jobs).addTo(routes);
-    var searches = new Searches(settings.search(), catalog, peers, store.scratch(), jobs, chores);
+    var searches = new SearchService(settings.search(), catalog, peers, store.scratch(), jobs, chores);
     new SearchRoutes(searches).addTo(routes);
     int copies = settings.store().copies();
     new ClusterRoutes(catalog, peers, copies, this::ready, this::status, metrics).addTo(routes);

@@ -1,7 +1,7 @@
 package io.cutcheck.cluster;
 
 import io.cutcheck.cluster.coordination.CoordinationOptions;
-import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.StoreSettings;
 import java.nio.file.Path;
@@ -11,5 +11,5 @@ public record NodeSettings(
     Path data,
     CoordinationOptions place,
     StoreSettings store,
-    Jobs.Settings jobs,
+    JobServices.Settings jobs,
     SearchSettings search) {}

@@ -12,7 +12,7 @@ import io.cutcheck.cluster.http.HttpServer;
 import io.cutcheck.cluster.http.NodeStatus;
 import io.cutcheck.cluster.http.PeerRoutes;
 import io.cutcheck.cluster.http.Routes;
-import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.ReplicatedStore;
 import io.cutcheck.cluster.store.StoreSettings;
@@ -63,8 +63,8 @@ public final class Neighbour implements AutoCloseable {
     var settings = new StoreSettings(3, Duration.ofDays(1), Duration.ZERO, reserveBytes);
     store = new ReplicatedStore(data, settings, catalog, peers);
     var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    var work = new Jobs.Settings(1, 1 << 20, 0, Limits.DEFAULT, CheckOptions.DEFAULT);
-    var jobs = new Jobs(work, catalog, peers, store, metrics, new BackgroundTasks());
+    var work = new JobServices.Settings(1, 1 << 20, 0, Limits.DEFAULT, CheckOptions.DEFAULT);
+    var jobs = new JobServices(work, catalog, peers, store, metrics, new BackgroundTasks());
     var real = new Routes();
     new PeerRoutes(store, jobs).addTo(real);
     new ClusterRoutes(

@@ -34,7 +34,7 @@ public final class ClusterClient implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int POLL_SECONDS = 30;
 
-  private final Servers servers;
+  private final RetryingSender servers;
 
   /** A client of a cluster without credentials. */
   public ClusterClient(List<URI> servers) {
@@ -47,7 +47,7 @@ public final class ClusterClient implements AutoCloseable {
    * @param patience how long to keep trying while the cluster serves nothing at all
    */
   public ClusterClient(List<URI> servers, String token, SSLContext tls, Duration patience) {
-    this.servers = new Servers(servers, token, tls, patience);
+    this.servers = new RetryingSender(servers, token, tls, patience);
   }
 
   public void putSuite(String suite, String toml) throws IOException, InterruptedException {
@@ -71,7 +71,7 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   /** Uploads a folder or a tar. The suite and the batch may be null. */
-  public Upload upload(String run, Path logs, String suite, String batch)
+  public UploadResult upload(String run, Path logs, String suite, String batch)
       throws IOException, InterruptedException {
     if (!Files.isDirectory(logs)) {
       return uploadTar(run, logs, suite, batch);
@@ -84,13 +84,13 @@ public final class ClusterClient implements AutoCloseable {
       return uploadTar(run, tar, suite, batch);
     } catch (RejectedRun e) {
       byte[] report = new Rejection(run, e.problems()).toBytes();
-      return new Upload.Rejected((ObjectNode) JSON.readTree(report));
+      return new UploadResult.Rejected((ObjectNode) JSON.readTree(report));
     } finally {
       Files.deleteIfExists(tar);
     }
   }
 
-  private Upload uploadTar(String run, Path tar, String suite, String batch)
+  private UploadResult uploadTar(String run, Path tar, String suite, String batch)
       throws IOException, InterruptedException {
     var parameters = new StringJoiner("&", "?", "").setEmptyValue("");
     if (suite != null) {
@@ -101,17 +101,17 @@ public final class ClusterClient implements AutoCloseable {
     }
     var response = servers.send("PUT", runPath(run) + parameters, ofFile(tar));
     if (response.statusCode() == 409) {
-      return new Upload.Conflict(detail(response));
+      return new UploadResult.Conflict(detail(response));
     }
     if (response.statusCode() == 422) {
       JsonNode problems = JSON.readTree(response.body()).get("rejected");
       if (problems != null) {
-        return new Upload.Rejected(
+        return new UploadResult.Rejected(
             JSON.createObjectNode().put("run", run).<ObjectNode>set("rejected", problems));
       }
     }
     json(response);
-    return new Upload.Stored(response.statusCode() == 201);
+    return new UploadResult.Stored(response.statusCode() == 201);
   }
 
   /** Checks a stored run against another suite. */

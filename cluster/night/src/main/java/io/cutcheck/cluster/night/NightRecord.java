@@ -12,7 +12,7 @@ import java.util.List;
  * @param nightRuns how many the whole night has
  */
 public record NightRecord(
-    String batch, int nightRuns, int planned, Score score, List<RunScore> runs) {
+    String batch, int nightRuns, int planned, NightScore score, List<RunScore> runs) {
   private static final ObjectMapper JSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
@@ -32,7 +32,7 @@ public record NightRecord(
     }
     int cores = shares.stream().mapToInt(share -> share.score.cores()).max().orElseThrow();
     return new NightRecord(
-        first.batch, first.nightRuns, first.nightRuns, Score.of(runs, cores), runs);
+        first.batch, first.nightRuns, first.nightRuns, NightScore.of(runs, cores), runs);
   }
 
   public int missing() {

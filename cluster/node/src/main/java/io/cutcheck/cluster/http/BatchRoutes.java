@@ -2,8 +2,8 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
-import io.cutcheck.cluster.jobs.Orders;
-import io.cutcheck.cluster.jobs.Summary;
+import io.cutcheck.cluster.jobs.JobSubmitter;
+import io.cutcheck.cluster.jobs.BatchSummary;
 import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.query.Suite;
 import java.io.IOException;
@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /** {@code /v1/batches}. */
-public record BatchRoutes(Lookup lookup, Orders orders) {
+public record BatchRoutes(ResourceLookup lookup, JobSubmitter orders) {
   public void addTo(Routes routes) {
     routes.get("/v1/batches", this::list);
     routes.listing("/v1/batches/{batch}", this::describe);
@@ -19,12 +19,12 @@ public record BatchRoutes(Lookup lookup, Orders orders) {
     routes.listing("/v1/batches/{batch}/checks/{suite}", this::summary);
   }
 
-  private void list(Call call) throws IOException {
+  private void list(HttpCall call) throws IOException {
     lookup.catalog().catchUp();
     call.reply(200, Map.of("batches", batches().list()));
   }
 
-  private void describe(Call call) throws IOException {
+  private void describe(HttpCall call) throws IOException {
     Batch batch = lookup.batch(call);
     List<String> runs = batches().runs(batch.name());
     call.reply(
@@ -38,7 +38,7 @@ public record BatchRoutes(Lookup lookup, Orders orders) {
             .putPOJO("rejected", batches().rejected(batch.name(), runs)));
   }
 
-  private void check(Call call) throws IOException {
+  private void check(HttpCall call) throws IOException {
     String suite = call.name("suite");
     String batch = lookup.batch(call).name();
     lookup.suite(suite);
@@ -47,12 +47,12 @@ public record BatchRoutes(Lookup lookup, Orders orders) {
         .reply(202, Map.of("batch", batch, "suite", suite, "runs", runs));
   }
 
-  private void summary(Call call) throws IOException {
+  private void summary(HttpCall call) throws IOException {
     String name = call.name("suite");
     int limit = call.limit(Integer.MAX_VALUE);
     String batch = lookup.batch(call).name();
     Suite suite = lookup.suite(name);
-    call.reply(200, Summary.of(lookup.catalog(), batch, name, suite, limit));
+    call.reply(200, BatchSummary.of(lookup.catalog(), batch, name, suite, limit));
   }
 
   private BatchTable batches() {

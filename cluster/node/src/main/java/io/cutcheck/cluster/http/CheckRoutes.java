@@ -7,8 +7,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.jobs.Orders;
-import io.cutcheck.cluster.jobs.Reports;
+import io.cutcheck.cluster.jobs.JobSubmitter;
+import io.cutcheck.cluster.jobs.ReportReader;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Queries;
@@ -25,7 +25,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** A run's checks against suites, and its ad-hoc queries. */
-public record CheckRoutes(Lookup lookup, Orders orders, Reports reports) {
+public record CheckRoutes(ResourceLookup lookup, JobSubmitter orders, ReportReader reports) {
   private static final TomlMapper TOML = new TomlMapper();
 
   public void addTo(Routes routes) {
@@ -36,46 +36,46 @@ public record CheckRoutes(Lookup lookup, Orders orders, Reports reports) {
     routes.get("/v1/runs/{run}/queries/{query}", this::verdict);
   }
 
-  private void check(Call call) throws IOException {
+  private void check(HttpCall call) throws IOException {
     String suite = call.name("suite");
     String run = lookup.run(call).name();
     lookup.suite(suite);
     if (orders.check(List.of(run), suite) == 0) {
-      throw Problem.notFound("run " + run);
+      throw HttpProblem.notFound("run " + run);
     }
     String location = "/v1/runs/" + run + "/checks/" + suite;
     call.header("Location", location).reply(202, Map.of("run", run, "report", location));
   }
 
-  private void report(Call call) throws IOException, InterruptedException {
+  private void report(HttpCall call) throws IOException, InterruptedException {
     var id = new CheckId(call.name("run"), call.name("suite"));
     Duration wait = call.waitTime();
     lookup.run(call);
     send(call, await(call, id, wait, "check of " + id.run() + " against " + id.name()));
   }
 
-  private void ask(Call call) throws IOException, InterruptedException {
+  private void ask(HttpCall call) throws IOException, InterruptedException {
     Duration wait = call.waitTime();
-    String question = question(call.json(JsonNode.class, 4 * Orders.MAX_QUESTION_BYTES));
+    String question = question(call.json(JsonNode.class, 4 * JobSubmitter.MAX_QUESTION_BYTES));
     String run = lookup.run(call).name();
-    CheckId id = orders.ask(run, question).orElseThrow(() -> Problem.notFound("run " + run));
+    CheckId id = orders.ask(run, question).orElseThrow(() -> HttpProblem.notFound("run " + run));
     call.header("Location", "/v1/runs/" + run + "/queries/" + id.key());
     send(call, await(call, id, wait, "run " + run).verdicts().getFirst());
   }
 
-  private void verdict(Call call) throws IOException, InterruptedException {
+  private void verdict(HttpCall call) throws IOException, InterruptedException {
     CheckId id = CheckId.adHoc(call.name("run"), call.name("query"));
     Duration wait = call.waitTime();
     lookup.run(call);
     send(call, await(call, id, wait, "such query").verdicts().getFirst());
   }
 
-  private Report await(Call call, CheckId id, Duration wait, String what)
+  private Report await(HttpCall call, CheckId id, Duration wait, String what)
       throws IOException, InterruptedException {
-    return reports.await(id, wait, call.flag("proofs")).orElseThrow(() -> Problem.notFound(what));
+    return reports.await(id, wait, call.flag("proofs")).orElseThrow(() -> HttpProblem.notFound(what));
   }
 
-  private static void send(Call call, Json answer) throws IOException {
+  private static void send(HttpCall call, Json answer) throws IOException {
     if (call.flag("proofs")) {
       call.stream(answer);
     } else {
@@ -86,7 +86,7 @@ public record CheckRoutes(Lookup lookup, Orders orders, Reports reports) {
   /** The body has the keys of a suite's table, and is kept as a suite of that one table. */
   static String question(JsonNode body) throws IOException {
     if (!(body instanceof ObjectNode keys) || !keys.path("query").isTextual()) {
-      throw new Problem(400, "the body must be like {\"query\": \"possibly ...\"}");
+      throw new HttpProblem(400, "the body must be like {\"query\": \"possibly ...\"}");
     }
     try {
       Queries.parse(keys.get("query").asText());
@@ -94,14 +94,14 @@ public record CheckRoutes(Lookup lookup, Orders orders, Reports reports) {
       keys.forEachEntry(sorted::put);
       sorted.values().removeIf(JsonNode::isNull);
       String suite = TOML.writeValueAsString(Map.of("query", sorted));
-      if (suite.getBytes(UTF_8).length > Orders.MAX_QUESTION_BYTES) {
-        throw new Problem(413, "an ad-hoc query may have " + Orders.MAX_QUESTION_BYTES + " bytes");
+      if (suite.getBytes(UTF_8).length > JobSubmitter.MAX_QUESTION_BYTES) {
+        throw new HttpProblem(413, "an ad-hoc query may have " + JobSubmitter.MAX_QUESTION_BYTES + " bytes");
       }
       return withoutDefaults(sorted, Suite.parse(suite).questions().getFirst());
     } catch (QueryError e) {
       throw pointingAt(e);
     } catch (SuiteError e) {
-      throw new Problem(422, e.getMessage());
+      throw new HttpProblem(422, e.getMessage());
     }
   }
 
@@ -124,8 +124,8 @@ public record CheckRoutes(Lookup lookup, Orders orders, Reports reports) {
     return TOML.writeValueAsString(Map.of("query", table));
   }
 
-  static Problem pointingAt(QueryError e) {
-    return new Problem(422, e.getMessage())
+  static HttpProblem pointingAt(QueryError e) {
+    return new HttpProblem(422, e.getMessage())
         .with(
             "error",
             Map.of("message", e.getMessage(), "position", e.span().start(), "end", e.span().end()));

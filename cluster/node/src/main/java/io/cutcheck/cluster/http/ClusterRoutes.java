@@ -40,21 +40,21 @@ public record ClusterRoutes(
     routes.peer("POST", "/peer/survey", this::survey);
   }
 
-  private void ready(Call call) throws IOException {
+  private void ready(HttpCall call) throws IOException {
     if (!ready.getAsBoolean()) {
-      throw new Problem(503, "this node is catching up, or can't reach a majority of keepers");
+      throw new HttpProblem(503, "this node is catching up, or can't reach a majority of keepers");
     }
     call.reply(200, Map.of("status", "ready"));
   }
 
-  private static void describe(Call call) throws IOException {
+  private static void describe(HttpCall call) throws IOException {
     try (InputStream in = ClusterRoutes.class.getResourceAsStream("openapi.json")) {
       call.reply(200, "application/json", in.readAllBytes());
     }
   }
 
   /** The only call that touches every node, and only when a person asks. */
-  private void cluster(Call call) throws IOException, InterruptedException {
+  private void cluster(HttpCall call) throws IOException, InterruptedException {
     long runs = catalog.runs().count(); // First, so that each run counted is on the disks already.
     List<String> alarms = catalog.checks().alarms();
     List<Member> members = peers.all();
@@ -91,7 +91,7 @@ public record ClusterRoutes(
     return node;
   }
 
-  private void survey(Call call) throws IOException, InterruptedException {
+  private void survey(HttpCall call) throws IOException, InterruptedException {
     List<String> nodes = List.of(call.json(String[].class, MOST_BYTES));
     call.reply(200, new Survey(peers, status).ofGroup(nodes));
   }

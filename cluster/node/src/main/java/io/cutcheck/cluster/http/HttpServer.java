@@ -49,7 +49,7 @@ public final class HttpServer implements AutoCloseable {
     var limit = new NetworkConnectionLimit(MOST_CONNECTIONS, server);
     limit.setEndPointIdleTimeout(1000);
     server.addBean(limit);
-    server.setHandler(new Dispatcher(routes, place.credentials(), caughtUp, metrics));
+    server.setHandler(new RequestDispatcher(routes, place.credentials(), caughtUp, metrics));
     server.setErrorHandler(HttpServer::refuse);
     try {
       server.start();
@@ -88,8 +88,8 @@ public final class HttpServer implements AutoCloseable {
       throws IOException {
     String detail = Objects.toString(request.getAttribute(ErrorHandler.ERROR_MESSAGE), "refused");
     byte[] json =
-        HttpTransport.JSON.writeValueAsBytes(new Problem(response.getStatus(), detail).json());
-    response.getHeaders().put(HttpHeader.CONTENT_TYPE, Problem.MEDIA_TYPE);
+        HttpTransport.JSON.writeValueAsBytes(new HttpProblem(response.getStatus(), detail).json());
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, HttpProblem.MEDIA_TYPE);
     response.write(true, ByteBuffer.wrap(json), callback);
     return true;
   }

@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.jobs.Gate;
-import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.store.ReplicatedStore;
 import java.util.List;
 
@@ -30,7 +30,7 @@ public record NodeStatus(
     long damaged) {
   static final int MOST_NAMED = 100;
 
-  public static NodeStatus of(boolean ready, boolean leader, ReplicatedStore store, Jobs jobs) {
+  public static NodeStatus of(boolean ready, boolean leader, ReplicatedStore store, JobServices jobs) {
     Gate.Load load = jobs.gate().load();
     List<String> lacking = store.lackingRuns();
     return new NodeStatus(

@@ -6,9 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.jobs.Jobs;
-import io.cutcheck.cluster.jobs.Orders;
-import io.cutcheck.cluster.jobs.RecentDigests;
+import io.cutcheck.cluster.jobs.JobServices;
+import io.cutcheck.cluster.jobs.JobSubmitter;
+import io.cutcheck.cluster.jobs.DigestCache;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
@@ -24,13 +24,13 @@ import java.time.Duration;
 import java.util.List;
 
 /** The web page, and the calls that exist for people rather than for tools. */
-public record PageRoutes(Lookup lookup, Jobs jobs, RecentDigests recent, URI self) {
+public record PageRoutes(ResourceLookup lookup, JobServices jobs, DigestCache recent, URI self) {
   private static final int USUAL_NAMES = 10;
   private static final int MOST_NAMES = 500;
   private static final Duration LONGEST_GROUPING = Duration.ofSeconds(15);
 
-  public PageRoutes(Lookup lookup, Jobs jobs, URI self) {
-    this(lookup, jobs, new RecentDigests(jobs.digests()), self);
+  public PageRoutes(ResourceLookup lookup, JobServices jobs, URI self) {
+    this(lookup, jobs, new DigestCache(jobs.digests()), self);
   }
 
   public void addTo(Routes routes) {
@@ -48,24 +48,24 @@ public record PageRoutes(Lookup lookup, Jobs jobs, RecentDigests recent, URI sel
     routes.get("/v1/batches/{batch}/checks/{suite}/digest.md", this::markdown);
   }
 
-  private static void file(Call call, String name) throws IOException {
-    Page.File file = Page.file(name).orElseThrow(() -> Problem.notFound("such file"));
+  private static void file(HttpCall call, String name) throws IOException {
+    Page.File file = Page.file(name).orElseThrow(() -> HttpProblem.notFound("such file"));
     call.header("Content-Security-Policy", Page.POLICY)
         .header("Referrer-Policy", "no-referrer")
         .header("Cache-Control", "no-cache")
         .reply(200, file.mediaType(), file.bytes());
   }
 
-  private void diagram(Call call, CheckId id) throws IOException, InterruptedException {
+  private void diagram(HttpCall call, CheckId id) throws IOException, InterruptedException {
     Window.Request request = request(call);
     RunEntry run = lookup.run(call);
-    Problem missing = Problem.notFound("such check of " + id.run());
+    HttpProblem missing = HttpProblem.notFound("such check of " + id.run());
     CheckEntry check = lookup.catalog().checks().read(id).orElseThrow(() -> missing);
     List<Question> questions = lookup.questions().of(check).questions();
     List<String> names = questions.stream().map(Question::name).toList();
     int index = names.indexOf(call.parameter("name").orElse(names.getFirst()));
     if (index < 0) {
-      throw Problem.notFound("query of that name in " + id.name());
+      throw HttpProblem.notFound("query of that name in " + id.name());
     }
     Verdict verdict =
         jobs.reports()
@@ -76,14 +76,14 @@ public record PageRoutes(Lookup lookup, Jobs jobs, RecentDigests recent, URI sel
     try {
       call.reply(200, jobs.views().window(run, questions.get(index), verdict, request));
     } catch (IllegalArgumentException lanes) {
-      throw new Problem(400, lanes.getMessage());
+      throw new HttpProblem(400, lanes.getMessage());
     }
   }
 
-  private static Window.Request request(Call call) {
+  private static Window.Request request(HttpCall call) {
     String at = call.parameter("at").orElse(null);
     if (at != null && !at.matches("-?[0-9]{1,9}")) {
-      throw new Problem(400, "at must be a column's number");
+      throw new HttpProblem(400, "at must be a column's number");
     }
     long columns = call.number("columns", Window.Request.OPENING.columns());
     return new Window.Request(
@@ -92,24 +92,24 @@ public record PageRoutes(Lookup lookup, Jobs jobs, RecentDigests recent, URI sel
         (int) Math.min(columns, Window.MOST_COLUMNS));
   }
 
-  private void plan(Call call) throws IOException, InterruptedException {
-    String suite = CheckRoutes.question(call.json(JsonNode.class, 4 * Orders.MAX_QUESTION_BYTES));
+  private void plan(HttpCall call) throws IOException, InterruptedException {
+    String suite = CheckRoutes.question(call.json(JsonNode.class, 4 * JobSubmitter.MAX_QUESTION_BYTES));
     try {
       Question question = Suite.parse(suite).questions().getFirst();
       call.reply(200, jobs.views().plan(lookup.run(call), question));
     } catch (SuiteError e) {
-      throw new Problem(422, e.getMessage());
+      throw new HttpProblem(422, e.getMessage());
     } catch (QueryError e) {
       throw CheckRoutes.pointingAt(e);
     }
   }
 
-  private void markdown(Call call) throws IOException, InterruptedException {
+  private void markdown(HttpCall call) throws IOException, InterruptedException {
     String text = digest(call).markdown(self.toString().replaceFirst("/$", ""));
     call.reply(200, "text/markdown; charset=utf-8", text.getBytes(UTF_8));
   }
 
-  private Digest digest(Call call) throws IOException, InterruptedException {
+  private Digest digest(HttpCall call) throws IOException, InterruptedException {
     String suite = call.name("suite");
     int names = Math.min(MOST_NAMES, call.limit(USUAL_NAMES));
     boolean hurried =

@@ -3,8 +3,8 @@ package io.cutcheck.cluster.http;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.jobs.CrashPoint;
-import io.cutcheck.cluster.jobs.Handoff.Offer;
-import io.cutcheck.cluster.jobs.Jobs;
+import io.cutcheck.cluster.jobs.UploadForwarder.Offer;
+import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.store.ReplicaFetcher.Held;
 import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
 import io.cutcheck.cluster.store.ReplicaFetcher.Relay;
@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The calls that nodes make to each other. They are no part of the public API. */
-public record PeerRoutes(ReplicatedStore store, Jobs jobs) {
+public record PeerRoutes(ReplicatedStore store, JobServices jobs) {
   private static final int MOST_BYTES = 2 << 20;
   private static final int BUFFER_BYTES = 128 << 10;
 
@@ -32,24 +32,24 @@ public record PeerRoutes(ReplicatedStore store, Jobs jobs) {
     routes.peer("POST", "/peer/uploads", this::upload);
     routes.peer("GET", "/peer/uploads/{ticket}", this::offered);
     routes.peer("POST", "/peer/progress", this::progress);
-    routes.peer("POST", "/peer/knock", Call::replyEmpty);
+    routes.peer("POST", "/peer/knock", HttpCall::replyEmpty);
   }
 
-  private void file(Call call) throws IOException {
+  private void file(HttpCall call) throws IOException {
     String run = call.name("run");
     if (!Blob.isHash(call.name("hash"))) {
-      throw new Problem(400, "not a hash");
+      throw new HttpProblem(400, "not a hash");
     }
     var blob = new Blob(call.name("hash"), call.number("bytes", 0));
     send(call, store.disk().unchecked(run, blob));
   }
 
-  private void offered(Call call) throws IOException {
+  private void offered(HttpCall call) throws IOException {
     send(call, jobs.intake().handoff().offered(call.name("ticket")));
   }
 
-  private static void send(Call call, Optional<Path> found) throws IOException {
-    Path file = found.orElseThrow(() -> Problem.notFound("such file here"));
+  private static void send(HttpCall call, Optional<Path> found) throws IOException {
+    Path file = found.orElseThrow(() -> HttpProblem.notFound("such file here"));
     try (InputStream in = Files.newInputStream(file)) {
       long bytes = Files.size(file);
       call.stream(
@@ -64,36 +64,36 @@ public record PeerRoutes(ReplicatedStore store, Jobs jobs) {
     }
   }
 
-  private void hold(Call call) throws IOException, InterruptedException {
+  private void hold(HttpCall call) throws IOException, InterruptedException {
     Held held = store.replicator().hold(call.json(Hold.class, MOST_BYTES));
     CrashPoint.COPY_KEPT.reach();
     call.reply(200, held);
   }
 
-  private void relay(Call call) throws IOException {
+  private void relay(HttpCall call) throws IOException {
     call.reply(200, store.replicator().relay(call.json(Relay.class, MOST_BYTES)));
   }
 
-  private void census(Call call) throws IOException {
+  private void census(HttpCall call) throws IOException {
     Stream<String> runs = Stream.of(call.json(String[].class, MOST_BYTES));
     call.reply(200, runs.mapToInt(run -> store.disk().files(run).size()).toArray());
   }
 
-  private void review(Call call) throws IOException {
+  private void review(HttpCall call) throws IOException {
     store.review(call.name("run"));
     call.replyEmpty();
   }
 
-  private void scrub(Call call) throws IOException {
+  private void scrub(HttpCall call) throws IOException {
     store.disk().scrub(call.name("run"));
     call.replyEmpty();
   }
 
-  private void upload(Call call) throws IOException, InterruptedException {
+  private void upload(HttpCall call) throws IOException, InterruptedException {
     call.reply(200, jobs.intake().accept(call.json(Offer.class, MOST_BYTES)));
   }
 
-  private void progress(Call call) throws IOException {
+  private void progress(HttpCall call) throws IOException {
     call.reply(200, jobs.reports().progressHere(call.json(CheckId.class, MOST_BYTES)));
   }
 }

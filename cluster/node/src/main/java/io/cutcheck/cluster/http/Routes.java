@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 public final class Routes {
   /** Answers a call. Any {@link IOException} becomes 503, since trying again may help. */
   public interface Handler {
-    void handle(Call call) throws IOException, InterruptedException;
+    void handle(HttpCall call) throws IOException, InterruptedException;
   }
 
   /**

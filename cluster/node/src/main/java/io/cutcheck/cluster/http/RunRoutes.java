@@ -6,9 +6,9 @@ import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.jobs.Intake;
-import io.cutcheck.cluster.jobs.Receipt;
-import io.cutcheck.cluster.jobs.Upload;
+import io.cutcheck.cluster.jobs.UploadRouter;
+import io.cutcheck.cluster.jobs.UploadReceipt;
+import io.cutcheck.cluster.jobs.UploadRequest;
 import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.store.ReceivedUpload;
@@ -27,13 +27,13 @@ public final class RunRoutes {
   private static final int PAGE = 1000;
 
   private final Catalog catalog;
-  private final Lookup lookup;
+  private final ResourceLookup lookup;
   private final ReplicatedStore store;
-  private final Intake intake;
+  private final UploadRouter intake;
   private final long mostTarBytes;
   private final Semaphore uploads = new Semaphore(MOST_UPLOADS);
 
-  public RunRoutes(Lookup lookup, ReplicatedStore store, Intake intake, long mostTarBytes) {
+  public RunRoutes(ResourceLookup lookup, ReplicatedStore store, UploadRouter intake, long mostTarBytes) {
     this.catalog = lookup.catalog();
     this.lookup = lookup;
     this.store = store;
@@ -49,7 +49,7 @@ public final class RunRoutes {
     routes.get("/v1/runs/{run}/logs", this::logs);
   }
 
-  private void upload(Call call) throws IOException, InterruptedException {
+  private void upload(HttpCall call) throws IOException, InterruptedException {
     call.drainUpTo(mostTarBytes);
     String run = call.name("run");
     String suite = call.nameParameter("suite").orElse(null);
@@ -63,10 +63,10 @@ public final class RunRoutes {
     if (!uploads.tryAcquire()) {
       throw new Unavailable("this node has too many uploads open");
     }
-    Receipt receipt;
+    UploadReceipt receipt;
     try (ReceivedUpload arrival = store.scratch().upload(call.body(), mostTarBytes)) {
       long nonce = ThreadLocalRandom.current().nextLong();
-      receipt = intake.accept(new Upload(run, suite, batch, nonce), arrival);
+      receipt = intake.accept(new UploadRequest(run, suite, batch, nonce), arrival);
     } catch (TooLarge e) {
       call.drainUpTo(0);
       throw tooLarge(run);
@@ -77,7 +77,7 @@ public final class RunRoutes {
         switch (receipt.kind()) {
           case CREATED -> 201;
           case SAME -> 200;
-          case CONFLICT -> throw new Problem(409, "the run " + run + " has other logs");
+          case CONFLICT -> throw new HttpProblem(409, "the run " + run + " has other logs");
           case REJECTED ->
               throw rejected(run, receipt.problems().path(0).path("message").asText())
                   .with("rejected", receipt.problems());
@@ -89,17 +89,17 @@ public final class RunRoutes {
     call.header("Location", "/v1/runs/" + run).reply(status, answer);
   }
 
-  private Problem tooLarge(String run) {
+  private HttpProblem tooLarge(String run) {
     String message = "the tar is longer than " + mostTarBytes + " bytes";
     return rejected(run, message)
         .with("rejected", List.of(Map.of("code", "too_large", "message", message)));
   }
 
-  private static Problem rejected(String run, String why) {
-    return new Problem(422, "the logs are rejected: " + why).with("run", run);
+  private static HttpProblem rejected(String run, String why) {
+    return new HttpProblem(422, "the logs are rejected: " + why).with("run", run);
   }
 
-  private void list(Call call) throws IOException {
+  private void list(HttpCall call) throws IOException {
     String after = call.parameter("after").orElse("");
     int limit = call.limit(PAGE);
     catalog.catchUp();
@@ -108,7 +108,7 @@ public final class RunRoutes {
     call.reply(200, Map.of("count", names.size(), "runs", page));
   }
 
-  private void describe(Call call) throws IOException {
+  private void describe(HttpCall call) throws IOException {
     RunEntry run = lookup.run(call);
     RunRecord record = run.record();
     var answer =
@@ -137,12 +137,12 @@ public final class RunRoutes {
     call.reply(200, answer);
   }
 
-  private void delete(Call call) throws IOException {
+  private void delete(HttpCall call) throws IOException {
     store.delete(call.name("run"));
     call.replyEmpty();
   }
 
-  private void logs(Call call) throws IOException {
+  private void logs(HttpCall call) throws IOException {
     RunEntry run = lookup.run(call);
     var tar = run.record().trace();
     store

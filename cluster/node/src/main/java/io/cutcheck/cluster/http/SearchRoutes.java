@@ -1,11 +1,11 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.search.Invitation;
-import io.cutcheck.cluster.search.Searches;
+import io.cutcheck.cluster.search.SearchInvitation;
+import io.cutcheck.cluster.search.SearchService;
 import java.io.IOException;
 
 /** The calls that the owner of a search makes to its helpers. */
-public record SearchRoutes(Searches searches) {
+public record SearchRoutes(SearchService searches) {
   private static final int MOST_INVITATION_BYTES = 4 << 20;
 
   public void addTo(Routes routes) {
@@ -14,16 +14,16 @@ public record SearchRoutes(Searches searches) {
     routes.peer("POST", "/peer/searches/{key}/end", this::end);
   }
 
-  private void invite(Call call) throws IOException {
-    call.reply(200, searches.invite(call.json(Invitation.class, MOST_INVITATION_BYTES)));
+  private void invite(HttpCall call) throws IOException {
+    call.reply(200, searches.invite(call.json(SearchInvitation.class, MOST_INVITATION_BYTES)));
   }
 
-  private void run(Call call) throws IOException, InterruptedException {
-    byte[] outcome = searches.run(call.name("key"), call.bytes(Searches.MOST_UNIT_BYTES));
+  private void run(HttpCall call) throws IOException, InterruptedException {
+    byte[] outcome = searches.run(call.name("key"), call.bytes(SearchService.MOST_UNIT_BYTES));
     call.reply(200, "application/octet-stream", outcome);
   }
 
-  private void end(Call call) throws IOException {
+  private void end(HttpCall call) throws IOException {
     searches.end(call.name("key"));
     call.replyEmpty();
   }

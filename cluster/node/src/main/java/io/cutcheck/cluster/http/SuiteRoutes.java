@@ -17,26 +17,26 @@ public record SuiteRoutes(Catalog catalog) {
     routes.get("/v1/suites/{suite}", this::get);
   }
 
-  private void list(Call call) throws IOException {
+  private void list(HttpCall call) throws IOException {
     catalog.catchUp();
     call.reply(200, Map.of("suites", catalog.suites().names()));
   }
 
-  private void put(Call call) throws IOException {
+  private void put(HttpCall call) throws IOException {
     String name = call.name("suite");
     String text = call.text(SuiteTable.MAX_BYTES);
     Suite suite;
     try {
       suite = Suite.parse(text);
     } catch (SuiteError e) {
-      throw new Problem(422, e.getMessage());
+      throw new HttpProblem(422, e.getMessage());
     }
     int status =
         switch (catalog.suites().put(name, text)) {
           case CREATED -> 201;
           case SAME -> 200;
           case DIFFERENT ->
-              throw new Problem(
+              throw new HttpProblem(
                   409,
                   "the suite " + name + " has other content; a changed suite needs a new name");
         };
@@ -44,10 +44,10 @@ public record SuiteRoutes(Catalog catalog) {
         .reply(status, Map.of("suite", name, "queries", suite.questions().size()));
   }
 
-  private void get(Call call) throws IOException {
+  private void get(HttpCall call) throws IOException {
     String name = call.name("suite");
     catalog.catchUp();
-    String text = catalog.suites().read(name).orElseThrow(() -> Problem.notFound("suite " + name));
+    String text = catalog.suites().read(name).orElseThrow(() -> HttpProblem.notFound("suite " + name));
     call.reply(200, "application/toml", text.getBytes(UTF_8));
   }
 }

@@ -13,7 +13,7 @@ class LoaderTest {
   @Test
   void slowProofsMakeWayForAnAdHocQuery() throws Exception {
     var gate = new Gate(1, 100);
-    var loader = new Loader(gate, null, 1 << 20);
+    var loader = new TraceLoader(gate, null, 1 << 20);
     var proof = new CompletableFuture<String>();
     try (var callers = Executors.newVirtualThreadPerTaskExecutor()) {
       try {

@@ -1,0 +1,57 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.trace.RejectedRun;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+
+/** Says in words what a command threw, and which exit code that is. */
+final class FailureReporter {
+  private FailureReporter() {}
+
+  static int report(Throwable failure, PrintWriter err) {
+    return describe("cutcheck", failure, err).number();
+  }
+
+  /** {@code subject} starts the message: the program's name, or the run that it failed on. */
+  static ExitCode describe(String subject, Throwable failure, PrintWriter err) {
+    switch (failure) {
+      case ExecutionException _, CompletionException _, UncheckedIOException _
+          when failure.getCause() != null -> {
+        return describe(subject, failure.getCause(), err);
+      }
+      case UsageError usage -> {
+        err.println(usage.getMessage());
+        return ExitCode.INVALID;
+      }
+      case RejectedRun rejected -> {
+        rejected
+            .problems()
+            .forEach(problem -> err.println(TextFormat.printable(problem.toString())));
+        return ExitCode.INVALID;
+      }
+      case NoSuchFileException missing -> {
+        err.println(subject + ": no such file or folder: " + missing.getFile());
+        return ExitCode.INVALID;
+      }
+      case AccessDeniedException denied ->
+          err.println(subject + ": permission denied: " + denied.getFile());
+      case IOException io ->
+          err.println(subject + ": " + (io.getMessage() == null ? io : io.getMessage()));
+      case OutOfMemoryError _ ->
+          err.printf(
+              "%s: out of memory in a heap of %d MiB, so there is no verdict;"
+                  + " give it more, as in CUTCHECK_JAVA_OPTS=-Xmx4g%n",
+              subject, Runtime.getRuntime().maxMemory() >> 20);
+      default -> {
+        err.println(subject + ": INTERNAL ERROR. This is a bug in cutcheck; please report it.");
+        failure.printStackTrace(err);
+      }
+    }
+    return ExitCode.FAILED;
+  }
+}

@@ -1,0 +1,35 @@
+package io.cutcheck.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutcheck.query.RunResult;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.view.Attachment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** Writes the results as one self-contained page, once all are in. */
+record HtmlOutput(Path file, Attachment attachment) implements ResultPrinter.Sink {
+  /** Makes the file at once, so that a bad path fails before the work and no stale page stays. */
+  static HtmlOutput create(Path file, Attachment attachment) throws IOException {
+    Files.writeString(file, "");
+    return new HtmlOutput(file, attachment);
+  }
+
+  @Override
+  public void add(RunResult result, Optional<RunSource> logs) {
+    attachment.add(result, logs);
+  }
+
+  @Override
+  public void addFailure(String run, Throwable failure) {
+    attachment.addFailure(run);
+  }
+
+  @Override
+  public void finish() throws IOException {
+    Files.write(file, attachment.html().getBytes(UTF_8));
+  }
+}

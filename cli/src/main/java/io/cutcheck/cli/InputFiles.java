@@ -1,0 +1,45 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.query.QueryError;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Suite;
+import io.cutcheck.query.SuiteError;
+import io.cutcheck.trace.RunSource;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Opens what the command line names. Whatever is missing or misspelt is a {@link UsageError}. */
+final class InputFiles {
+  private InputFiles() {}
+
+  static RunSource run(Path folderOrTar) {
+    if (!Files.exists(folderOrTar)) {
+      throw new UsageError(folderOrTar + ": no such folder or tar");
+    }
+    return RunSource.of(folderOrTar);
+  }
+
+  static Suite suite(Path file) throws IOException {
+    if (!Files.exists(file) || Files.isDirectory(file)) {
+      throw new UsageError(file + ": no such suite file");
+    }
+    try {
+      return Suite.parse(Files.readString(file));
+    } catch (SuiteError e) {
+      throw new UsageError(file + ": " + e.getMessage());
+    } catch (CharacterCodingException e) {
+      throw new UsageError(file + ": not UTF-8 text");
+    }
+  }
+
+  static Suite query(String text) {
+    try {
+      return new Suite(List.of(Question.adHoc(text)));
+    } catch (QueryError e) {
+      throw new UsageError("query: " + e.getMessage() + "\n" + e.span().underline(text));
+    }
+  }
+}

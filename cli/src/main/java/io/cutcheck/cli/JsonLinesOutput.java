@@ -1,0 +1,20 @@
+package io.cutcheck.cli;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.cutcheck.query.Json;
+import io.cutcheck.query.RunResult;
+import io.cutcheck.trace.RunSource;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Optional;
+
+/** Results for programs: one report a line. */
+record JsonLinesOutput(PrintWriter out) implements ResultPrinter.Sink {
+  @Override
+  public void add(RunResult result, Optional<RunSource> logs) throws IOException {
+    try (JsonGenerator json = Json.FACTORY.createGenerator(out)) {
+      result.write(json);
+    }
+    out.println();
+  }
+}

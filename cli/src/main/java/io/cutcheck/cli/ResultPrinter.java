@@ -1,0 +1,85 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.check.Batch;
+import io.cutcheck.query.RunResult;
+import io.cutcheck.trace.RunSource;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Optional;
+
+/** Passes each run's result to every output as it comes, and works out the exit code. */
+final class ResultPrinter implements Batch.Listener {
+  /** One form of output. */
+  interface Sink {
+    /** {@code logs} are the run's, where they are at hand. */
+    void add(RunResult result, Optional<RunSource> logs) throws IOException;
+
+    /** The tool failed on a run, which so has no result. */
+    default void addFailure(String run, Throwable failure) throws IOException {}
+
+    default void finish() throws IOException {}
+  }
+
+  private final List<Sink> sinks;
+  private final boolean strict;
+  private final PrintWriter err;
+  private final ProgressLine progress;
+  private ExitCode exit = ExitCode.OK;
+
+  ResultPrinter(List<Sink> sinks, boolean strict, PrintWriter err, ProgressLine progress) {
+    this.sinks = sinks;
+    this.strict = strict;
+    this.err = err;
+    this.progress = progress;
+  }
+
+  @Override
+  public void working(String activity) {
+    progress.working(activity);
+  }
+
+  @Override
+  public void done(RunSource run, RunResult result) throws IOException {
+    add(result, Optional.of(run));
+  }
+
+  @Override
+  public void failed(RunSource run, Throwable failure) throws IOException {
+    addFailure(run.name(), failure);
+  }
+
+  synchronized void add(RunResult result, Optional<RunSource> logs) throws IOException {
+    exit = exit.and(ExitCode.of(result, strict));
+    progress.hide();
+    for (Sink sink : sinks) {
+      sink.add(result, logs);
+    }
+    progress.advance();
+  }
+
+  /** Prints a line for a run whose verdicts are not waited for, and so bear on no exit code. */
+  synchronized void addUnjudged(PrintWriter out, String line) {
+    progress.hide();
+    out.println(line);
+    progress.advance();
+  }
+
+  synchronized void addFailure(String run, Throwable failure) throws IOException {
+    progress.hide();
+    exit = exit.and(FailureReporter.describe(run, failure, err));
+    for (Sink sink : sinks) {
+      sink.addFailure(run, failure);
+    }
+    progress.advance();
+  }
+
+  /** Ends every output, and returns the exit code. */
+  synchronized int finish() throws IOException {
+    progress.hide();
+    for (Sink sink : sinks) {
+      sink.finish();
+    }
+    return exit.number();
+  }
+}

@@ -1,0 +1,220 @@
+package io.cutcheck.cluster.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JacksonException;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.peer.HttpTransport;
+import io.cutcheck.query.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Fields;
+
+/** One request and its answer. Whatever the client got wrong is thrown as a {@link HttpProblem}. */
+public final class HttpCall {
+  private static final String JSON = "application/json";
+  private static final double LONGEST_WAIT_SECONDS = 3600;
+
+  /** Writes a body that is too large to hold. */
+  public interface Writer {
+    void write(OutputStream out) throws IOException;
+  }
+
+  private final Request request;
+  private final Response response;
+  private final RequestBody body;
+  private Map<String, String> pathValues = Map.of();
+  private Fields parameters;
+  private long drainBytes = 64 << 20;
+
+  HttpCall(Request request, Response response) {
+    this.request = request;
+    this.response = response;
+    this.body = new RequestBody(request);
+  }
+
+  /** The value of {@code {key}} in the route, which follows the rule for names. */
+  public String name(String key) {
+    return checked(key, pathValues.get(key));
+  }
+
+  /** A parameter that, if present, follows the rule for names. */
+  public Optional<String> nameParameter(String key) {
+    return parameter(key).map(value -> checked(key, value));
+  }
+
+  public Optional<String> parameter(String key) {
+    try {
+      if (parameters == null) {
+        parameters = Request.extractQueryParameters(request, UTF_8);
+      }
+    } catch (RuntimeException e) {
+      throw new HttpProblem(400, "the URL's parameters are not well encoded");
+    }
+    return Optional.ofNullable(parameters.getValue(key));
+  }
+
+  /** A parameter that is a whole number, zero or more. */
+  public long number(String key, long otherwise) {
+    String text = parameter(key).orElse(null);
+    if (text != null && !text.matches("[0-9]{1,18}")) {
+      throw new HttpProblem(400, key + " must be a whole number, zero or more");
+    }
+    return text == null ? otherwise : Long.parseLong(text);
+  }
+
+  /** The {@code limit} parameter of a listing. */
+  public int limit(int otherwise) {
+    return (int) Math.min(Integer.MAX_VALUE, number("limit", otherwise));
+  }
+
+  public boolean flag(String key) {
+    String text = parameter(key).orElse("false");
+    if (!text.matches("(?i)true|false|1|0")) {
+      throw new HttpProblem(400, key + " must be true or false");
+    }
+    return text.matches("(?i)true|1");
+  }
+
+  /** The {@code wait} parameter, cut to an hour. */
+  public Duration waitTime() {
+    String text = parameter("wait").orElse("0");
+    if (!text.matches("[0-9]{1,30}(\\.[0-9]{0,30})?")) {
+      throw new HttpProblem(400, "wait must be a number of seconds");
+    }
+    double seconds = Math.min(Double.parseDouble(text), LONGEST_WAIT_SECONDS);
+    return Duration.ofMillis((long) (1000 * seconds));
+  }
+
+  public Optional<String> requestHeader(String name) {
+    return Optional.ofNullable(request.getHeaders().get(name));
+  }
+
+  /** The body's stated length, or -1. */
+  public long length() {
+    return request.getLength();
+  }
+
+  public InputStream body() {
+    return body;
+  }
+
+  public byte[] bytes(int mostBytes) throws IOException {
+    byte[] bytes = length() > mostBytes ? null : body.readNBytes(mostBytes + 1);
+    if (bytes == null || bytes.length > mostBytes) {
+      throw new HttpProblem(413, "the body is longer than " + mostBytes + " bytes");
+    }
+    return bytes;
+  }
+
+  public String text(int mostBytes) throws IOException {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes(mostBytes))).toString();
+    } catch (CharacterCodingException e) {
+      throw new HttpProblem(422, "the body is not UTF-8 text");
+    }
+  }
+
+  public <T> T json(Class<T> type, int mostBytes) throws IOException {
+    try {
+      return Optional.ofNullable(HttpTransport.JSON.readValue(bytes(mostBytes), type))
+          .orElseThrow(() -> new HttpProblem(400, "the body is null"));
+    } catch (JacksonException e) {
+      throw new HttpProblem(400, "the body is not the JSON that this call takes: " + brief(e));
+    }
+  }
+
+  public HttpCall header(String name, String value) {
+    response.getHeaders().put(name, value);
+    return this;
+  }
+
+  /** Answers with a report, a verdict, or anything that Jackson can write. */
+  public void reply(int status, Object value) throws IOException {
+    reply(
+        status,
+        JSON,
+        value instanceof Json json ? json.toBytes() : HttpTransport.JSON.writeValueAsBytes(value));
+  }
+
+  public void reply(int status, String mediaType, byte[] bytes) throws IOException {
+    start(status, mediaType, bytes.length);
+    Content.Sink.write(response, true, ByteBuffer.wrap(bytes));
+  }
+
+  /** For what may be too large to hold as text, such as proofs. */
+  public void stream(Json value) throws IOException {
+    stream(JSON, -1, value::writeTo);
+  }
+
+  public void replyEmpty() throws IOException {
+    finishReading();
+    response.setStatus(204);
+    Content.Sink.write(response, true, null);
+  }
+
+  /** If the writer fails the connection is cut, so that no client takes a part for the whole. */
+  public void stream(String mediaType, long length, Writer writer) throws IOException {
+    start(200, mediaType, length);
+    OutputStream out = Content.Sink.asOutputStream(response);
+    writer.write(out);
+    out.close();
+  }
+
+  void bind(Map<String, String> values) {
+    pathValues = values;
+  }
+
+  /** How much of an unwanted body to read before answering. */
+  void drainUpTo(long bytes) {
+    drainBytes = bytes;
+  }
+
+  void fail(HttpProblem problem) throws IOException {
+    switch (problem.status()) {
+      case 401 -> header("WWW-Authenticate", "Bearer");
+      case 503 -> header("Retry-After", "1");
+      default -> {}
+    }
+    reply(
+        problem.status(), HttpProblem.MEDIA_TYPE, HttpTransport.JSON.writeValueAsBytes(problem.json()));
+  }
+
+  private void start(int status, String mediaType, long length) {
+    finishReading();
+    response.setStatus(status);
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, mediaType);
+    if (length >= 0) {
+      response.getHeaders().put(HttpHeader.CONTENT_LENGTH, length);
+    }
+    response.getHeaders().put("X-Content-Type-Options", "nosniff");
+  }
+
+  private void finishReading() {
+    boolean clientWaits = request.getHeaders().contains(HttpHeader.EXPECT) && !body.started();
+    if (!clientWaits && length() <= drainBytes) {
+      body.drain(drainBytes);
+    }
+  }
+
+  private static String checked(String key, String value) {
+    if (!NameRule.isValid(value)) {
+      throw new HttpProblem(400, "the name of a " + key + " must match " + NameRule.RULE);
+    }
+    return value;
+  }
+
+  private static String brief(JacksonException e) {
+    return "%.200s".formatted(e.getOriginalMessage());
+  }
+}

@@ -1,0 +1,153 @@
+package io.cutcheck.cluster.http;
+
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.http.Routes.Route;
+import io.cutcheck.cluster.security.Credentials;
+import io.cutcheck.cluster.security.Role;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.URIUtil;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds a request's route, checks its token, and turns every failure into a problem document. */
+final class RequestDispatcher extends Handler.Abstract {
+  private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
+  private static final int MOST_CLIENT_CALLS = 4096;
+  private static final int WAIT_FOR_CATCH_UP_SECONDS = 3;
+
+  private final List<Route> routes;
+  private final Optional<Credentials> credentials;
+  private final CountDownLatch caughtUp;
+  private final MeterRegistry metrics;
+
+  /** Probes and peers are not counted, so that clients can't crowd them out. */
+  private final Semaphore clientCalls = new Semaphore(MOST_CLIENT_CALLS);
+
+  RequestDispatcher(
+      Routes routes,
+      Optional<Credentials> credentials,
+      CountDownLatch caughtUp,
+      MeterRegistry metrics) {
+    this.routes = routes.all();
+    this.credentials = credentials;
+    this.caughtUp = caughtUp;
+    this.metrics = metrics;
+  }
+
+  @Override
+  public boolean handle(Request request, Response response, Callback callback) {
+    long start = System.nanoTime();
+    // A handler that waits is not idle. A read or write that stalls still times out.
+    request.addIdleTimeoutListener(_ -> false);
+    var call = new HttpCall(request, response);
+    String pattern = "none";
+    try {
+      try {
+        Route route = route(request, call);
+        pattern = route.method() + " " + route.pattern();
+        authorize(route, call);
+        run(route, call);
+      } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError e) {
+        if (response.isCommitted()) {
+          throw new IOException("the answer broke off", e);
+        }
+        call.fail(problem(pattern, e));
+      }
+      callback.succeeded();
+    } catch (IOException e) {
+      LOG.debug("{} was not answered", pattern, e);
+      callback.failed(new Request.Handler.AbortException(e));
+    }
+    metrics
+        .timer("cutcheck.http.requests", "route", pattern, "status", "" + response.getStatus())
+        .record(Duration.ofNanos(System.nanoTime() - start));
+    return true;
+  }
+
+  private Route route(Request request, HttpCall call) {
+    String[] segments = request.getHttpURI().getPath().split("/", -1);
+    for (int i = 0; i < segments.length; i++) {
+      // Else what follows a semicolon would be dropped, and a bad name pass for a good one.
+      segments[i] = URIUtil.decodePath(segments[i].replace(";", "%3B"));
+    }
+    String method = request.getMethod().equals("HEAD") ? "GET" : request.getMethod();
+    var allowed = new TreeSet<String>();
+    for (Route route : routes) {
+      Optional<Map<String, String>> values = route.match(segments);
+      if (values.isPresent()) {
+        if (route.method().equals(method)) {
+          call.bind(values.get());
+          return route;
+        }
+        allowed.add(route.method());
+      }
+    }
+    if (allowed.isEmpty()) {
+      throw HttpProblem.notFound("such call; /openapi.json lists them");
+    }
+    call.header("Allow", String.join(", ", allowed));
+    throw new HttpProblem(405, "this path takes " + String.join(" or ", allowed));
+  }
+
+  private void authorize(Route route, HttpCall call) {
+    if (route.role() == null || credentials.isEmpty()) {
+      return;
+    }
+    String[] words = call.requestHeader("Authorization").orElse("").split(" +", 2);
+    Role role =
+        Optional.of(words)
+            .filter(_ -> words.length == 2 && words[0].equalsIgnoreCase("Bearer"))
+            .flatMap(_ -> credentials.get().roleOf(words[1].strip()))
+            .orElseThrow(() -> new HttpProblem(401, "send a token: Authorization: Bearer TOKEN"));
+    if (!role.includes(route.role())) {
+      throw new HttpProblem(403, "this token does not allow that");
+    }
+  }
+
+  private void run(Route route, HttpCall call) throws IOException, InterruptedException {
+    if (!route.pattern().startsWith("/v1/")) {
+      route.handler().handle(call);
+      return;
+    }
+    if (!clientCalls.tryAcquire()) {
+      throw new Unavailable("this node has too many calls open");
+    }
+    try {
+      if (!caughtUp.await(WAIT_FOR_CATCH_UP_SECONDS, TimeUnit.SECONDS)) {
+        throw new Unavailable("this node is still catching up");
+      }
+      route.handler().handle(call);
+    } finally {
+      clientCalls.release();
+    }
+  }
+
+  private static HttpProblem problem(String pattern, Throwable failure) {
+    return switch (failure) {
+      case HttpProblem problem -> problem;
+      case Unavailable e -> new HttpProblem(503, e.getMessage());
+      case InterruptedException _ -> new HttpProblem(503, "this node is stopping");
+      case IOException _, OutOfMemoryError _ -> {
+        LOG.warn("{} failed: {}", pattern, failure.toString());
+        yield new HttpProblem(503, "this node can't do that now: " + failure.getMessage());
+      }
+      default -> {
+        LOG.error("{} failed", pattern, failure);
+        yield new HttpProblem(500, "an internal error; the node's log has the details");
+      }
+    };
+  }
+}

@@ -1,0 +1,70 @@
+package io.cutcheck.cluster.jobs;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunTransaction;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.store.ReplicatedStore;
+import java.io.IOException;
+import java.util.Optional;
+
+/**
+ * Replicated notes that let a long search go on after its node has died. They belong to the run,
+ * not to one check, so a question with a larger budget can use them too. The last writer wins.
+ */
+public final class CheckpointStore {
+  private final Catalog catalog;
+  private final ReplicatedStore store;
+
+  CheckpointStore(Catalog catalog, ReplicatedStore store) {
+    this.catalog = catalog;
+    this.store = store;
+  }
+
+  /**
+   * Replaces the checkpoint, and credits the job with progress.
+   *
+   * @param key follows the rule for names; a hash in hex does
+   */
+  public void save(CheckId job, Blob trace, String key, byte[] bytes)
+      throws IOException, InterruptedException {
+    CheckId id = CheckId.checkpoint(job.run(), key);
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      RunEntry run = catalog.runs().read(id.run());
+      if (!run.exists() || !run.record().trace().equals(trace)) {
+        return;
+      }
+      Optional<CheckEntry> old = catalog.checks().read(id);
+      CheckRecord record = CheckRecord.checkpoint(store.save(run, bytes));
+      CrashPoint.CHECKPOINT_REPLICATED.reach();
+      RunTransaction change = catalog.change(run);
+      old.ifPresentOrElse(entry -> change.update(entry, record), () -> change.add(id, record));
+      catalog
+          .checks()
+          .read(job)
+          .filter(check -> !check.record().finished() && check.record().claim().strikes() > 1)
+          .ifPresent(
+              c -> change.update(c, c.record().with(RetryPolicy.afterProgress(c.record().claim()))));
+      if (change.commit()) {
+        CrashPoint.CHECKPOINT_RECORDED.reach();
+        old.ifPresent(_ -> store.tidy(run));
+        return;
+      }
+    }
+    throw Catalog.contended(id);
+  }
+
+  /** Empty if there is none. If it can't be read, searching afresh gives the same answer. */
+  public Optional<byte[]> load(RunEntry run, String key) throws IOException {
+    Optional<CheckEntry> entry = catalog.checks().read(CheckId.checkpoint(run.name(), key));
+    RunEntry now = catalog.runs().read(run.name());
+    if (entry.isEmpty() || !now.exists() || !now.record().trace().equals(run.record().trace())) {
+      return Optional.empty();
+    }
+    Blob file = entry.get().record().file();
+    return Optional.of(store.copies().bytes(run.name(), file, now.record().holders()));
+  }
+}

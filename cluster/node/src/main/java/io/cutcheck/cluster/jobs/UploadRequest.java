@@ -1,0 +1,16 @@
+package io.cutcheck.cluster.jobs;
+
+import io.cutcheck.cluster.common.NameRule;
+
+/**
+ * A client's request to store a run.
+ *
+ * @param suite null if none is to be checked
+ * @param batch null if it joins none
+ * @param nonce random, and the same on every node that this request passes through
+ */
+public record UploadRequest(String run, String suite, String batch, long nonce) {
+  public UploadRequest {
+    NameRule.require(run);
+  }
+}

@@ -1,0 +1,125 @@
+package io.cutcheck.cluster.jobs;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.JobClaim;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.store.ReplicatedStore;
+import io.cutcheck.query.Report;
+import io.cutcheck.query.Status;
+import io.cutcheck.query.Verdict;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes verdicts final. Nobody sees one before it is replicated and in the catalog, and nothing
+ * replaces it after: a second result is only compared with it.
+ */
+final class VerdictPublisher {
+  private static final Logger LOG = LoggerFactory.getLogger(VerdictPublisher.class);
+
+  private final Catalog catalog;
+  private final ReplicatedStore store;
+  private final MeterRegistry metrics;
+
+  VerdictPublisher(Catalog catalog, ReplicatedStore store, MeterRegistry metrics) {
+    this.catalog = catalog;
+    this.store = store;
+    this.metrics = metrics;
+    metrics.counter("cutcheck.alarms");
+  }
+
+  /** The verdicts that are final so far, with {@code running} ones between them. */
+  Optional<Report> stored(RunEntry run, CheckEntry check) throws IOException {
+    Blob file = check.record().file();
+    return file == null
+        ? Optional.empty()
+        : Optional.of(Report.parse(store.copies().bytes(run.name(), file, run.record().holders())));
+  }
+
+  /** Adds the report's final verdicts to the check, if the run is still the one with this trace. */
+  void publish(CheckId id, Blob trace, Report result) throws IOException, InterruptedException {
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      RunEntry run = catalog.runs().read(id.run());
+      CheckEntry check = catalog.checks().read(id).orElse(null);
+      if (check == null || !run.exists() || !run.record().trace().equals(trace)) {
+        return;
+      }
+      Optional<Report> stored = stored(run, check);
+      Report report = stored.isEmpty() ? result : merge(id, stored.get(), result);
+      String statuses = StatusLetters.of(report);
+      String before = check.record().statuses();
+      boolean nothingNew = stored.isPresent() ? statuses.equals(before) : statuses.matches("r*");
+      if (nothingNew || !upholds(id, before, report)) {
+        return;
+      }
+      Blob file = store.save(run, report.toBytes());
+      CrashPoint.VERDICT_REPLICATED.reach();
+      JobClaim claim = report.isFinal() ? null : RetryPolicy.afterProgress(check.record().claim());
+      boolean warned = !report.warnings().isEmpty();
+      var record = new CheckRecord(check.record().question(), claim, file, statuses, warned);
+      if (catalog.change(run).update(check, record).commit()) {
+        CrashPoint.VERDICT_RECORDED.reach();
+        count(before, report);
+        return;
+      }
+    }
+    throw Catalog.contended(id);
+  }
+
+  /** A report that was lost is replaced only by one that has all its statuses. */
+  private boolean upholds(CheckId id, String before, Report report) throws IOException {
+    for (int i = 0; i < report.verdicts().size(); i++) {
+      Status first = StatusLetters.status(before, i);
+      Verdict second = report.verdicts().get(i);
+      if (first != Status.RUNNING && first != second.status()) {
+        if (second.status() != Status.RUNNING) {
+          alarm(id, first, second);
+        }
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Report merge(CheckId id, Report stored, Report result) throws IOException {
+    var verdicts = new ArrayList<Verdict>();
+    for (int i = 0; i < stored.verdicts().size(); i++) {
+      Verdict first = stored.verdicts().get(i);
+      Verdict second = result.verdicts().get(i);
+      verdicts.add(first.status() == Status.RUNNING ? second : first);
+      if (first.status() != Status.RUNNING
+          && second.status() != Status.RUNNING
+          && stored.engine().equals(result.engine())
+          && !first.outcome().equals(second.outcome())) {
+        alarm(id, first.status(), second);
+      }
+    }
+    return stored.withVerdicts(verdicts).withStats(result.stats());
+  }
+
+  void alarm(CheckId id, Status first, Verdict second) throws IOException {
+    String message =
+        "%s: a second result (%s) differs from the verdict of \"%.80s\" (%s), which stands"
+            .formatted(id, second.status().word(), second.name(), first.word());
+    LOG.error("ALARM {}; the second is {}", message, second);
+    metrics.counter("cutcheck.alarms").increment();
+    catalog.checks().raiseAlarm(id, message);
+  }
+
+  private void count(String before, Report report) {
+    for (int i = 0; i < report.verdicts().size(); i++) {
+      Status status = report.verdicts().get(i).status();
+      if (status != StatusLetters.status(before, i)) {
+        metrics.counter("cutcheck.verdicts", "status", status.word()).increment();
+      }
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.cutcheck.cluster.search;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/** A unit or an outcome on its way, with a checksum: a changed bit could hide a witness. */
+final class ChecksummedUnit {
+  static final int MOST_BYTES = 64 << 20;
+
+  private ChecksummedUnit() {}
+
+  static byte[] wrap(byte[] content) {
+    return ByteBuffer.allocate(content.length + Integer.BYTES)
+        .put(content)
+        .putInt(checksum(content))
+        .array();
+  }
+
+  static byte[] unwrap(byte[] parcel) throws IOException {
+    int length = parcel.length - Integer.BYTES;
+    byte[] content = Arrays.copyOf(parcel, Math.max(0, length));
+    if (length < 0 || ByteBuffer.wrap(parcel).getInt(length) != checksum(content)) {
+      throw new IOException("a unit or its outcome was damaged on the way");
+    }
+    return content;
+  }
+
+  private static int checksum(byte[] content) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(content);
+    return (int) checksum.getValue();
+  }
+}

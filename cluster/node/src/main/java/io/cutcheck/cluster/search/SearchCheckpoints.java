@@ -1,0 +1,75 @@
+package io.cutcheck.cluster.search;
+
+import io.cutcheck.cluster.jobs.QuestionContext;
+import io.cutcheck.cluster.jobs.CheckpointStore;
+import io.cutcheck.detect.search.Crew.Checkpoint;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The stored checkpoints of one search. All budgets share one, so a larger budget goes on where a
+ * smaller stopped. A search that finds it beyond its budget leaves it alone, and keeps one of its
+ * own. They can be made again, so the search carries on when the store fails.
+ */
+final class SearchCheckpoints {
+  private static final Logger LOG = LoggerFactory.getLogger(SearchCheckpoints.class);
+
+  private final CheckpointStore checkpoints;
+  private final QuestionContext assignment;
+  private String key;
+  private long savedSteps;
+
+  SearchCheckpoints(CheckpointStore checkpoints, QuestionContext assignment, String key) {
+    this.checkpoints = checkpoints;
+    this.assignment = assignment;
+    this.key = key;
+  }
+
+  synchronized Optional<byte[]> load(long budget) {
+    Optional<Checkpoint> found = read();
+    if (found.isPresent() && found.get().steps() > budget) {
+      key += "-" + budget;
+      found = read();
+    }
+    found.ifPresent(
+        checkpoint -> {
+          savedSteps = checkpoint.steps();
+          LOG.info("{} resumes a search at {} steps", assignment.job(), savedSteps);
+        });
+    return found.map(Checkpoint::state);
+  }
+
+  synchronized void save(Checkpoint checkpoint) throws InterruptedException {
+    if (checkpoint.steps() <= savedSteps) {
+      return;
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + checkpoint.state().length);
+    bytes.putLong(checkpoint.steps()).put(checkpoint.state());
+    try {
+      checkpoints.save(assignment.job(), assignment.run().record().trace(), key, bytes.array());
+      savedSteps = checkpoint.steps();
+      LOG.info("{} has saved a search at {} steps", assignment.job(), savedSteps);
+    } catch (IOException e) {
+      LOG.warn("{} can't save its search: {}", assignment.job(), e.getMessage());
+    }
+  }
+
+  private Optional<Checkpoint> read() {
+    try {
+      return checkpoints
+          .load(assignment.run(), key)
+          .map(
+              bytes ->
+                  new Checkpoint(
+                      ByteBuffer.wrap(bytes).getLong(),
+                      Arrays.copyOfRange(bytes, Long.BYTES, bytes.length)));
+    } catch (IOException e) {
+      LOG.warn("{} searches afresh: {}", assignment.job(), e.getMessage());
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.cutcheck.cluster.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.jobs.QuestionContext;
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Queries;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Report;
+import io.cutcheck.query.UnsetType;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/**
+ * All that it takes to rebuild a search. The budget is no part of it.
+ *
+ * @param fingerprint of the owner's task: a helper that rebuilds another, say because it runs
+ *     another build, declines
+ */
+public record SearchInvitation(
+    String engine,
+    String run,
+    Blob trace,
+    String query,
+    Map<String, UnsetType> unset,
+    String skew,
+    long fingerprint) {
+  public SearchInvitation {
+    NameRule.require(run);
+  }
+
+  /**
+   * @param cores how many units the helper can run at once; 0 while it gets ready, or declines
+   */
+  public record Answer(boolean accepted, int cores) {}
+
+  static SearchInvitation to(QuestionContext assignment, long fingerprint) {
+    Question question = assignment.question();
+    return new SearchInvitation(
+        Report.ENGINE,
+        assignment.run().name(),
+        assignment.run().record().trace(),
+        question.query().text(),
+        question.unset(),
+        question.skew().toString(),
+        fingerprint);
+  }
+
+  /** Names the search, in calls and in the store. */
+  String key() {
+    String text = String.join("\n", engine, trace.hash(), query, skew, "" + new TreeMap<>(unset));
+    return Sha256.of((text + fingerprint).getBytes(UTF_8)).hash();
+  }
+
+  Question question() {
+    Question plain = Question.of("query", Queries.parse(query));
+    return new Question(
+        plain.name(),
+        plain.query(),
+        plain.expect(),
+        OptionalLong.empty(),
+        unset,
+        ClockSkew.parse(skew));
+  }
+}

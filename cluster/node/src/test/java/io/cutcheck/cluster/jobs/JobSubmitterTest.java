@@ -1,0 +1,39 @@
+package io.cutcheck.cluster.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.LoneStore;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Peers;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JobSubmitterTest {
+  @Test
+  void queriesThatArriveTogetherDoNotOvershootANodesLimit(@TempDir Path folder) throws Exception {
+    try (var node = LoneStore.start(folder)) {
+      node.record(node.catalog().runs().read("run"), node.keep("run", "logs"));
+      var peers = new Peers(node.coordination(), Optional.empty());
+      var orders = new JobSubmitter(node.catalog(), peers, Long.MAX_VALUE);
+      for (int atOnce : new int[] {100, 1}) {
+        IntStream.range(0, 400)
+            .boxed()
+            .gather(Gatherers.mapConcurrent(atOnce, number -> ask(orders, "question " + number)))
+            .toList();
+      }
+      assertThat(node.catalog().queues().of(node.self())).hasSize(256);
+    }
+  }
+
+  private static boolean ask(JobSubmitter orders, String question) {
+    try {
+      return orders.ask("run", question).isPresent();
+    } catch (Unavailable | InterruptedException refused) {
+      return false;
+    }
+  }
+}
