@@ -11,9 +11,8 @@ final class Column {
   final ValueType type;
   final boolean isField;
 
-  // Where the name was given its type.
-  final String firstFile;
-  final long firstLine;
+  /** Where the name was given its type. */
+  final SourceLine firstValue;
 
   /** The object that named it last, which shows a repeated key. */
   long lastObject;
@@ -24,16 +23,21 @@ final class Column {
   private final LongBlocks wideValues = new LongBlocks();
   private final int[] first;
   private int lastProcess;
+  private long lastValue;
 
   /** The process count is 0 for a field, which is not indexed by process. */
-  Column(int number, String name, ValueType type, int processCount, String file, long line) {
+  Column(int number, String name, ValueType type, int processCount, SourceLine firstValue) {
     this.number = number;
     this.name = name;
     this.type = type;
     this.isField = processCount == 0;
-    this.firstFile = file;
-    this.firstLine = line;
+    this.firstValue = firstValue;
     this.first = new int[processCount + 1];
+  }
+
+  /** Whether the process's last assignment gave the variable this value. */
+  boolean has(int process, long value) {
+    return value == lastValue && process == lastProcess && entries.size() > first[process];
   }
 
   /** The key is a variable's state, or a field's message. A field's process is always 0. */
@@ -41,6 +45,7 @@ final class Column {
     if (process != lastProcess) {
       startProcess(process);
     }
+    lastValue = value;
     int narrow = value == (int) value ? (int) value : WIDE;
     entries.add(key, narrow);
     if (narrow == WIDE) {
@@ -65,7 +70,7 @@ final class Column {
   }
 
   /** Fills in the keys, and returns the values. */
-  private long[] drain(int[] keys) {
+  private PackedLongs drain(int[] keys) {
     long[] values = new long[keys.length];
     entries.drainPairs(keys, values);
     long[] wide = wideValues.drain();
@@ -74,6 +79,6 @@ final class Column {
         values[i] = wide[next++];
       }
     }
-    return values;
+    return PackedLongs.of(values);
   }
 }

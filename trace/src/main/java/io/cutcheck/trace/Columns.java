@@ -24,11 +24,11 @@ final class Columns {
     return number == TextTable.ABSENT ? null : columns.get(number);
   }
 
-  Column add(JsonText name, ValueType type, String file, long line) {
+  Column add(JsonText name, ValueType type, SourceLine line) {
     memory.spend(
         MemoryAccount.NAME + 4L * processCount + (long) MemoryAccount.TEXT_BYTE * name.length);
     names.add(name.bytes, name.from, name.length);
-    columns.add(new Column(columns.size(), name.toString(), type, processCount, file, line));
+    columns.add(new Column(columns.size(), name.toString(), type, processCount, line));
     return columns.getLast();
   }
 

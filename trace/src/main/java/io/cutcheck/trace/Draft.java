@@ -1,5 +1,7 @@
 package io.cutcheck.trace;
 
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** A run's columns while its logs are parsed, in process order. Messages are not yet linked. */
@@ -8,6 +10,8 @@ final class Draft {
   final Columns variables;
   final Columns fields;
   final TextTable strings = TextTable.of(List.of(""));
+  final List<MapColumn> maps = new ArrayList<>();
+  final TimestampColumn timestamps;
   final MessageIds ids;
   final Places.Builder places = new Places.Builder();
 
@@ -18,6 +22,11 @@ final class Draft {
   final IdList sends = new IdList();
   final IdList receipts = new IdList();
   final IdList repeats = new IdList();
+
+  private final TextTable mapNames = new TextTable();
+
+  /** Events with their labels. */
+  private final LongBlocks labels = new LongBlocks();
 
   private final MemoryAccount memory;
   private final int eventLimit;
@@ -37,6 +46,7 @@ final class Draft {
     processes = TextTable.of(processNames);
     variables = new Columns(processNames.size(), memory);
     fields = new Columns(0, memory);
+    timestamps = new TimestampColumn(memory);
     ids = new MessageIds(memory);
     firstEvent = new int[processNames.size() + 1];
   }
@@ -54,8 +64,13 @@ final class Draft {
     return number;
   }
 
-  String file() {
-    return file;
+  /** The event that is being read, in the numbering of the whole run. */
+  int event() {
+    return eventCount;
+  }
+
+  SourceLine sourceLine() {
+    return new SourceLine(file, line());
   }
 
   /** The line that is being read. */
@@ -85,8 +100,50 @@ final class Draft {
 
   /** Sets a variable, or a field of the message that is being read. */
   void set(Column column, boolean addressed, long value) {
-    memory.spend(MemoryAccount.VALUE);
-    column.add(column.isField ? 0 : process, column.isField ? message(addressed) : number, value);
+    if (column.isField) {
+      memory.spend(MemoryAccount.VALUE);
+      column.add(0, message(addressed), value);
+    } else if (!column.has(process, value)) {
+      memory.spend(MemoryAccount.VALUE);
+      column.add(process, number, value);
+    }
+  }
+
+  void label(JsonText text) {
+    labels.add(eventCount, codeOf(text));
+  }
+
+  /** Null for a name that has not stood with an object or {@code null} yet. */
+  MapColumn findMap(JsonText name) {
+    int found = mapNames.find(name);
+    return found == TextTable.ABSENT ? null : maps.get(found);
+  }
+
+  /** The map of this name, ready for the current process's changes. */
+  MapColumn map(JsonText name) {
+    MapColumn map = findMap(name);
+    if (map == null) {
+      memory.spend(
+          2 * MemoryAccount.NAME
+              + 4L * processes.size()
+              + (long) MemoryAccount.TEXT_BYTE * name.length);
+      mapNames.add(name.bytes, name.from, name.length);
+      map = new MapColumn(name.toString(), processes.size(), memory);
+      maps.add(map);
+    }
+    map.moveTo(process);
+    return map;
+  }
+
+  Labels labels(Events events) {
+    var codes = new PackedLongs(eventCount, 0, labels.size() == 0 ? 0 : strings.size());
+    var occurring = new BitSet();
+    occurring.set(0, labels.size() < eventCount);
+    for (long pair : labels.drain()) {
+      codes.set((int) (pair >>> 32), (int) pair);
+      occurring.set((int) pair);
+    }
+    return new Labels(events, codes, occurring);
   }
 
   /** A message is counted when its destination is read, which may be before its other keys. */

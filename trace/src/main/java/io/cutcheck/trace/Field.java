@@ -7,9 +7,9 @@ public final class Field {
   private final String name;
   private final ValueType type;
   private final int[] messages;
-  private final long[] values;
+  private final PackedLongs values;
 
-  Field(String name, ValueType type, int[] messages, long[] values) {
+  Field(String name, ValueType type, int[] messages, PackedLongs values) {
     this.name = name;
     this.type = type;
     this.messages = messages;
@@ -34,12 +34,16 @@ public final class Field {
   }
 
   public long value(int entry) {
-    return values[entry];
+    return values.get(entry);
   }
 
   /** The field's value in the message, or 0 where it is unset. */
   public long valueOf(int message) {
     int entry = Arrays.binarySearch(messages, message);
-    return entry < 0 ? 0 : values[entry];
+    return entry < 0 ? 0 : values.get(entry);
+  }
+
+  long memoryBytes() {
+    return 4L * messages.length + values.memoryBytes();
   }
 }

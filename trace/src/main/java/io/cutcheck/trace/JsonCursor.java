@@ -136,6 +136,19 @@ final class JsonCursor {
     };
   }
 
+  /** Passes {@code null}, if that is next. */
+  boolean takeNull() {
+    return takeWord("null");
+  }
+
+  /** Reads any number. */
+  DecimalNumber decimal(String what) {
+    peek();
+    int start = at;
+    skipNumber(what);
+    return DecimalNumber.parse(bytes, start, at);
+  }
+
   private boolean atNumber() {
     return peek() == '-' || isDigit(bytes[at]);
   }

@@ -12,6 +12,17 @@ final class JsonText {
   int length;
   private byte[] copy = new byte[2 * Bytes.SLACK];
 
+  static JsonText of(String string) {
+    var text = new JsonText();
+    for (int at = 0; at < string.length(); ) {
+      int point = string.codePointAt(at);
+      text.append(point);
+      at += Character.charCount(point);
+    }
+    text.bytes = text.copy;
+    return text;
+  }
+
   /** Reads from just after an opening quote, and returns the place just after the closing one. */
   int read(byte[] line, int start) {
     int at = Bytes.plainTextEnd(line, start);

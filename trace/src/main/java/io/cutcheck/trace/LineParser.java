@@ -98,12 +98,16 @@ final class LineParser {
         }
       }
       case LABEL -> {
-        json.string("\"label\"");
-        endValue(Step.LABEL);
+        JsonText label = json.string("\"label\"");
+        if (endValue(Step.LABEL)) {
+          draft.label(label);
+        }
       }
       case TS -> {
-        json.skipNumber("\"ts\"");
-        endValue(Step.TS);
+        DecimalNumber ts = json.decimal("\"ts\"");
+        if (endValue(Step.TS)) {
+          draft.timestamps.add(draft.event(), ts);
+        }
       }
       default -> {
         json.skipValue();
@@ -173,14 +177,13 @@ final class LineParser {
     for (boolean more = json.openObject(what); more; more = json.more('}')) {
       JsonText name = json.key();
       startValue();
+      if (columns == draft.variables && (json.peek() == '{' || json.takeNull())) {
+        patch(name, json.position() > valueStart);
+        continue;
+      }
       ValueType type = json.typeOfNext();
       Column column = column(columns, name, type);
-      long value =
-          switch (type) {
-            case INTEGER -> json.integer("a value");
-            case BOOLEAN -> json.truth() ? 1 : 0;
-            case STRING -> draft.codeOf(json.string("a value"));
-          };
+      long value = value(type);
       if (lineKey == Key.INIT) {
         draft.initialise(column, value);
       } else if (endValue(Step.valueOf(type), column, !first)) {
@@ -190,29 +193,74 @@ final class LineParser {
     }
   }
 
+  private long value(ValueType type) {
+    return switch (type) {
+      case INTEGER -> json.integer("a value");
+      case BOOLEAN -> json.truth() ? 1 : 0;
+      case STRING -> draft.codeOf(json.string("a value"));
+    };
+  }
+
+  private void patch(JsonText name, boolean isNull) {
+    shapes.stop();
+    MapColumn map = draft.map(name);
+    Column plain = draft.variables.find(name);
+    if (map.lastObject == objects || plain != null && plain.lastObject == objects) {
+      throw Fault.repeatedKey(map.name);
+    }
+    map.lastObject = objects;
+    int state = lineKey == Key.INIT ? 0 : draft.number();
+    if (isNull) {
+      map.firstNull = map.firstNull == null ? draft.sourceLine() : map.firstNull;
+      map.clear(state);
+      return;
+    }
+    map.firstObject = map.firstObject == null ? draft.sourceLine() : map.firstObject;
+    if (plain != null) {
+      conflict("the variable", map.name, "a map", a(plain.type), plain.firstValue);
+    }
+    for (boolean more = json.openObject("a map"); more; more = json.more('}')) {
+      int key = map.key(json.key());
+      if (json.takeNull()) {
+        map.remove(state, key);
+        continue;
+      }
+      ValueType type = json.typeOfNext();
+      if (map.type == null) {
+        map.type = type;
+        map.firstValue = draft.sourceLine();
+      } else if (map.type != type) {
+        conflict("a value of the map", map.name, a(type), a(map.type), map.firstValue);
+      }
+      map.put(state, key, value(type));
+    }
+  }
+
   private Column column(Columns columns, JsonText name, ValueType type) {
     Column column = columns.find(name);
     if (column == null) {
-      column = columns.add(name, type, draft.file(), draft.line());
+      column = columns.add(name, type, draft.sourceLine());
     }
-    if (column.lastObject == objects) {
+    MapColumn map = column.isField ? null : draft.findMap(name);
+    if (column.lastObject == objects || map != null && map.lastObject == objects) {
       throw Fault.repeatedKey(column.name);
     }
     column.lastObject = objects;
-    if (column.type != type && deferred == null) {
-      String kind = column.isField ? "field" : "variable";
-      defer(
-          Problem.Code.TYPE_CONFLICT,
-          "the %s %s is %s here, but %s at %s:%s"
-              .formatted(
-                  kind,
-                  name.quoted(),
-                  a(type),
-                  a(column.type),
-                  column.firstFile,
-                  column.firstLine));
+    if (map != null && map.firstObject != null) {
+      conflict("the variable", column.name, a(type), "a map", map.firstObject);
+    } else if (column.type != type) {
+      String kind = column.isField ? "the field" : "the variable";
+      conflict(kind, column.name, a(type), a(column.type), column.firstValue);
     }
     return column;
+  }
+
+  private void conflict(String kind, String name, String here, String there, SourceLine where) {
+    if (deferred == null) {
+      defer(
+          Problem.Code.TYPE_CONFLICT,
+          "%s %s is %s here, but %s at %s".formatted(kind, Fault.quote(name), here, there, where));
+    }
   }
 
   private static String a(ValueType type) {

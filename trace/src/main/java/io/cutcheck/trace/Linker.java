@@ -17,6 +17,9 @@ final class Linker {
   private final char[] destinations;
   private final int[] receipts;
 
+  /** Messages with the events that receive them again. */
+  private final LongBlocks redeliveries = new LongBlocks();
+
   // The earliest problems of each kind, by payload, so that the partitions' order does not show.
   private final TreeMap<Long, Problem> badSends = new TreeMap<>();
   private final TreeMap<Long, Problem> badReceipts = new TreeMap<>();
@@ -55,7 +58,8 @@ final class Linker {
     RejectedRun.throwIfAny(new ArrayList<>(badSends.values()));
     RejectedRun.throwIfAny(new ArrayList<>(badReceipts.values()));
     RejectedRun.throwIfAny(new ArrayList<>(badRepeats.values()));
-    return new Messages(events.count(), sendEvents, receiveEvents, destinations, receipts);
+    return new Messages(
+        events.count(), sendEvents, receiveEvents, destinations, receipts, redeliveries.drain());
   }
 
   private static void narrow(long[] wide, char[] narrow) {
@@ -129,6 +133,8 @@ final class Linker {
             Problem.Code.UNMATCHED_RECEIVE,
             "receives ",
             () -> " again, which no earlier event of this process received");
+      } else {
+        redeliveries.add(message, event);
       }
     }
   }

@@ -8,6 +8,8 @@ final class MemoryAccount {
   static final int EVENT = 24;
   static final int MESSAGE_END = 40;
   static final int VALUE = 16;
+  static final int MAP_CHANGE = 24;
+  static final int OVERSIZED_TIMESTAMP = 160;
   static final int NAME = 512;
   static final int STRING = 128;
   static final int TEXT_BYTE = 3;

@@ -1,5 +1,8 @@
 package io.cutcheck.trace;
 
+import java.util.Arrays;
+import java.util.BitSet;
+
 /**
  * The messages of a run, numbered from 0 in the order of their send events. Event {@code e} sends
  * messages {@code firstSent(e)} up to {@code firstSent(e + 1)}, and receives those in the slots
@@ -17,8 +20,18 @@ public final class Messages {
   private final int[] receipts;
   private final int[] sendsReceived;
 
+  /** For each {@code recv_again}, its message in the high half and its event in the low; sorted. */
+  private final long[] redeliveries;
+
+  private final BitSet redelivered = new BitSet();
+
   Messages(
-      int eventCount, int[] sendEvents, int[] receiveEvents, char[] destinations, int[] receipts) {
+      int eventCount,
+      int[] sendEvents,
+      int[] receiveEvents,
+      char[] destinations,
+      int[] receipts,
+      long[] redeliveries) {
     this.firstSent = firstOfEach(sendEvents, eventCount);
     this.sendEvents = sendEvents;
     this.receiveEvents = receiveEvents;
@@ -26,6 +39,11 @@ public final class Messages {
     this.firstReceipt = firstOfEach(receiveEvents, eventCount);
     this.receipts = receipts;
     this.sendsReceived = lookUp(receipts, sendEvents);
+    this.redeliveries = redeliveries;
+    Arrays.sort(redeliveries);
+    for (long redelivery : redeliveries) {
+      redelivered.set((int) (redelivery >>> 32));
+    }
   }
 
   private static int[] lookUp(int[] keys, int[] table) {
@@ -85,5 +103,39 @@ public final class Messages {
   /** The message in a receipt slot. */
   public int received(int slot) {
     return receipts[slot];
+  }
+
+  /** How often the run delivers the message, in {@code recv} and {@code recv_again}. */
+  public int deliveries(int message) {
+    if (redelivered.get(message)) {
+      return 1 + firstRedelivery(message + 1) - firstRedelivery(message);
+    }
+    return receiveEvents[message] == LOST ? 0 : 1;
+  }
+
+  /**
+   * The first slot of the message's deliveries in {@code recv_again}, by binary search. They end at
+   * the next message's first slot; the message count gives the total.
+   */
+  public int firstRedelivery(int message) {
+    int low = 0;
+    for (int high = redeliveries.length; low < high; ) {
+      int middle = low + high >>> 1;
+      if (redeliveries[middle] >>> 32 < message) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** The event whose {@code recv_again} is in this slot. A message's slots are in log order. */
+  public int redeliveryEvent(int slot) {
+    return (int) redeliveries[slot];
+  }
+
+  long memoryBytes() {
+    return 18L * count() + 8L * redeliveries.length;
   }
 }

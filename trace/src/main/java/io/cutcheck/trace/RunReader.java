@@ -34,6 +34,7 @@ final class RunReader {
       RejectedRun.throwIfAny(manifest.compare(logs));
     }
     boolean sealed = readLogs(manifest);
+    refuseStrayNulls();
     Events events = draft.events();
     Places places = draft.places.build(logs.stream().map(RunFiles.Log::file).toList());
     Messages messages = new Linker(draft, events, places).link();
@@ -47,9 +48,13 @@ final class RunReader {
     for (Column column : draft.fields.all()) {
       fields.put(column.name, column.toField());
     }
-    var strings = new ArrayList<String>();
-    for (int code = 0; code < draft.strings.size(); code++) {
-      strings.add(draft.strings.get(code));
+    Labels labels = draft.labels(events);
+    var strings = new Strings(draft.strings);
+    var maps = new TreeMap<String, MapVariable>();
+    for (MapColumn map : draft.maps) {
+      if (map.type != null) {
+        maps.put(map.name, map.toVariable(draft.strings, strings));
+      }
     }
     var warnings = new ArrayList<>(files.warnings());
     if (!sealed) {
@@ -62,10 +67,28 @@ final class RunReader {
         order,
         variables,
         fields,
-        new Strings(strings),
+        maps,
+        labels,
+        draft.timestamps.toTimestamps(events),
+        strings,
         places,
         sealed,
         warnings);
+  }
+
+  /** Only the whole run shows whether a name that stands with {@code null} is a map. */
+  private void refuseStrayNulls() throws RejectedRun {
+    var problems = new ArrayList<Problem>();
+    for (MapColumn map : draft.maps) {
+      if (map.firstObject == null) {
+        String message =
+            Fault.quote(map.name)
+                + " is null, but is nowhere in the run a map: give a plain variable its type's"
+                + " zero, or make it a map with {} in \"init\"";
+        problems.add(Fault.malformed(message).at(map.firstNull.file(), map.firstNull.line()));
+      }
+    }
+    RejectedRun.throwIfAny(problems);
   }
 
   /** Tells whether the run is sealed. */

@@ -73,7 +73,9 @@ final class ShapeReader {
         return STUCK;
       }
       draft.address(process);
-    } else if (step.value != Step.LABEL) {
+    } else if (step.value == Step.LABEL) {
+      draft.label(text);
+    } else {
       if (text.length == 0) {
         return STUCK;
       }
@@ -89,7 +91,7 @@ final class ShapeReader {
         return from;
       }
       case Step.TS -> {
-        return timestamp(line, from);
+        return timestamp(line, lineStart, from);
       }
       case Step.META -> {
         json.start(line, lineStart, from);
@@ -131,16 +133,17 @@ final class ShapeReader {
     return (word & Bytes.mask(5 - bit)) == (FALSE ^ (TRUE ^ FALSE) & -bit) ? from + 5 - bit : STUCK;
   }
 
-  /** Takes digits, with or without a fraction. */
-  private static int timestamp(byte[] line, int from) {
-    int end = Bytes.digitsEnd(line, from);
-    if (end == from || line[from] == '0' && end - from > 1) {
-      return STUCK;
-    }
-    if (line[end] != '.') {
+  private int timestamp(byte[] line, int lineStart, int from) {
+    int end = integer(line, from);
+    if (end != STUCK && line[end] != '.' && (line[end] | ' ') != 'e') {
+      draft.timestamps.add(draft.event(), number);
       return end;
     }
-    int fractionEnd = Bytes.digitsEnd(line, end + 1);
-    return fractionEnd == end + 1 ? STUCK : fractionEnd;
+    if (JsonCursor.isSpace(line[from])) {
+      return STUCK;
+    }
+    json.start(line, lineStart, from);
+    draft.timestamps.add(draft.event(), json.decimal("\"ts\""));
+    return json.position();
   }
 }

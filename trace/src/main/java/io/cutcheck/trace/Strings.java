@@ -1,43 +1,32 @@
 package io.cutcheck.trace;
 
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-
-/** The string values of a run, each with a code. Code 0 is the empty string. */
+/**
+ * The strings of a run, each with a code: its values, its labels and its maps' keys. Code 0 is the
+ * empty string. They are kept as bytes, so {@link #get} makes a new string each time.
+ */
 public final class Strings {
   /** The code of a string that the run does not contain. */
-  public static final int ABSENT = -1;
+  public static final int ABSENT = TextTable.ABSENT;
 
-  private final List<String> byCode;
+  private final TextTable table;
 
-  /** Unlike an open-addressing map, this one stays fast on strings made to collide. */
-  private final Map<String, Integer> codes = new HashMap<>();
-
-  Strings(List<String> byCode) {
-    this.byCode = List.copyOf(byCode);
-    for (int code = 0; code < byCode.size(); code++) {
-      codes.put(byCode.get(code), code);
-    }
+  Strings(TextTable table) {
+    this.table = table;
   }
 
   public int size() {
-    return byCode.size();
+    return table.size();
   }
 
   public String get(long code) {
-    return byCode.get((int) code);
+    return table.get((int) code);
   }
 
   public int codeOf(String value) {
-    return codes.getOrDefault(value, ABSENT);
+    return table.find(JsonText.of(value));
   }
 
   long memoryBytes() {
-    long bytes = 0;
-    for (String string : byCode) {
-      bytes += 104 + 2L * string.length();
-    }
-    return bytes;
+    return table.memoryBytes();
   }
 }

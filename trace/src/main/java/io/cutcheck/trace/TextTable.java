@@ -31,9 +31,18 @@ final class TextTable {
   }
 
   int find(JsonText text) {
-    byte[] bytes = text.bytes;
-    int from = text.from;
-    int length = text.length;
+    return find(text.bytes, text.from, text.length);
+  }
+
+  /** The number here of another table's text, which is added if it is absent. */
+  int intern(TextTable other, int numberThere) {
+    int from = other.starts[numberThere];
+    int length = other.starts[numberThere + 1] - from;
+    int number = find(other.texts, from, length);
+    return number != ABSENT ? number : add(other.texts, from, length);
+  }
+
+  private int find(byte[] bytes, int from, int length) {
     long head = head(bytes, from, length);
     for (int slot = home(head, bytes, from, length); ; slot = slot + 1 & slots.length - 1) {
       int number = slots[slot] - 1;
@@ -66,6 +75,36 @@ final class TextTable {
 
   String get(int number) {
     return Bytes.decode(texts, starts[number], starts[number + 1] - starts[number]);
+  }
+
+  /** Whether the text is the plain decimal text of a 64-bit integer. */
+  boolean isInteger(int number) {
+    int end = starts[number + 1];
+    boolean negative = texts[starts[number]] == '-';
+    int from = starts[number] + (negative ? 1 : 0);
+    if (from >= end || end - from > 19 || texts[from] == '0' && (negative || end - from > 1)) {
+      return false;
+    }
+    for (int at = from; at < end; at++) {
+      if (texts[at] < '0' || texts[at] > '9') {
+        return false;
+      }
+    }
+    return integer(number) < 0 == negative; // nineteen digits overflow at most once
+  }
+
+  /** The value of a text that {@link #isInteger}. */
+  long integer(int number) {
+    boolean negative = texts[starts[number]] == '-';
+    long value = 0;
+    for (int at = starts[number] + (negative ? 1 : 0); at < starts[number + 1]; at++) {
+      value = value * 10 + texts[at] - '0';
+    }
+    return negative ? -value : value;
+  }
+
+  long memoryBytes() {
+    return starts[size] + 44L * size;
   }
 
   /** Up to seven bytes and the length, which is all that there is to a short text. */

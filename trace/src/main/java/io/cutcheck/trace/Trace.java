@@ -18,6 +18,9 @@ public final class Trace {
   private final CausalOrder.Sorted order;
   private final SortedMap<String, Variable> variables;
   private final SortedMap<String, Field> fields;
+  private final SortedMap<String, MapVariable> maps;
+  private final Labels labels;
+  private final Timestamps timestamps;
   private final Strings strings;
   private final Places places;
   private final boolean sealed;
@@ -30,6 +33,9 @@ public final class Trace {
       CausalOrder.Sorted order,
       SortedMap<String, Variable> variables,
       SortedMap<String, Field> fields,
+      SortedMap<String, MapVariable> maps,
+      Labels labels,
+      Timestamps timestamps,
       Strings strings,
       Places places,
       boolean sealed,
@@ -40,6 +46,9 @@ public final class Trace {
     this.order = order;
     this.variables = Collections.unmodifiableSortedMap(variables);
     this.fields = Collections.unmodifiableSortedMap(fields);
+    this.maps = Collections.unmodifiableSortedMap(maps);
+    this.labels = labels;
+    this.timestamps = timestamps;
     this.strings = strings;
     this.places = places;
     this.sealed = sealed;
@@ -79,12 +88,26 @@ public final class Trace {
     return order.ranks();
   }
 
+  /** The variables that are no maps. */
   public SortedMap<String, Variable> variables() {
     return variables;
   }
 
   public SortedMap<String, Field> fields() {
     return fields;
+  }
+
+  /** The variables that are maps. One that never has a key is left out. */
+  public SortedMap<String, MapVariable> maps() {
+    return maps;
+  }
+
+  public Labels labels() {
+    return labels;
+  }
+
+  public Timestamps timestamps() {
+    return timestamps;
   }
 
   public Strings strings() {
@@ -111,17 +134,17 @@ public final class Trace {
 
   /** The heap that the trace takes, nearly; the same on every machine. */
   public long memoryBytes() {
-    long bytes = 18L * events.count() + 18L * messages.count() + 64L * processNames.size();
+    long bytes = 18L * events.count() + messages.memoryBytes() + 64L * processNames.size();
     for (Variable variable : variables.values()) {
-      bytes +=
-          200
-              + 2L * variable.name().length()
-              + 4L * processNames.size()
-              + 12L * variable.first(processNames.size());
+      bytes += 200 + 2L * variable.name().length() + variable.memoryBytes();
     }
     for (Field field : fields.values()) {
-      bytes += 200 + 2L * field.name().length() + 12L * field.size();
+      bytes += 200 + 2L * field.name().length() + field.memoryBytes();
     }
+    for (MapVariable map : maps.values()) {
+      bytes += 500 + 2L * map.name().length() + map.memoryBytes();
+    }
+    bytes += labels.memoryBytes() + timestamps.memoryBytes();
     return bytes + strings.memoryBytes() + places.memoryBytes();
   }
 }

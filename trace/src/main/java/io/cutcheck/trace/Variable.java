@@ -3,17 +3,18 @@ package io.cutcheck.trace;
 import java.util.Arrays;
 
 /**
- * Every assignment to one variable. Assignments are numbered across the run, process by process;
- * those of process {@code p} are {@code first(p)} up to {@code first(p + 1)}, in log order.
+ * The assignments to one variable: each process's first, and each later one that changes the value.
+ * They are numbered across the run, process by process; those of process {@code p} are {@code
+ * first(p)} up to {@code first(p + 1)}, in log order.
  */
 public final class Variable {
   private final String name;
   private final ValueType type;
   private final int[] first;
   private final int[] states;
-  private final long[] values;
+  private final PackedLongs values;
 
-  Variable(String name, ValueType type, int[] first, int[] states, long[] values) {
+  Variable(String name, ValueType type, int[] first, int[] states, PackedLongs values) {
     this.name = name;
     this.type = type;
     this.first = first;
@@ -40,13 +41,17 @@ public final class Variable {
   }
 
   public long value(int assignment) {
-    return values[assignment];
+    return values.get(assignment);
   }
 
   /** The value once the process has done so many events. */
   public long valueAt(int process, int state) {
     int found = Arrays.binarySearch(states, first[process], first[process + 1], state);
     int last = found >= 0 ? found : -found - 2;
-    return last < first[process] ? 0 : values[last];
+    return last < first[process] ? 0 : values.get(last);
+  }
+
+  long memoryBytes() {
+    return 4L * first.length + 4L * states.length + values.memoryBytes();
   }
 }

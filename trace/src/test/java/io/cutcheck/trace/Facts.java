@@ -2,6 +2,8 @@ package io.cutcheck.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +17,12 @@ final class Facts {
     Messages messages = trace.messages();
     for (int event = 0; event < events.count(); event++) {
       facts.add(name(trace, event) + " on line " + trace.lineOf(event));
+      long label = trace.labels().codeOf(event);
+      assertThat(trace.labels().occurs(label)).isTrue();
+      facts.add(name(trace, event) + " has label " + value(trace, ValueType.STRING, label));
+      if (trace.timestamps().has(event) && trace.timestamps().firstIncomparable() < 0) {
+        facts.add(name(trace, event) + " has ts " + timestamp(trace.timestamps(), event));
+      }
       for (int slot = messages.firstReceipt(event);
           slot < messages.firstReceipt(event + 1);
           slot++) {
@@ -39,6 +47,20 @@ final class Facts {
                 + (messages.receiveEvent(message) == Messages.LOST ? ", lost" : ""));
       }
     }
+    for (int message = 0; message < messages.count(); message++) {
+      int deliveries = messages.receiveEvent(message) == Messages.LOST ? 0 : 1;
+      for (int slot = messages.firstRedelivery(message);
+          slot < messages.firstRedelivery(message + 1);
+          slot++, deliveries++) {
+        facts.add(
+            name(trace, messages.redeliveryEvent(slot))
+                + " receives message "
+                + message
+                + " again");
+      }
+      assertThat(messages.deliveries(message)).isEqualTo(deliveries);
+    }
+    trace.maps().values().forEach(map -> addChanges(trace, map, facts));
     for (Variable variable : trace.variables().values()) {
       for (int process = 0; process < events.processCount(); process++) {
         for (int i = variable.first(process); i < variable.first(process + 1); i++) {
@@ -70,6 +92,45 @@ final class Facts {
     facts.add("processes " + trace.processNames() + (trace.sealed() ? " sealed" : ""));
     facts.sort(null);
     return facts;
+  }
+
+  private static void addChanges(Trace trace, MapVariable map, List<String> facts) {
+    for (int process = 0; process < trace.events().processCount(); process++) {
+      String subject = trace.processNames().get(process) + "#%s sets %s";
+      for (int change = map.first(process); change < map.first(process + 1); change++) {
+        int key = map.key(change);
+        assertThat(map.process(change)).isEqualTo(process);
+        assertThat(map.keyOfCode(map.keyCode(key))).isEqualTo(key);
+        assertThat(map.changeIn(process, map.state(change), key)).isEqualTo(change);
+        assertThat(map.changeIn(process, map.state(change) - 1, key)).isLessThan(change);
+        facts.add(
+            subject.formatted(map.state(change), map.name())
+                + "["
+                + map.keyText(key)
+                + "] = "
+                + (map.isRemoval(change) ? null : value(trace, map.type(), map.value(change))));
+      }
+      Variable sizes = map.sizes();
+      for (int i = sizes.first(process); i < sizes.first(process + 1); i++) {
+        facts.add(
+            subject.formatted(sizes.state(i), map.name()) + " to " + sizes.value(i) + " keys");
+      }
+    }
+  }
+
+  private static String timestamp(Timestamps timestamps, int event) {
+    BigDecimal exact = timestamps.exact(event);
+    assertThat(BigDecimal.valueOf(timestamps.floorOf(event)))
+        .isEqualByComparingTo(
+            exact
+                .setScale(0, RoundingMode.FLOOR)
+                .max(BigDecimal.valueOf(Long.MIN_VALUE))
+                .min(BigDecimal.valueOf(Long.MAX_VALUE)));
+    return timestamp(exact);
+  }
+
+  static String timestamp(BigDecimal exact) {
+    return exact.stripTrailingZeros().toString();
   }
 
   private static String name(Trace trace, int event) {

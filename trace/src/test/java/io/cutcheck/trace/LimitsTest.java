@@ -59,8 +59,25 @@ class LimitsTest {
   void whateverTakesMemoryIsCounted() throws Exception {
     assertCounted(i -> "{'set':{'v" + i + "':1}}");
     assertCounted(i -> "{'set':{'s':'" + i + "'}}");
-    assertCounted(i -> "{'set':{'a':1,'b':1,'c':1}}");
+    assertCounted(i -> "{'set':{'a':%d,'b':%d,'c':%d}}".formatted(i, i, i));
+    assertCounted(i -> "{'set':{'m':{'" + i + "':1}}}");
+    assertCounted(i -> "{'set':{'m':{'a':%d,'b':%d,'c':%d}}}".formatted(i, i, i));
+    assertCounted(i -> "{'set':{'m" + i + "':{'a':1}}}");
+    assertCounted(i -> "{'label':'" + i + "'}");
+    assertCounted(i -> "{'ts':" + i + "e-30}");
     assertCounted(i -> "{'send':[{'id':'" + i + "','to':'a'}]}");
+  }
+
+  @Test
+  void repeatingTheWholeStateCostsNothing() throws Exception {
+    String state = "{'set':{'a':0,'b':true,'c':'x','m':{'k':1,'l':2,'gone':null}}}\n";
+    long forEvents = 10_000L * MemoryAccount.EVENT;
+    Trace trace =
+        Traces.read(
+            Runs.of("a.jsonl", state.repeat(5000), "b.jsonl", state.repeat(5000)),
+            Limits.DEFAULT.withMemoryBytes(forEvents + 5000));
+    assertThat(trace.variables().get("a").first(2)).isEqualTo(2);
+    assertThat(trace.maps().get("m").changeCount()).isEqualTo(4);
   }
 
   private static void assertCounted(IntFunction<String> line) throws Exception {

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -42,7 +44,18 @@ final class RandomLogs {
           "9223372036854775807",
           "-9223372036854775808");
   private static final List<String> NUMBERS =
-      List.of("0", "-3", "0.5", "1e3", "-1.25E-7", "1e+999", "17990208001234567890123");
+      List.of(
+          "0",
+          "-3",
+          "0.5",
+          "1e3",
+          "-1.25E-7",
+          "1e+999",
+          "1799020800.123456789",
+          "-0.0000000000000000001",
+          "-9223372036854775808.5",
+          "1799020800123456789",
+          "17990208001234567890123");
   private static final List<String> METAS =
       List.of("null", "[]", "{}", "1.5", "\"x\"", "{\"a\":1,\"a\":[true,{\"init\":null},[[]]]}");
 
@@ -51,6 +64,7 @@ final class RandomLogs {
   private final List<String> processes;
   private final Map<String, List<String>> inboxes = new TreeMap<>();
   private final Map<String, List<String>> delivered = new TreeMap<>();
+  private final Set<String> patched = new HashSet<>();
   private int messages;
 
   private RandomLogs(Random random) {
@@ -84,7 +98,7 @@ final class RandomLogs {
             log.add(object(List.of(member("end", "" + log.size()))));
           }
           if (random.nextBoolean()) {
-            log.addFirst(object(List.of(member("init", values()))));
+            log.addFirst(object(List.of(member("init", variables()))));
           }
           var text = new StringBuilder();
           log.forEach(
@@ -120,7 +134,7 @@ final class RandomLogs {
                   return string(seen.getLast());
                 }));
     maybe(members, 0.4, "send", () -> array(3, this::message));
-    maybe(members, 0.5, "set", this::values);
+    maybe(members, 0.5, "set", this::variables);
     maybe(members, 0.1, "label", () -> string(pick(TEXTS)));
     maybe(members, 0.1, "meta", () -> pick(METAS));
     return object(members);
@@ -131,11 +145,30 @@ final class RandomLogs {
     String to = pick(processes);
     inboxes.get(to).add(id);
     var members = new ArrayList<>(List.of(member("id", string(id)), member("to", string(to))));
-    maybe(members, 0.7, "data", this::values);
+    maybe(members, 0.7, "data", () -> object(values()));
     return object(members);
   }
 
-  private String values() {
+  private String variables() {
+    List<String> members = values();
+    maybe(members, 0.4, "terms", () -> patch("terms", INTEGERS, () -> "" + random.nextInt(3)));
+    maybe(members, 0.2, "states", () -> patch("states", TEXTS, () -> string(pick(TEXTS))));
+    maybe(members, 0.1, "locked", () -> patch("locked", TEXTS, () -> "" + random.nextBoolean()));
+    return object(members);
+  }
+
+  private String patch(String name, List<String> keys, Supplier<String> value) {
+    if (!patched.add(name) && random.nextInt(8) == 0) {
+      return "null";
+    }
+    var members = new ArrayList<String>();
+    for (String key : keys) {
+      maybe(members, 0.15, key, () -> random.nextInt(4) == 0 ? "null" : value.get());
+    }
+    return object(members);
+  }
+
+  private List<String> values() {
     var members = new ArrayList<String>();
     maybe(
         members,
@@ -146,7 +179,7 @@ final class RandomLogs {
     maybe(members, 0.4, "y", () -> "" + random.nextBoolean());
     maybe(members, 0.4, "z", () -> string(pick(TEXTS)));
     maybe(members, 0.2, pick(TEXTS), () -> "" + random.nextInt(20));
-    return object(members);
+    return members;
   }
 
   private void maybe(List<String> members, double chance, String key, Supplier<String> value) {

@@ -95,7 +95,7 @@ final class ReferenceLines {
       }
       case VALUE_STRING -> NODES.textNode(parser.getText());
       case VALUE_NUMBER_INT -> NODES.numberNode(parser.getBigIntegerValue());
-      case VALUE_NUMBER_FLOAT -> NODES.numberNode(0.5);
+      case VALUE_NUMBER_FLOAT -> NODES.pojoNode(parser.getText());
       case VALUE_TRUE, VALUE_FALSE -> NODES.booleanNode(parser.getBooleanValue());
       default -> NODES.nullNode();
     };
@@ -114,14 +114,14 @@ final class ReferenceLines {
 
   private static boolean isMember(String key, JsonNode value, boolean alone) {
     return switch (key) {
-      case "init" -> alone && isValues(value);
+      case "init" -> alone && isVariables(value);
       case "end" -> alone && isInteger(value);
       case "seq" -> isInteger(value);
       case "recv", "recv_again" -> isArray(value, ReferenceLines::isId);
       case "send" -> isArray(value, ReferenceLines::isMessage);
-      case "set" -> isValues(value);
+      case "set" -> isVariables(value);
       case "label" -> value.isTextual();
-      case "ts" -> value.isNumber();
+      case "ts" -> value.isNumber() || value.isPojo();
       default -> key.equals("meta");
     };
   }
@@ -133,9 +133,20 @@ final class ReferenceLines {
   }
 
   private static boolean isValues(JsonNode json) {
-    return json.isObject()
-        && json.valueStream()
-            .allMatch(value -> value.isTextual() || value.isBoolean() || isInteger(value));
+    return isObject(json, ReferenceLines::isValue);
+  }
+
+  private static boolean isVariables(JsonNode json) {
+    Predicate<JsonNode> entry = value -> value.isNull() || isValue(value);
+    return isObject(json, entry.or(value -> isObject(value, entry)));
+  }
+
+  private static boolean isValue(JsonNode json) {
+    return json.isTextual() || json.isBoolean() || isInteger(json);
+  }
+
+  private static boolean isObject(JsonNode json, Predicate<JsonNode> member) {
+    return json.isObject() && json.valueStream().allMatch(member);
   }
 
   private static boolean isArray(JsonNode json, Predicate<JsonNode> element) {

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -42,6 +44,13 @@ final class ReferenceReader {
   private final Map<String, Message> messages = new HashMap<>();
   private final Map<String, Event> receivers = new HashMap<>();
 
+  private final Set<String> nulled = new HashSet<>();
+
+  /** By process and name, a plain variable's value, or a map's contents. */
+  private final Map<List<String>, String> current = new HashMap<>();
+
+  private final Map<List<String>, Map<String, String>> contents = new HashMap<>();
+
   /** Checks that the reader gives the same trace, or a true problem. Tells which it was. */
   static Set<Problem.Code> assertAgrees(Map<String, byte[]> logsByProcess) throws IOException {
     var reference = new ReferenceReader(new TreeMap<>(logsByProcess));
@@ -50,6 +59,9 @@ final class ReferenceReader {
     try {
       Trace trace = Traces.read(RunSource.ofFiles("run", files));
       assertThat(reference.codes).isEmpty();
+      if (trace.timestamps().firstIncomparable() >= 0) {
+        reference.facts.removeIf(fact -> fact.matches("\\S+ has ts .*"));
+      }
       assertThat(Facts.of(trace)).isEqualTo(reference.facts);
       return Set.of();
     } catch (RejectedRun rejected) {
@@ -65,6 +77,7 @@ final class ReferenceReader {
       ends += read(log.getKey(), log.getValue()) ? 1 : 0;
     }
     require(ends == 0 || ends == logs.size(), TRUNCATED);
+    nulled.forEach(name -> require(types.containsKey("map " + name), MALFORMED));
     send(logs.keySet());
     receive();
     if (codes.isEmpty()) {
@@ -83,7 +96,7 @@ final class ReferenceReader {
       if (json == null || ended || json.has("init") && started) {
         codes.add(MALFORMED);
       } else if (json.has("init")) {
-        values("variable ", process + "#0 sets ", json.get("init"));
+        variables(process, 0, json.get("init"));
       } else if (json.has("end")) {
         ended = true;
         require(json.get("end").asLong() == number, TRUNCATED);
@@ -92,24 +105,62 @@ final class ReferenceReader {
         events.add(event);
         facts.add(event + " on line " + line.getKey());
         require(json.path("seq").asLong(number) == number, SEQUENCE_GAP);
-        values("variable ", event + " sets ", json.path("set"));
+        variables(process, number, json.path("set"));
+        facts.add(event + " has label '" + json.path("label").asText() + "'");
+        if (json.has("ts")) {
+          facts.add(event + " has ts " + timestamp(json.get("ts").asText()));
+        }
       }
       started = true;
     }
     return ended;
   }
 
-  private void values(String kind, String subject, JsonNode object) {
-    for (var member : object.properties()) {
-      JsonNode value = member.getValue();
-      Object type = types.computeIfAbsent(kind + member.getKey(), _ -> value.getNodeType());
-      require(type == value.getNodeType(), TYPE_CONFLICT);
-      facts.add(
-          subject
-              + member.getKey()
-              + " = "
-              + (value.isTextual() ? "'" + value.asText() + "'" : value.asText()));
+  private static String timestamp(String text) {
+    try {
+      return Facts.timestamp(new BigDecimal(text));
+    } catch (NumberFormatException e) {
+      return text.matches("-?[0.]+[eE].*") ? "0" : "too long to compare";
     }
+  }
+
+  private void variables(String process, int state, JsonNode object) {
+    for (var member : object.properties()) {
+      String name = member.getKey();
+      JsonNode json = member.getValue();
+      String subject = process + "#" + state + " sets " + name;
+      var map = contents.computeIfAbsent(List.of(process, name), _ -> new HashMap<>());
+      int size = map.size();
+      if (json.isNull()) {
+        nulled.add(name);
+        map.keySet().forEach(key -> facts.add(subject + "[" + key + "] = null"));
+        map.clear();
+      } else if (json.isObject()) {
+        typed("variable " + name, json);
+        types.put("map " + name, true);
+        for (var entry : json.properties()) {
+          String key = entry.getKey();
+          String value = entry.getValue().isNull() ? null : typed("in " + name, entry.getValue());
+          if (!Objects.equals(value, value == null ? map.remove(key) : map.put(key, value))) {
+            facts.add(subject + "[" + key + "] = " + value);
+          }
+        }
+      } else {
+        String value = typed("variable " + name, json);
+        if (!value.equals(current.put(List.of(process, name), value))) {
+          facts.add(subject + " = " + value);
+        }
+      }
+      if (map.size() != size) {
+        facts.add(subject + " to " + map.size() + " keys");
+      }
+    }
+  }
+
+  private String typed(String owner, JsonNode value) {
+    Object type = types.computeIfAbsent(owner, _ -> value.getNodeType());
+    require(type == value.getNodeType(), TYPE_CONFLICT);
+    return value.isTextual() ? "'" + value.asText() + "'" : value.asText();
   }
 
   private void send(Set<String> processes) {
@@ -121,7 +172,10 @@ final class ReferenceReader {
         var message = new Message(messages.size(), event, json.get("to").asText());
         require(processes.contains(message.to), UNKNOWN_PROCESS);
         require(messages.putIfAbsent(id, message) == null, DUPLICATE_SEND);
-        values("field ", "message " + message.number + " has ", json.path("data"));
+        for (var field : json.path("data").properties()) {
+          String value = typed("field " + field.getKey(), field.getValue());
+          facts.add("message " + message.number + " has " + field.getKey() + " = " + value);
+        }
         facts.add(
             events.get(event)
                 + " sends message "
@@ -138,6 +192,9 @@ final class ReferenceReader {
       for (JsonNode id : event.json.path("recv_again")) {
         Event earlier = receivers.get(id.asText());
         require(earlier != null && earlier.process.equals(event.process), UNMATCHED_RECEIVE);
+        if (messages.get(id.asText()) instanceof Message message) {
+          facts.add(event + " receives message " + message.number + " again");
+        }
       }
       int receipt = 0;
       for (JsonNode id : event.json.path("recv")) {

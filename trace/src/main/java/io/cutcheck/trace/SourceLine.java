@@ -1,0 +1,9 @@
+package io.cutcheck.trace;
+
+/** A line of a log file, counted from 1. */
+record SourceLine(String file, long line) {
+  @Override
+  public String toString() {
+    return file + ":" + line;
+  }
+}
