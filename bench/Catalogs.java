@@ -1,4 +1,5 @@
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.catalog.CheckEntry;
@@ -106,7 +107,7 @@ final class Catalogs {
     IntStream.range(0, KEEPERS).forEach(this::startKeeper);
     Coordination filler = join("filler");
     await(filler::ready);
-    phase("fill with " + RUNS + " runs", () -> fill(new Catalog(filler.curator())));
+    phase("fill with " + RUNS + " runs", () -> fill(new Catalog(filler.tree(), Clock.SYSTEM)));
     phase(NODES + " nodes start at once", this::startNodes);
     phase("idle", () -> night(0));
     for (String rate : System.getProperty("rates", "70,300").split(",")) {
@@ -174,7 +175,7 @@ final class Catalogs {
         () ->
             nodes.stream().allMatch(n -> n.ready() && n.members().list().size() > NODES + KEEPERS));
     for (Coordination node : nodes) {
-      Catalog catalog = new Catalog(node.curator());
+      Catalog catalog = new Catalog(node.tree(), Clock.SYSTEM);
       catalog.queues().open(node.self().id());
       catalog.queues().watch(node.self().id(), _ -> {}, () -> {});
       catalogs.add(catalog);

@@ -7,12 +7,16 @@
     <version>1.0</version>
   </parent>
   <artifactId>cutcheck-coordination</artifactId>
-  <description>A node's ZooKeeper session, and the list of members.</description>
+  <description>A node's ZooKeeper session: the list of members, and the catalog's znodes.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.cutcheck</groupId>
-      <artifactId>cutcheck-common</artifactId>
+      <artifactId>cutcheck-catalog</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-peer</artifactId>
     </dependency>
     <dependency>
       <groupId>io.cutcheck</groupId>

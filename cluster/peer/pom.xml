@@ -19,10 +19,6 @@
       <artifactId>cutcheck-security</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.cutcheck</groupId>
-      <artifactId>cutcheck-coordination</artifactId>
-    </dependency>
-    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

@@ -2,7 +2,7 @@ package io.cutcheck.cluster;
 
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.jobs.JobServices;
-import io.cutcheck.cluster.store.ReplicatedStore;
+import io.cutcheck.cluster.store.RunStore;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 
 /** The metrics that are read off a node's state. Events are counted where they happen. */
 record Gauges(MeterRegistry metrics) {
-  void watch(BooleanSupplier ready, Coordination coordination, ReplicatedStore store, JobServices jobs) {
+  void watch(BooleanSupplier ready, Coordination coordination, RunStore store, JobServices jobs) {
     new JvmMemoryMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
     add("ready", "1 while /readyz says 200", () -> ready.getAsBoolean() ? 1 : 0);
@@ -22,11 +22,14 @@ record Gauges(MeterRegistry metrics) {
     add("work.waiting", "work that waits for a core or memory", () -> jobs.gate().load().waiting());
     add("work.running", "work that has a core", () -> jobs.gate().load().running());
     add("memory.free.bytes", "heap not promised to work", () -> jobs.gate().load().memoryFree());
-    add("store.runs", "runs with files on this disk", store.disk()::runCount);
-    add("store.bytes", "the size of those files", store.disk()::bytes);
+    add("store.runs", "runs with files on this disk", () -> store.status().runs());
+    add("store.bytes", "the size of those files", () -> store.status().bytes());
     add("store.free.bytes", "room for new runs", store.scratch()::freeBytes);
-    add("store.under.replicated", "runs that may lack a copy", () -> store.lackingRuns().size());
-    add("store.damaged", "bad copies found since the start", store.disk()::damaged);
+    add(
+        "store.under.replicated",
+        "runs that may lack a copy",
+        () -> store.status().underReplicated().size());
+    add("store.damaged", "bad copies found since the start", () -> store.status().damaged());
   }
 
   private void add(String name, String description, Supplier<Number> value) {

@@ -7,18 +7,20 @@ import io.cutcheck.cluster.http.BatchRoutes;
 import io.cutcheck.cluster.http.CheckRoutes;
 import io.cutcheck.cluster.http.ClusterRoutes;
 import io.cutcheck.cluster.http.HttpServer;
-import io.cutcheck.cluster.http.ResourceLookup;
 import io.cutcheck.cluster.http.NodeStatus;
 import io.cutcheck.cluster.http.PageRoutes;
 import io.cutcheck.cluster.http.PeerRoutes;
+import io.cutcheck.cluster.http.ResourceLookup;
 import io.cutcheck.cluster.http.Routes;
 import io.cutcheck.cluster.http.RunRoutes;
 import io.cutcheck.cluster.http.SearchRoutes;
 import io.cutcheck.cluster.http.SuiteRoutes;
 import io.cutcheck.cluster.jobs.JobServices;
+import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.search.SearchService;
 import io.cutcheck.cluster.store.ReplicatedStore;
+import io.cutcheck.cluster.store.RunStore;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -46,7 +48,7 @@ public final class Node implements AutoCloseable {
   private final BackgroundTasks chores;
   private final Catalog catalog;
   private final Peers peers;
-  private final ReplicatedStore store;
+  private final RunStore store;
   private final JobServices jobs;
   private final Routes routes = new Routes();
 
@@ -57,9 +59,9 @@ public final class Node implements AutoCloseable {
       lock(settings.data());
       coordination = own(Coordination.start(settings.place()));
       chores = own(new BackgroundTasks());
-      catalog = new Catalog(coordination.curator());
-      peers = new Peers(coordination, settings.place().credentials());
-      store = new ReplicatedStore(settings.data(), settings.store(), catalog, peers);
+      catalog = new Catalog(coordination.tree(), chores.clock());
+      peers = new Peers(coordination, new HttpTransport(settings.place().credentials()), chores);
+      store = new ReplicatedStore(settings.data(), settings.store(), catalog, peers, chores);
       jobs = new JobServices(settings.jobs(), catalog, peers, store, metrics, chores);
       new Gauges(metrics).watch(this::ready, coordination, store, jobs);
       addRoutes();
@@ -78,7 +80,8 @@ public final class Node implements AutoCloseable {
     new BatchRoutes(lookup, jobs.orders()).addTo(routes);
     new PageRoutes(lookup, jobs, settings.place().url()).addTo(routes);
     new PeerRoutes(store, jobs).addTo(routes);
-    var searches = new SearchService(settings.search(), catalog, peers, store.scratch(), jobs, chores);
+    var searches =
+        new SearchService(settings.search(), catalog, peers, store.scratch(), jobs, chores);
     new SearchRoutes(searches).addTo(routes);
     int copies = settings.store().copies();
     new ClusterRoutes(catalog, peers, copies, this::ready, this::status, metrics).addTo(routes);
@@ -89,9 +92,9 @@ public final class Node implements AutoCloseable {
     persist(
         () -> {
           String id = catalog.open();
-          store.disk().bindTo(id);
+
           catalog.queues().open(peers.self().id());
-          store.start(id, chores);
+          store.start(id);
         });
     own(jobs.start());
     persist(store::catchUp);

@@ -3,10 +3,13 @@ package io.cutcheck.cluster;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
+import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ReplicatedStore;
@@ -28,12 +31,16 @@ public record LoneStore(Coordination coordination, Catalog catalog, ReplicatedSt
     var flags = CoordinationFlags.parse("--keeper-port", "" + (port + 1));
     Coordination coordination = Coordination.start(flags.resolve(data, port));
     Eventually.holds("the keeper", coordination::ready);
-    var catalog = new Catalog(coordination.curator());
+    var catalog = new Catalog(coordination.tree(), Clock.SYSTEM);
     catalog.open();
     var settings = new StoreSettings(1, Duration.ofDays(1), Duration.ZERO, 0);
     var store =
-        new ReplicatedStore(data, settings, catalog, new Peers(coordination, Optional.empty()));
+        new ReplicatedStore(data, settings, catalog, peers(coordination), new BackgroundTasks());
     return new LoneStore(coordination, catalog, store);
+  }
+
+  public static Peers peers(Coordination coordination) {
+    return new Peers(coordination, new HttpTransport(Optional.empty()), new BackgroundTasks());
   }
 
   public String self() {

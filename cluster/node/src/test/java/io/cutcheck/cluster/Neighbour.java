@@ -3,6 +3,7 @@ package io.cutcheck.cluster;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
@@ -24,7 +25,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -58,10 +58,10 @@ public final class Neighbour implements AutoCloseable {
       throws IOException {
     this.coordination = coordination;
     Eventually.holds(place.id() + " to join", coordination::ready);
-    var catalog = new Catalog(coordination.curator());
-    peers = new Peers(coordination, Optional.empty());
+    var catalog = new Catalog(coordination.tree(), Clock.SYSTEM);
+    peers = LoneStore.peers(coordination);
     var settings = new StoreSettings(3, Duration.ofDays(1), Duration.ZERO, reserveBytes);
-    store = new ReplicatedStore(data, settings, catalog, peers);
+    store = new ReplicatedStore(data, settings, catalog, peers, new BackgroundTasks());
     var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     var work = new JobServices.Settings(1, 1 << 20, 0, Limits.DEFAULT, CheckOptions.DEFAULT);
     var jobs = new JobServices(work, catalog, peers, store, metrics, new BackgroundTasks());

@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.catalog;
 
-import io.cutcheck.cluster.catalog.Znodes.Znode;
 import io.cutcheck.cluster.common.Unavailable;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -27,7 +26,7 @@ public final class AdHocQuota {
     List<Optional<Znode>> classes = znodes.readAll(CatalogPaths.askedClasses());
     long bytes = 0;
     for (int i = 0; i < SIZES.size(); i++) {
-      long count = classes.get(i).map(znode -> znode.stat().getNumChildren()).orElse(0);
+      long count = classes.get(i).map(znode -> znode.children()).orElse(0);
       bytes += count * (SIZES.get(i) + OVERHEAD_BYTES);
     }
     return bytes;

@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutcheck.cluster.catalog.Znodes.Znode;
 import io.cutcheck.cluster.common.Unavailable;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -9,7 +8,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import org.apache.zookeeper.Op;
 
 /** Named groups of runs, each with the uploads that were meant for it and were rejected. */
 public final class BatchTable {
@@ -46,9 +44,9 @@ public final class BatchTable {
     if (found.isEmpty()) {
       return Optional.empty();
     }
-    int runs = found.stream().skip(2).mapToInt(shard -> shard.stat().getNumChildren()).sum();
-    String created = Instant.ofEpochMilli(found.get(0).stat().getCtime()).toString();
-    return Optional.of(new Batch(name, created, runs, found.get(1).stat().getNumChildren()));
+    int runs = found.stream().skip(2).mapToInt(shard -> shard.children()).sum();
+    String created = Instant.ofEpochMilli(found.get(0).createdMillis()).toString();
+    return Optional.of(new Batch(name, created, runs, found.get(1).children()));
   }
 
   /** The runs' names, sorted. */
@@ -94,7 +92,8 @@ public final class BatchTable {
     if (znodes.read(CatalogPaths.batch(batch)).isPresent()) {
       return false;
     }
-    List<Op> operations = paths(batch).stream().map(path -> znodes.create(path, null)).toList();
+    List<ZnodeOp> operations =
+        paths(batch).stream().map(path -> znodes.create(path, null)).toList();
     znodes.commit(operations);
     return true;
   }

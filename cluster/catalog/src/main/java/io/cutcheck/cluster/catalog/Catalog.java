@@ -1,12 +1,11 @@
 package io.cutcheck.cluster.catalog;
 
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.apache.curator.framework.CuratorFramework;
-import org.apache.zookeeper.Op;
 
 /** The way in to all records. Reads may lag a little, unless they follow {@link #catchUp}. */
 public final class Catalog {
@@ -22,15 +21,15 @@ public final class Catalog {
   private final BatchTable batches;
   private final ClusterClock clock;
 
-  public Catalog(CuratorFramework curator) {
-    znodes = new Znodes(curator);
-    barrier = new ReadBarrier(znodes);
-    checks = new CheckTable(znodes);
+  public Catalog(ZnodeTree tree, Clock time) {
+    znodes = new Znodes(tree);
+    barrier = new ReadBarrier(znodes, time);
+    checks = new CheckTable(znodes, time);
     runs = new RunTable(znodes, checks);
-    queues = new QueueTable(znodes, curator);
+    queues = new QueueTable(znodes);
     suites = new SuiteTable(znodes);
     batches = new BatchTable(znodes);
-    clock = new ClusterClock(znodes);
+    clock = new ClusterClock(znodes, time);
   }
 
   /** Lays out a new catalog if there is none, and returns the id that tells it from any other. */
@@ -40,7 +39,7 @@ public final class Catalog {
           new ArrayList<>(List.of(CatalogPaths.SUITES, CatalogPaths.RUNS, CatalogPaths.JOBS));
       paths.addAll(List.of(CatalogPaths.BATCHES, CatalogPaths.ALARMS, CatalogPaths.BARRIER));
       paths.addAll(CatalogPaths.runShards());
-      var operations = new ArrayList<Op>();
+      var operations = new ArrayList<ZnodeOp>();
       paths.forEach(path -> operations.add(znodes.create(path, null)));
       operations.add(znodes.create(CatalogPaths.CLOCK, 0L));
       operations.add(znodes.create(CatalogPaths.ID, UUID.randomUUID().toString()));

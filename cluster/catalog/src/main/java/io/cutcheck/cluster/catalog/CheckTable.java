@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
-import io.cutcheck.cluster.catalog.Znodes.Znode;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Unavailable;
 import java.time.Duration;
@@ -12,12 +12,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.apache.curator.utils.ZKPaths;
-import org.apache.zookeeper.WatchedEvent;
-import org.apache.zookeeper.Watcher;
 
 /**
  * The checks' records, which are written through a {@link RunTransaction}, and the alarms about
@@ -31,12 +28,14 @@ public final class CheckTable {
   private static final int LARGE_AT_ONCE = 100;
 
   private final Znodes znodes;
+  private final Clock clock;
   private final Map<Semaphore, CheckId> waiters = new ConcurrentHashMap<>();
 
   /** One watcher for all, so that a wait that times out leaves nothing of its own behind. */
-  private final Watcher watcher = this::wake;
+  private final Consumer<String> watcher = this::wake;
 
-  CheckTable(Znodes znodes) {
+  CheckTable(Znodes znodes, Clock clock) {
+    this.clock = clock;
     this.znodes = znodes;
   }
 
@@ -90,24 +89,21 @@ public final class CheckTable {
     waiters.put(changed, seen.id());
     try {
       Optional<CheckEntry> now =
-          znodes.read(CatalogPaths.check(seen.id()), watcher).map(znode -> entry(seen.id(), znode));
+          znodes
+              .tree()
+              .readAndWatch(CatalogPaths.check(seen.id()), watcher)
+              .map(znode -> entry(seen.id(), znode));
       boolean same = now.equals(Optional.of(seen));
-      return same && changed.tryAcquire(limit.toNanos(), TimeUnit.NANOSECONDS)
-          ? read(seen.id())
-          : now;
+      return same && clock.<Boolean>await(limit, changed::tryAcquire) ? read(seen.id()) : now;
     } finally {
       waiters.remove(changed);
     }
   }
 
-  private void wake(WatchedEvent event) {
-    String run =
-        event.getPath() == null
-            ? null
-            : ZKPaths.getNodeFromPath(ZKPaths.getPathAndNode(event.getPath()).getPath());
+  private void wake(String path) {
     waiters.forEach(
         (waiter, id) -> {
-          if (run == null || run.equals(id.run())) {
+          if (path == null || path.contains(CatalogPaths.run(id.run()) + "/")) {
             waiter.release();
           }
         });

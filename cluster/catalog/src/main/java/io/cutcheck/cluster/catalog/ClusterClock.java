@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
-import io.cutcheck.cluster.catalog.Znodes.Znode;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import java.time.Duration;
 
@@ -10,10 +10,12 @@ import java.time.Duration;
  */
 public final class ClusterClock {
   private final Znodes znodes;
+  private final Clock time;
   private int versionSeen = -1;
   private long seenAtNanos;
 
-  ClusterClock(Znodes znodes) {
+  ClusterClock(Znodes znodes, Clock time) {
+    this.time = time;
     this.znodes = znodes;
   }
 
@@ -23,12 +25,12 @@ public final class ClusterClock {
 
   /**
    * Adds one tick if this node has itself seen the clock stand still for that long. So any number
-   * of nodes may call this, as often as they like.
+   * of nodes may call this, as often as they like, each from one thread.
    */
-  public synchronized void advance(Duration tick) throws Unavailable {
+  public void advance(Duration tick) throws Unavailable {
     Znode clock = read();
     if (clock.version() == versionSeen) {
-      if (System.nanoTime() - seenAtNanos < tick.toNanos()) {
+      if (!time.hasElapsed(tick, seenAtNanos)) {
         return;
       }
       long later = clock.as(Long.class) + tick.toMillis();
@@ -36,7 +38,7 @@ public final class ClusterClock {
       clock = read();
     }
     versionSeen = clock.version();
-    seenAtNanos = System.nanoTime();
+    seenAtNanos = time.nanoTime();
   }
 
   private Znode read() throws Unavailable {

@@ -4,10 +4,6 @@ import io.cutcheck.cluster.common.Unavailable;
 import java.io.Closeable;
 import java.util.List;
 import java.util.function.Consumer;
-import org.apache.curator.framework.CuratorFramework;
-import org.apache.curator.framework.recipes.watch.PersistentWatcher;
-import org.apache.curator.utils.ZKPaths;
-import org.apache.zookeeper.Watcher.Event.EventType;
 
 /** The unfinished checks, by owner. A node watches only its own queue, so there are no herds. */
 public final class QueueTable {
@@ -15,11 +11,9 @@ public final class QueueTable {
   public record Queued(CheckId id, Lane lane) {}
 
   private final Znodes znodes;
-  private final CuratorFramework curator;
 
-  QueueTable(Znodes znodes, CuratorFramework curator) {
+  QueueTable(Znodes znodes) {
     this.znodes = znodes;
-    this.curator = curator;
   }
 
   /** Makes the node's queue ahead of its first job. */
@@ -55,18 +49,9 @@ public final class QueueTable {
 
   /** Reports each new entry, and each time that entries may have been missed. */
   public Closeable watch(String node, Consumer<Queued> added, Runnable missed) {
-    var watcher = new PersistentWatcher(curator, CatalogPaths.queue(node), true);
-    watcher
-        .getListenable()
-        .addListener(
-            event -> {
-              if (event.getType() == EventType.NodeCreated && event.getPath().contains(",")) {
-                added.accept(parse(ZKPaths.getNodeFromPath(event.getPath())));
-              }
-            });
-    watcher.getResetListenable().addListener(missed);
-    watcher.start();
-    return watcher;
+    return znodes
+        .tree()
+        .watchCreations(CatalogPaths.queue(node), name -> added.accept(parse(name)), missed);
   }
 
   private static Queued parse(String name) {

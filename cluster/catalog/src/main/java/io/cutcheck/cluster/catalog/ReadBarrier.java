@@ -1,7 +1,8 @@
 package io.cutcheck.cluster.catalog;
 
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -12,26 +13,29 @@ import java.util.concurrent.locks.ReentrantLock;
  * one.
  */
 final class ReadBarrier {
-  private static final int WAIT_SECONDS = 6;
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(6);
 
   private final Znodes znodes;
+  private final Clock clock;
   private final ReentrantLock lock = new ReentrantLock(true);
   private volatile long begun;
   private long passed;
 
-  ReadBarrier(Znodes znodes) {
+  ReadBarrier(Znodes znodes, Clock clock) {
+    this.clock = clock;
     this.znodes = znodes;
   }
 
   void pass() throws Unavailable {
     long before = begun;
     try {
-      if (!lock.tryLock(WAIT_SECONDS, TimeUnit.SECONDS)) {
-        throw new Unavailable("the catalog does not answer: a majority of keepers must be up");
+      if (!clock.await(LONGEST_WAIT, lock::tryLock)) {
+        throw new Unavailable(
+            "the catalog does not answer: a majority of the ZooKeeper servers must be up");
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new Unavailable("the node is stopping", e);
+      throw new Unavailable("a call to the catalog was interrupted", e);
     }
     try {
       if (passed <= before) {

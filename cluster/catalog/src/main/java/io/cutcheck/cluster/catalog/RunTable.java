@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.catalog;
 
-import io.cutcheck.cluster.catalog.Znodes.Znode;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
@@ -10,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.zookeeper.Op;
 
 /** The runs' records. They are written through a {@link RunTransaction}. */
 public final class RunTable {
@@ -48,7 +46,7 @@ public final class RunTable {
               run.map(znode -> znode.as(RunRecord.class)).orElse(null),
               run.map(Znode::version).orElse(-1),
               fences.get(CatalogPaths.shardOf(names.get(i))),
-              run.map(znode -> znode.stat().getNumChildren()).orElse(0)));
+              run.map(znode -> znode.children()).orElse(0)));
     }
     return entries;
   }
@@ -61,7 +59,7 @@ public final class RunTable {
   public long count() throws Unavailable {
     return znodes.readAll(CatalogPaths.runShards()).stream()
         .flatMap(Optional::stream)
-        .mapToLong(shard -> shard.stat().getNumChildren())
+        .mapToLong(shard -> shard.children())
         .sum();
   }
 
@@ -111,7 +109,7 @@ public final class RunTable {
     // A transaction has a size limit. Suites sort last, so they go together with the run.
     all.sort((a, b) -> Boolean.compare(b.id().isSuite(), a.id().isSuite()));
     while (true) {
-      var operations = new ArrayList<Op>();
+      var operations = new ArrayList<ZnodeOp>();
       operations.add(znodes.expect(shard, run.fence()));
       operations.add(znodes.expect(CatalogPaths.run(run.name()), run.version()));
       var asked = new ArrayList<String>();

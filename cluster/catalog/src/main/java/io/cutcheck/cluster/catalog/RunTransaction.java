@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.apache.zookeeper.Op;
 
 /**
  * One transaction on one run. It keeps the indexes (queues and batches) in step with the records,
@@ -16,7 +15,7 @@ public final class RunTransaction {
   private final Znodes znodes;
   private final BatchTable batches;
   private final RunEntry run;
-  private final List<Op> operations = new ArrayList<>();
+  private final List<ZnodeOp> operations = new ArrayList<>();
   private final Set<String> queuesUsed = new LinkedHashSet<>();
   private final Set<String> batchesUsed = new LinkedHashSet<>();
 
@@ -120,7 +119,7 @@ public final class RunTransaction {
       return true;
     }
     RunTransaction first = changes.getFirst();
-    List<Op> all = changes.stream().flatMap(change -> change.operations.stream()).toList();
+    List<ZnodeOp> all = changes.stream().flatMap(change -> change.operations.stream()).toList();
     if (first.znodes.commit(all)) {
       return true;
     }

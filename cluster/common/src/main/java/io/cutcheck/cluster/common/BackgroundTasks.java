@@ -2,13 +2,25 @@ package io.cutcheck.cluster.common;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's background threads. No failure ends a loop, and closing ends them all. */
+/**
+ * Runs a node's background work on virtual threads. No failure ends a repeated task, and closing
+ * interrupts all tasks.
+ *
+ * <p>It also carries the clock and the random numbers that this work uses, so that a simulation can
+ * replace all three together.
+ */
 public final class BackgroundTasks implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundTasks.class);
   private static final Duration AFTER_FAILURE = Duration.ofMillis(200);
@@ -18,7 +30,29 @@ public final class BackgroundTasks implements AutoCloseable {
     void run() throws IOException, InterruptedException;
   }
 
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final Clock clock;
+  private final ExecutorService threads;
+  private final RandomGenerator random;
+
+  /** With real time and real threads. */
+  public BackgroundTasks() {
+    this(Clock.SYSTEM, Thread.ofVirtual().factory(), new Random());
+  }
+
+  public BackgroundTasks(Clock clock, ThreadFactory threads, RandomGenerator random) {
+    this.clock = clock;
+    this.threads = Executors.newThreadPerTaskExecutor(threads);
+    this.random = random;
+  }
+
+  public Clock clock() {
+    return clock;
+  }
+
+  /** Safe for many threads, and not for secrets. */
+  public RandomGenerator random() {
+    return random;
+  }
 
   /** Runs it now, and again after each pause. */
   public void repeat(String name, Duration pause, Task task) {
@@ -26,16 +60,26 @@ public final class BackgroundTasks implements AutoCloseable {
         name,
         () -> {
           while (!threads.isShutdown()) {
-            Thread.sleep(attempt(name, task) ? pause : AFTER_FAILURE.plus(pause));
+            clock.sleep(attempt(name, task) ? pause : AFTER_FAILURE.plus(pause));
           }
         });
   }
 
+  /** Runs it once. A failure is logged. */
   public void once(String name, Task task) {
     try {
       threads.execute(() -> attempt(name, task));
     } catch (RejectedExecutionException stopping) {
       LOG.debug("{} is not started: the node is stopping", name);
+    }
+  }
+
+  /** Starts work whose result or failure the caller collects. Cancelling it interrupts it. */
+  public <T> Future<T> submit(Callable<T> work) {
+    try {
+      return threads.submit(work);
+    } catch (RejectedExecutionException stopping) {
+      return CompletableFuture.failedFuture(new Unavailable("the node is stopping"));
     }
   }
 
@@ -51,6 +95,10 @@ public final class BackgroundTasks implements AutoCloseable {
       LOG.error("{} failed", name, e);
     }
     return false;
+  }
+
+  public boolean isClosed() {
+    return threads.isShutdown();
   }
 
   @Override

@@ -1,10 +1,14 @@
 package io.cutcheck.cluster.coordination;
 
+import io.cutcheck.cluster.catalog.ZnodeTree;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Membership;
 import io.cutcheck.cluster.zookeeper.EmbeddedServer;
 import io.cutcheck.cluster.zookeeper.EmbeddedServerOptions;
 import io.cutcheck.cluster.zookeeper.Reconfiguration;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -13,7 +17,7 @@ import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.client.ZKClientConfig;
 
 /** A node's link to the cluster. It joins in the background, and joins again after any outage. */
-public final class Coordination implements AutoCloseable {
+public final class Coordination implements Membership, AutoCloseable {
   private static final String NAMESPACE = "cutcheck";
 
   /** An operation waits this long for a connection, on each of its three attempts. */
@@ -73,9 +77,24 @@ public final class Coordination implements AutoCloseable {
     return keeper.map(EmbeddedServer::isLeader).orElse(false);
   }
 
-  /** This node as it last joined. Its incarnation is 0 until it first has. */
+  @Override
   public Member self() {
     return roll.self();
+  }
+
+  @Override
+  public List<Member> list() {
+    return members.list();
+  }
+
+  @Override
+  public void onChange(Runnable listener) {
+    members.onChange(listener);
+  }
+
+  /** The catalog's znodes, through this node's session. */
+  public ZnodeTree tree() {
+    return new ZooKeeperTree(curator);
   }
 
   public MemberList members() {

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.coordination;
 
+import io.cutcheck.cluster.peer.Member;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -52,7 +53,7 @@ public final class MemberList {
   }
 
   synchronized void add(String znode) {
-    byZnode.computeIfAbsent(znode, Member::ofZnodeName);
+    byZnode.computeIfAbsent(znode, MemberNames::decode);
     changed();
   }
 

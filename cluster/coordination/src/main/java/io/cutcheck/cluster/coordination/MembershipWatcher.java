@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.coordination;
 
+import io.cutcheck.cluster.peer.Member;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -218,7 +219,7 @@ final class MembershipWatcher implements AutoCloseable {
   }
 
   private static String path(Member member) {
-    return PATH + "/" + member.znodeName();
+    return PATH + "/" + MemberNames.encode(member);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.coordination;
 
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.testkit.Eventually;
 import java.net.URI;
 import java.util.List;
@@ -15,8 +16,8 @@ class MemberListTest {
     List<Member> departed = new CopyOnWriteArrayList<>();
     members.onDeparture(departed::add);
     synchronized (members) { // Holds the announcement back.
-      members.replace(List.of(noticed.znodeName(), missed.znodeName()));
-      members.remove(noticed.znodeName());
+      members.replace(List.of(MemberNames.encode(noticed), MemberNames.encode(missed)));
+      members.remove(MemberNames.encode(noticed));
       members.replace(List.of());
     }
     Eventually.holds("both departures", () -> departed.equals(List.of(noticed, missed)));

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
-import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.testkit.Eventually;
 import java.nio.file.Path;
 import java.util.ArrayList;

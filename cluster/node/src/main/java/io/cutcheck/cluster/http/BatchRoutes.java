@@ -2,9 +2,9 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
-import io.cutcheck.cluster.jobs.JobSubmitter;
 import io.cutcheck.cluster.jobs.BatchSummary;
-import io.cutcheck.cluster.peer.HttpTransport;
+import io.cutcheck.cluster.jobs.JobSubmitter;
+import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.query.Suite;
 import java.io.IOException;
 import java.util.List;
@@ -29,7 +29,7 @@ public record BatchRoutes(ResourceLookup lookup, JobSubmitter orders) {
     List<String> runs = batches().runs(batch.name());
     call.reply(
         200,
-        HttpTransport.JSON
+        HttpJson.MAPPER
             .createObjectNode()
             .put("batch", batch.name())
             .put("created", batch.created())

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.coordination.Member;
-import io.cutcheck.cluster.peer.HttpTransport;
+import io.cutcheck.cluster.peer.HttpJson;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.query.Report;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -61,7 +61,7 @@ public record ClusterRoutes(
     Map<String, NodeStatus> heard = new Survey(peers, status).ofAll(members).statuses();
     int unheard = (int) members.stream().filter(node -> !heard.containsKey(node.id())).count();
     ObjectNode answer =
-        HttpTransport.JSON
+        HttpJson.MAPPER
             .createObjectNode()
             .put("engine", Report.ENGINE)
             .put("self", peers.self().id())
@@ -76,7 +76,7 @@ public record ClusterRoutes(
 
   private static ObjectNode describe(Member member, NodeStatus status) {
     ObjectNode node =
-        HttpTransport.JSON
+        HttpJson.MAPPER
             .createObjectNode()
             .put("id", member.id())
             .put("url", member.url().toString())
@@ -86,7 +86,7 @@ public record ClusterRoutes(
             .put("answers", status != null);
     if (status != null) {
       node.setAll(
-          HttpTransport.JSON.<ObjectNode>valueToTree(status).<ObjectNode>without("lacking_runs"));
+          HttpJson.MAPPER.<ObjectNode>valueToTree(status).<ObjectNode>without("lacking_runs"));
     }
     return node;
   }

@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JacksonException;
 import io.cutcheck.cluster.common.NameRule;
-import io.cutcheck.cluster.peer.HttpTransport;
+import io.cutcheck.cluster.peer.HttpJson;
+import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.query.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,7 +22,7 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Fields;
 
 /** One request and its answer. Whatever the client got wrong is thrown as a {@link HttpProblem}. */
-public final class HttpCall {
+public final class HttpCall implements PeerEndpoint.Request {
   private static final String JSON = "application/json";
   private static final double LONGEST_WAIT_SECONDS = 3600;
 
@@ -44,6 +45,7 @@ public final class HttpCall {
   }
 
   /** The value of {@code {key}} in the route, which follows the rule for names. */
+  @Override
   public String name(String key) {
     return checked(key, pathValues.get(key));
   }
@@ -65,6 +67,7 @@ public final class HttpCall {
   }
 
   /** A parameter that is a whole number, zero or more. */
+  @Override
   public long number(String key, long otherwise) {
     String text = parameter(key).orElse(null);
     if (text != null && !text.matches("[0-9]{1,18}")) {
@@ -125,9 +128,10 @@ public final class HttpCall {
     }
   }
 
+  @Override
   public <T> T json(Class<T> type, int mostBytes) throws IOException {
     try {
-      return Optional.ofNullable(HttpTransport.JSON.readValue(bytes(mostBytes), type))
+      return Optional.ofNullable(HttpJson.MAPPER.readValue(bytes(mostBytes), type))
           .orElseThrow(() -> new HttpProblem(400, "the body is null"));
     } catch (JacksonException e) {
       throw new HttpProblem(400, "the body is not the JSON that this call takes: " + brief(e));
@@ -144,7 +148,7 @@ public final class HttpCall {
     reply(
         status,
         JSON,
-        value instanceof Json json ? json.toBytes() : HttpTransport.JSON.writeValueAsBytes(value));
+        value instanceof Json json ? json.toBytes() : HttpJson.MAPPER.writeValueAsBytes(value));
   }
 
   public void reply(int status, String mediaType, byte[] bytes) throws IOException {
@@ -187,7 +191,9 @@ public final class HttpCall {
       default -> {}
     }
     reply(
-        problem.status(), HttpProblem.MEDIA_TYPE, HttpTransport.JSON.writeValueAsBytes(problem.json()));
+        problem.status(),
+        HttpProblem.MEDIA_TYPE,
+        HttpJson.MAPPER.writeValueAsBytes(problem.json()));
   }
 
   private void start(int status, String mediaType, long length) {

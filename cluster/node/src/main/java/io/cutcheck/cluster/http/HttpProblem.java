@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutcheck.cluster.peer.HttpTransport;
+import io.cutcheck.cluster.peer.HttpJson;
 import org.eclipse.jetty.http.HttpStatus;
 
 /** An error answer, as RFC 9457 has it. A handler throws one. */
@@ -15,7 +15,7 @@ public final class HttpProblem extends RuntimeException {
     super(detail, null, false, false);
     this.status = status;
     json =
-        HttpTransport.JSON
+        HttpJson.MAPPER
             .createObjectNode()
             .put("type", "about:blank")
             .put("title", HttpStatus.getMessage(status))
@@ -29,7 +29,7 @@ public final class HttpProblem extends RuntimeException {
 
   /** Adds a key of our own. */
   public HttpProblem with(String key, Object value) {
-    json.set(key, HttpTransport.JSON.valueToTree(value));
+    json.set(key, HttpJson.MAPPER.valueToTree(value));
     return this;
   }
 

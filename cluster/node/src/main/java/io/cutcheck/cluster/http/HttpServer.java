@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.coordination.CoordinationOptions;
-import io.cutcheck.cluster.peer.HttpTransport;
+import io.cutcheck.cluster.peer.HttpJson;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -88,7 +88,7 @@ public final class HttpServer implements AutoCloseable {
       throws IOException {
     String detail = Objects.toString(request.getAttribute(ErrorHandler.ERROR_MESSAGE), "refused");
     byte[] json =
-        HttpTransport.JSON.writeValueAsBytes(new HttpProblem(response.getStatus(), detail).json());
+        HttpJson.MAPPER.writeValueAsBytes(new HttpProblem(response.getStatus(), detail).json());
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, HttpProblem.MEDIA_TYPE);
     response.write(true, ByteBuffer.wrap(json), callback);
     return true;

@@ -2,7 +2,8 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.jobs.Gate;
 import io.cutcheck.cluster.jobs.JobServices;
-import io.cutcheck.cluster.store.ReplicatedStore;
+import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.store.StoreStatus;
 import java.util.List;
 
 /**
@@ -30,9 +31,10 @@ public record NodeStatus(
     long damaged) {
   static final int MOST_NAMED = 100;
 
-  public static NodeStatus of(boolean ready, boolean leader, ReplicatedStore store, JobServices jobs) {
+  public static NodeStatus of(boolean ready, boolean leader, RunStore store, JobServices jobs) {
     Gate.Load load = jobs.gate().load();
-    List<String> lacking = store.lackingRuns();
+    StoreStatus stored = store.status();
+    List<String> lacking = stored.underReplicated();
     return new NodeStatus(
         ready,
         leader,
@@ -42,11 +44,11 @@ public record NodeStatus(
         load.running(),
         load.waiting(),
         jobs.searches(),
-        store.disk().runCount(),
-        store.disk().bytes(),
-        store.scratch().freeBytes(),
+        stored.runs(),
+        stored.bytes(),
+        stored.freeBytes(),
         lacking.size(),
         lacking.stream().limit(MOST_NAMED).toList(),
-        store.disk().damaged());
+        stored.damaged());
   }
 }

@@ -1,33 +1,25 @@
 package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.jobs.CrashPoint;
-import io.cutcheck.cluster.jobs.UploadForwarder.Offer;
 import io.cutcheck.cluster.jobs.JobServices;
-import io.cutcheck.cluster.store.ReplicaFetcher.Held;
-import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
-import io.cutcheck.cluster.store.ReplicaFetcher.Relay;
-import io.cutcheck.cluster.store.ReplicatedStore;
+import io.cutcheck.cluster.jobs.UploadForwarder.Offer;
+import io.cutcheck.cluster.peer.PeerEndpoint;
+import io.cutcheck.cluster.store.RunStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** The calls that nodes make to each other. They are no part of the public API. */
-public record PeerRoutes(ReplicatedStore store, JobServices jobs) {
+public record PeerRoutes(RunStore store, JobServices jobs) {
   private static final int MOST_BYTES = 2 << 20;
   private static final int BUFFER_BYTES = 128 << 10;
 
   public void addTo(Routes routes) {
-    routes.peer("GET", "/peer/files/{run}/{hash}", this::file);
-    routes.peer("POST", "/peer/hold", this::hold);
-    routes.peer("POST", "/peer/relay", this::relay);
-    routes.peer("POST", "/peer/census", this::census);
-    routes.peer("POST", "/peer/review/{run}", this::review);
-    routes.peer("POST", "/peer/scrub/{run}", this::scrub);
+    for (PeerEndpoint endpoint : store.endpoints()) {
+      routes.peer(endpoint.method(), endpoint.pattern(), call -> answer(endpoint, call));
+    }
     routes.peer("GET", "/peer/backlog", call -> call.reply(200, jobs.intake().backlog()));
     routes.peer("POST", "/peer/uploads", this::upload);
     routes.peer("GET", "/peer/uploads/{ticket}", this::offered);
@@ -35,13 +27,13 @@ public record PeerRoutes(ReplicatedStore store, JobServices jobs) {
     routes.peer("POST", "/peer/knock", HttpCall::replyEmpty);
   }
 
-  private void file(HttpCall call) throws IOException {
-    String run = call.name("run");
-    if (!Blob.isHash(call.name("hash"))) {
-      throw new HttpProblem(400, "not a hash");
+  private static void answer(PeerEndpoint endpoint, HttpCall call)
+      throws IOException, InterruptedException {
+    switch (endpoint.handler().handle(call)) {
+      case null -> call.replyEmpty();
+      case Path file -> send(call, Optional.of(file));
+      case Object value -> call.reply(200, value);
     }
-    var blob = new Blob(call.name("hash"), call.number("bytes", 0));
-    send(call, store.disk().unchecked(run, blob));
   }
 
   private void offered(HttpCall call) throws IOException {
@@ -62,31 +54,6 @@ public record PeerRoutes(ReplicatedStore store, JobServices jobs) {
             }
           });
     }
-  }
-
-  private void hold(HttpCall call) throws IOException, InterruptedException {
-    Held held = store.replicator().hold(call.json(Hold.class, MOST_BYTES));
-    CrashPoint.COPY_KEPT.reach();
-    call.reply(200, held);
-  }
-
-  private void relay(HttpCall call) throws IOException {
-    call.reply(200, store.replicator().relay(call.json(Relay.class, MOST_BYTES)));
-  }
-
-  private void census(HttpCall call) throws IOException {
-    Stream<String> runs = Stream.of(call.json(String[].class, MOST_BYTES));
-    call.reply(200, runs.mapToInt(run -> store.disk().files(run).size()).toArray());
-  }
-
-  private void review(HttpCall call) throws IOException {
-    store.review(call.name("run"));
-    call.replyEmpty();
-  }
-
-  private void scrub(HttpCall call) throws IOException {
-    store.disk().scrub(call.name("run"));
-    call.replyEmpty();
   }
 
   private void upload(HttpCall call) throws IOException, InterruptedException {

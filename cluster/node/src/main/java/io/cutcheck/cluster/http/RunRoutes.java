@@ -6,13 +6,13 @@ import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.jobs.UploadRouter;
 import io.cutcheck.cluster.jobs.UploadReceipt;
 import io.cutcheck.cluster.jobs.UploadRequest;
-import io.cutcheck.cluster.peer.HttpTransport;
+import io.cutcheck.cluster.jobs.UploadRouter;
+import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.store.ReceivedUpload;
-import io.cutcheck.cluster.store.ReplicatedStore;
+import io.cutcheck.cluster.store.RunStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +28,12 @@ public final class RunRoutes {
 
   private final Catalog catalog;
   private final ResourceLookup lookup;
-  private final ReplicatedStore store;
+  private final RunStore store;
   private final UploadRouter intake;
   private final long mostTarBytes;
   private final Semaphore uploads = new Semaphore(MOST_UPLOADS);
 
-  public RunRoutes(ResourceLookup lookup, ReplicatedStore store, UploadRouter intake, long mostTarBytes) {
+  public RunRoutes(ResourceLookup lookup, RunStore store, UploadRouter intake, long mostTarBytes) {
     this.catalog = lookup.catalog();
     this.lookup = lookup;
     this.store = store;
@@ -82,7 +82,7 @@ public final class RunRoutes {
               throw rejected(run, receipt.problems().path(0).path("message").asText())
                   .with("rejected", receipt.problems());
         };
-    var answer = HttpTransport.JSON.createObjectNode().put("run", run);
+    var answer = HttpJson.MAPPER.createObjectNode().put("run", run);
     if (suite != null) {
       answer.put("report", "/v1/runs/" + run + "/checks/" + suite);
     }
@@ -112,7 +112,7 @@ public final class RunRoutes {
     RunEntry run = lookup.run(call);
     RunRecord record = run.record();
     var answer =
-        HttpTransport.JSON
+        HttpJson.MAPPER
             .createObjectNode()
             .put("run", run.name())
             .put("uploaded", record.uploaded())
@@ -145,16 +145,12 @@ public final class RunRoutes {
   private void logs(HttpCall call) throws IOException {
     RunEntry run = lookup.run(call);
     var tar = run.record().trace();
-    store
-        .copies()
-        .readOnce(
-            run.name(),
-            tar,
-            run.record().holders(),
-            file -> {
-              call.stream(
-                  "application/x-tar", tar.bytes(), out -> Sha256.copyChecked(file, tar, out));
-              return null;
-            });
+    store.readOnce(
+        run,
+        tar,
+        file -> {
+          call.stream("application/x-tar", tar.bytes(), out -> Sha256.copyChecked(file, tar, out));
+          return null;
+        });
   }
 }

@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.time.Duration;

@@ -7,7 +7,8 @@ import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.store.ReplicatedStore;
+import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.store.RunStore;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -17,9 +18,9 @@ import java.util.Optional;
  */
 public final class CheckpointStore {
   private final Catalog catalog;
-  private final ReplicatedStore store;
+  private final RunStore store;
 
-  CheckpointStore(Catalog catalog, ReplicatedStore store) {
+  CheckpointStore(Catalog catalog, RunStore store) {
     this.catalog = catalog;
     this.store = store;
   }
@@ -47,10 +48,11 @@ public final class CheckpointStore {
           .read(job)
           .filter(check -> !check.record().finished() && check.record().claim().strikes() > 1)
           .ifPresent(
-              c -> change.update(c, c.record().with(RetryPolicy.afterProgress(c.record().claim()))));
+              c ->
+                  change.update(c, c.record().with(RetryPolicy.afterProgress(c.record().claim()))));
       if (change.commit()) {
         CrashPoint.CHECKPOINT_RECORDED.reach();
-        old.ifPresent(_ -> store.tidy(run));
+        old.ifPresent(_ -> store.collectGarbage(run));
         return;
       }
     }
@@ -65,6 +67,6 @@ public final class CheckpointStore {
       return Optional.empty();
     }
     Blob file = entry.get().record().file();
-    return Optional.of(store.copies().bytes(run.name(), file, now.record().holders()));
+    return Optional.of(store.bytes(now, file));
   }
 }

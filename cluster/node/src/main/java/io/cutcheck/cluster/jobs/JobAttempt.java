@@ -3,6 +3,7 @@ package io.cutcheck.cluster.jobs;
 import io.cutcheck.check.Checker;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
@@ -160,7 +161,8 @@ final class JobAttempt {
   }
 
   synchronized JobProgress progress() {
-    return new JobProgress(current, current < 0 && header != null ? "storing the report" : progress);
+    return new JobProgress(
+        current, current < 0 && header != null ? "storing the report" : progress);
   }
 
   synchronized boolean isLong() {

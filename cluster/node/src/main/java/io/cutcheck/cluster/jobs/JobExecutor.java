@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Suite;
@@ -64,7 +65,10 @@ final class JobExecutor {
   }
 
   List<String> searches() {
-    return running.values().stream().filter(JobAttempt::isLong).map(j -> j.id().toString()).toList();
+    return running.values().stream()
+        .filter(JobAttempt::isLong)
+        .map(j -> j.id().toString())
+        .toList();
   }
 
   /** Records the strike first: a job that takes the node down has no chance to do so after. */
@@ -82,7 +86,8 @@ final class JobExecutor {
     return catalog.change(run).update(check, struck).commit() ? Optional.of(job) : Optional.empty();
   }
 
-  void finish(JobAttempt job, TraceLoader.Work<RunEntry, Trace> source) throws InterruptedException {
+  void finish(JobAttempt job, TraceLoader.Work<RunEntry, Trace> source)
+      throws InterruptedException {
     long start = System.nanoTime();
     running.put(job.id(), job);
     chores.once("watch", () -> watch(job));

@@ -4,7 +4,7 @@ import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.store.ReplicatedStore;
+import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.trace.Limits;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
@@ -45,13 +45,13 @@ public final class JobServices {
       Settings settings,
       Catalog catalog,
       Peers peers,
-      ReplicatedStore store,
+      RunStore store,
       MeterRegistry metrics,
       BackgroundTasks chores) {
     this.chores = chores;
     // Cached traces are softly held: they give way to checks, so they need no share of their own.
     gate = new Gate(settings.cores(), settings.memoryBytes());
-    loader = new TraceLoader(gate, store.copies(), settings.memoryBytes() / 7);
+    loader = new TraceLoader(gate, store, settings.memoryBytes() / 7);
     questions = new SuiteCache(catalog);
     engine = new Engine(settings.options());
     var publisher = new VerdictPublisher(catalog, store, metrics);

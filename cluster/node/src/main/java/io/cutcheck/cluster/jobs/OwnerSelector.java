@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.util.ArrayList;
 import java.util.Collections;

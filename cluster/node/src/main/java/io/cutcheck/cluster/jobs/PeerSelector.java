@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.jobs;
 
-import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Member;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -8,7 +8,7 @@ import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;

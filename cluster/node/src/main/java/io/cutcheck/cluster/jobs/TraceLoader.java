@@ -6,7 +6,7 @@ import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.store.ReplicaFetcher;
+import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
@@ -35,12 +35,12 @@ public final class TraceLoader {
   }
 
   private final Gate gate;
-  private final ReplicaFetcher copies;
+  private final RunStore store;
   private final Cache<Blob, Trace> cache;
 
-  TraceLoader(Gate gate, ReplicaFetcher copies, long cacheBytes) {
+  TraceLoader(Gate gate, RunStore store, long cacheBytes) {
     this.gate = gate;
-    this.copies = copies;
+    this.store = store;
     this.cache =
         Caffeine.newBuilder()
             .softValues()
@@ -110,10 +110,9 @@ public final class TraceLoader {
   }
 
   <T> T read(RunEntry run, Work<RunSource, T> work) throws IOException {
-    return copies.read(
-        run.name(),
+    return store.read(
+        run,
         run.record().trace(),
-        run.record().holders(),
         file -> {
           try {
             return work.on(RunSource.of(run.name(), file));

@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.coordination.Member;
 import io.cutcheck.cluster.jobs.PeerSelector.Bid;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ReceivedUpload;
@@ -74,7 +74,8 @@ public final class UploadForwarder {
    *
    * @param backlog this node's, which in a burst changes while the peers are being asked
    */
-  Optional<UploadReceipt> pass(UploadRequest upload, ReceivedUpload arrival, long estimate, LongSupplier backlog)
+  Optional<UploadReceipt> pass(
+      UploadRequest upload, ReceivedUpload arrival, long estimate, LongSupplier backlog)
       throws InterruptedException {
     offered.put(ticket(upload), arrival.file());
     try {

@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.jobs;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutcheck.cluster.peer.HttpTransport;
+import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
@@ -26,6 +26,6 @@ public record UploadReceipt(Kind kind, JsonNode problems) {
 
   static UploadReceipt rejected(String run, RejectedRun rejected) throws IOException {
     byte[] json = new Rejection(run, rejected.problems()).toBytes();
-    return new UploadReceipt(Kind.REJECTED, HttpTransport.JSON.readTree(json).get("rejected"));
+    return new UploadReceipt(Kind.REJECTED, HttpJson.MAPPER.readTree(json).get("rejected"));
   }
 }

@@ -8,18 +8,18 @@ import io.cutcheck.cluster.catalog.Lane;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.RunTransaction;
+import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.UploadReceipt.Kind;
 import io.cutcheck.cluster.jobs.UploadValidator.Valid;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.HashedFile;
-import io.cutcheck.cluster.store.ReplicatedStore;
+import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -34,7 +34,7 @@ final class UploadRecorder {
 
   private final Catalog catalog;
   private final Peers peers;
-  private final ReplicatedStore store;
+  private final RunStore store;
   private final UploadValidator validator;
   private final SuiteCache questions;
   private final JobDispatcher runner;
@@ -42,7 +42,7 @@ final class UploadRecorder {
   UploadRecorder(
       Catalog catalog,
       Peers peers,
-      ReplicatedStore store,
+      RunStore store,
       UploadValidator validator,
       SuiteCache questions,
       JobDispatcher runner) {
@@ -72,18 +72,15 @@ final class UploadRecorder {
           if (valid != null) {
             valid.ticket().close();
           }
-          return repeat(upload, spool, kept);
+          return repeat(upload, spool);
         }
         if (valid == null) {
           var source = RunSource.of(upload.run(), spool.file());
           return record(
               upload, spool, validator.read(source, validator.estimate(source), () -> {}));
         }
-        if (!kept) {
-          store.disk().keep(upload.run(), spool);
-          kept = true;
-          CrashPoint.UPLOAD_KEPT.reach();
-        }
+        kept = true;
+
         RunEntry created = run.exists() ? run : create(run, upload, spool, valid.trace(), check);
         if (created != null) {
           CrashPoint.UPLOAD_RECORDED.reach();
@@ -106,9 +103,10 @@ final class UploadRecorder {
   }
 
   /** Null if the catalog has changed since the entry was read. */
-  private RunEntry create(RunEntry run, UploadRequest upload, HashedFile spool, Trace trace, CheckId check)
+  private RunEntry create(
+      RunEntry run, UploadRequest upload, HashedFile spool, Trace trace, CheckId check)
       throws IOException, InterruptedException {
-    List<String> holders = store.replicator().place(upload.run(), spool.blob());
+    List<String> holders = store.storeTrace(upload.run(), spool);
     CrashPoint.UPLOAD_REPLICATED.reach();
     var record =
         new RunRecord(
@@ -131,7 +129,7 @@ final class UploadRecorder {
         : null;
   }
 
-  private UploadReceipt repeat(UploadRequest upload, HashedFile spool, boolean kept)
+  private UploadReceipt repeat(UploadRequest upload, HashedFile spool)
       throws RejectedRun, IOException, InterruptedException {
     RunRecord compared = null;
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
@@ -143,22 +141,12 @@ final class UploadRecorder {
       RunRecord stored = run.record();
       boolean identical = stored.trace().equals(spool.blob());
       if (!identical && (compared == null || !compared.trace().equals(stored.trace()))) {
-        if (!validator.sameLogs(RunSource.of(upload.run(), file(upload, spool, kept)), run)) {
+        if (!validator.sameLogs(RunSource.of(upload.run(), spool.file()), run)) {
           return UploadReceipt.of(Kind.CONFLICT);
         }
         compared = stored;
       }
-      try {
-        store.secure(run, stored.trace(), false);
-      } catch (Unavailable e) {
-        if (!identical || kept) {
-          throw e;
-        }
-        // The holders may have lost it, and here it is again.
-        store.disk().keep(upload.run(), spool);
-        kept = true;
-        continue;
-      }
+      store.confirmTrace(run, spool);
       if (renew(run, upload)) {
         return UploadReceipt.of(stored.nonce() == upload.nonce() ? Kind.CREATED : Kind.SAME);
       }
@@ -180,15 +168,6 @@ final class UploadRecorder {
       }
     }
     return change.commit();
-  }
-
-  private Path file(UploadRequest upload, HashedFile spool, boolean kept) throws Unavailable {
-    return kept
-        ? store
-            .disk()
-            .unchecked(upload.run(), spool.blob())
-            .orElseThrow(() -> Catalog.contended(upload.run()))
-        : spool.file();
   }
 
   private String self() {

@@ -4,12 +4,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.UploadForwarder.Offer;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ReceivedUpload;
-import io.cutcheck.cluster.store.ReplicatedStore;
+import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -36,7 +37,7 @@ public final class UploadRouter {
 
   private final Catalog catalog;
   private final Peers peers;
-  private final ReplicatedStore store;
+  private final RunStore store;
   private final Gate gate;
   private final UploadValidator validator;
   private final UploadRecorder recorder;
@@ -50,7 +51,7 @@ public final class UploadRouter {
   UploadRouter(
       Catalog catalog,
       Peers peers,
-      ReplicatedStore store,
+      RunStore store,
       Gate gate,
       UploadValidator validator,
       UploadRecorder recorder,
@@ -129,7 +130,7 @@ public final class UploadRouter {
   /** Takes an upload from a busier peer. It is not passed on again. */
   public UploadReceipt accept(Offer offer) throws IOException, InterruptedException {
     if (offer.strained()) {
-      store.replicator().spare(offer.from());
+      store.avoid(offer.from());
     }
     if (!promise(offer.estimate(), backlog -> PeerSelector.isWorthIt(offer.backlog(), backlog))) {
       throw new Unavailable("this node has become as busy");

@@ -7,7 +7,8 @@ import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.store.ReplicatedStore;
+import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
@@ -26,10 +27,10 @@ final class VerdictPublisher {
   private static final Logger LOG = LoggerFactory.getLogger(VerdictPublisher.class);
 
   private final Catalog catalog;
-  private final ReplicatedStore store;
+  private final RunStore store;
   private final MeterRegistry metrics;
 
-  VerdictPublisher(Catalog catalog, ReplicatedStore store, MeterRegistry metrics) {
+  VerdictPublisher(Catalog catalog, RunStore store, MeterRegistry metrics) {
     this.catalog = catalog;
     this.store = store;
     this.metrics = metrics;
@@ -39,9 +40,7 @@ final class VerdictPublisher {
   /** The verdicts that are final so far, with {@code running} ones between them. */
   Optional<Report> stored(RunEntry run, CheckEntry check) throws IOException {
     Blob file = check.record().file();
-    return file == null
-        ? Optional.empty()
-        : Optional.of(Report.parse(store.copies().bytes(run.name(), file, run.record().holders())));
+    return file == null ? Optional.empty() : Optional.of(Report.parse(store.bytes(run, file)));
   }
 
   /** Adds the report's final verdicts to the check, if the run is still the one with this trace. */

@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.search;
 
 import io.cutcheck.cluster.common.BackgroundTasks;
-import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.time.Duration;
@@ -39,7 +39,8 @@ final class HelperRecruiter {
   private final long startedAtNanos = System.nanoTime();
   private volatile boolean dismissed;
 
-  HelperRecruiter(Peers peers, BackgroundTasks chores, PendingUnits board, SearchInvitation invitation) {
+  HelperRecruiter(
+      Peers peers, BackgroundTasks chores, PendingUnits board, SearchInvitation invitation) {
     this.peers = peers;
     this.chores = chores;
     this.board = board;
@@ -101,7 +102,8 @@ final class HelperRecruiter {
   /** Repeats the invitation while the peer gets ready. 0 if it declines. */
   private int awaitCores(Member peer) throws IOException, InterruptedException {
     while (!dismissed) {
-      var answer = peers.post(peer, "/peer/searches", invitation, SearchInvitation.Answer.class, SILENCE);
+      var answer =
+          peers.post(peer, "/peer/searches", invitation, SearchInvitation.Answer.class, SILENCE);
       if (!answer.accepted()) {
         break;
       }

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.LoneStore;
 import io.cutcheck.cluster.Neighbour;
 import io.cutcheck.cluster.common.Sha256;
-import io.cutcheck.cluster.peer.HttpTransport;
+import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.testkit.Eventually;
 import java.io.IOException;
 import java.io.InputStream;
@@ -94,7 +94,7 @@ class SurveyTest {
   private JsonNode ask() throws IOException {
     var url = nodes.getFirst().peers().self().url().resolve("/v1/cluster").toURL();
     try (InputStream in = url.openStream()) {
-      return HttpTransport.JSON.readTree(in);
+      return HttpJson.MAPPER.readTree(in);
     }
   }
 }

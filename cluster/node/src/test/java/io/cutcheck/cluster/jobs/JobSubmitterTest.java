@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.LoneStore;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.peer.Peers;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,7 +15,7 @@ class JobSubmitterTest {
   void queriesThatArriveTogetherDoNotOvershootANodesLimit(@TempDir Path folder) throws Exception {
     try (var node = LoneStore.start(folder)) {
       node.record(node.catalog().runs().read("run"), node.keep("run", "logs"));
-      var peers = new Peers(node.coordination(), Optional.empty());
+      var peers = LoneStore.peers(node.coordination());
       var orders = new JobSubmitter(node.catalog(), peers, Long.MAX_VALUE);
       for (int atOnce : new int[] {100, 1}) {
         IntStream.range(0, 400)

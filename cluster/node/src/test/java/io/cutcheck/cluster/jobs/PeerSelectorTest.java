@@ -2,8 +2,8 @@ package io.cutcheck.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.coordination.Member;
 import io.cutcheck.cluster.jobs.PeerSelector.Bid;
+import io.cutcheck.cluster.peer.Member;
 import java.net.URI;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,7 +30,8 @@ class PeerSelectorTest {
   @Test
   void aFullNodePassesOnToAnyButAFullOne() {
     assertThat(pick(List.of(bid("a", 1000 * RUN)), UploadForwarder.FULL)).isEqualTo("a");
-    assertThat(pick(List.of(bid("b", UploadForwarder.FULL)), UploadForwarder.FULL)).isEqualTo("here");
+    assertThat(pick(List.of(bid("b", UploadForwarder.FULL)), UploadForwarder.FULL))
+        .isEqualTo("here");
   }
 
   private String pick(List<Bid> bids, long backlog) {

@@ -13,7 +13,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -70,7 +69,7 @@ class PeersTest {
   private FutureTask<?> unansweredCall() {
     var arrived = new CountDownLatch(1);
     port.createContext("/peer/hold", _ -> arrived.countDown());
-    var peers = new Peers(node.coordination(), Optional.empty());
+    var peers = LoneStore.peers(node.coordination());
     Eventually.holds("the peer", () -> peers.find("peer").isPresent());
     var peer = peers.find("peer").orElseThrow();
     var call =

@@ -11,6 +11,7 @@ import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.store.ReplicaRepair.State;
 import io.cutcheck.testkit.Eventually;
@@ -125,7 +126,11 @@ class RepairTest {
   private State mendFrom(String id) throws Exception {
     Neighbour node = nodes.get(id);
     return new ReplicaRepair(
-            catalog, node.peers(), node.store().replicator(), new RepairQueue(), Duration.ZERO)
+            catalog,
+            node.peers(),
+            node.store().replicator(),
+            new RepairQueue(Clock.SYSTEM),
+            Duration.ZERO)
         .mend(RUN);
   }
 

@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.peer;
 
-import io.cutcheck.cluster.coordination.Member;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

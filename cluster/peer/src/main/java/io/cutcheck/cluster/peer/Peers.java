@@ -1,9 +1,8 @@
 package io.cutcheck.cluster.peer;
 
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.coordination.Coordination;
-import io.cutcheck.cluster.coordination.Member;
-import io.cutcheck.cluster.security.Credentials;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -16,13 +15,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /**
@@ -39,23 +37,28 @@ public final class Peers {
   private static final Duration KNOCK_SILENCE = Duration.ofSeconds(5);
   private static final int STEWARDS = 2;
 
-  private final Coordination coordination;
-  private final HttpTransport wire;
-  private final long startedAtNanos = System.nanoTime();
+  private final Membership membership;
+  private final Transport transport;
+  private final BackgroundTasks tasks;
+  private final Clock clock;
+  private final long startedAtNanos;
   private final Map<String, Long> failedAtNanos = new ConcurrentHashMap<>();
   private final Map<String, Long> knockedAtNanos = new ConcurrentHashMap<>();
   private final Map<String, Long> leftAtNanos = new ConcurrentHashMap<>();
   private final List<Consumer<String>> refusalListeners = new CopyOnWriteArrayList<>();
   private volatile MemberIndex roster = MemberIndex.of(List.of());
 
-  public Peers(Coordination coordination, Optional<Credentials> credentials) {
-    this.coordination = coordination;
-    this.wire = new HttpTransport(credentials);
-    onChange(failedAtNanos::remove, node -> leftAtNanos.put(node, System.nanoTime()));
+  public Peers(Membership membership, Transport transport, BackgroundTasks tasks) {
+    this.membership = membership;
+    this.transport = transport;
+    this.tasks = tasks;
+    this.clock = tasks.clock();
+    this.startedAtNanos = clock.nanoTime();
+    onChange(failedAtNanos::remove, node -> leftAtNanos.put(node, clock.nanoTime()));
   }
 
   public Member self() {
-    return coordination.self();
+    return membership.self();
   }
 
   public boolean isSelf(String node) {
@@ -104,13 +107,14 @@ public final class Peers {
   /** Whether no call to it has just gone unanswered. */
   public boolean trusts(String node) {
     Long failed = failedAtNanos.get(node);
-    return failed == null || System.nanoTime() - failed > DISTRUST.toNanos();
+    return failed == null || clock.nanoTime() - failed > DISTRUST.toNanos();
   }
 
   /** Up to so many other workers, at random. */
   public List<Member> sample(int count) {
     List<Member> workers = workers();
-    return ThreadLocalRandom.current()
+    return tasks
+        .random()
         .ints(workers.isEmpty() ? 0 : 8L * count, 0, Math.max(1, workers.size()))
         .distinct()
         .mapToObj(workers::get)
@@ -122,7 +126,7 @@ public final class Peers {
   /** Whether it is away, and has been for less than this long as far as this node has seen. */
   public boolean leftWithin(String node, Duration time) {
     long since = leftAtNanos.getOrDefault(node, startedAtNanos);
-    return find(node).isEmpty() && System.nanoTime() - since < time.toNanos();
+    return find(node).isEmpty() && clock.nanoTime() - since < time.toNanos();
   }
 
   /** The nodes that this one has seen leave, and that have not come back. */
@@ -140,20 +144,15 @@ public final class Peers {
 
   /** Hears of every new session, and of every node that is left without one. Must not block. */
   public void onChange(Consumer<String> joined, Consumer<String> left) {
-    Set<Member> known = new HashSet<>(coordination.members().list());
-    coordination
-        .members()
-        .onChange(
-            () -> {
-              MemberIndex now = roster();
-              known.stream()
-                  .map(Member::id)
-                  .filter(id -> !now.byId().containsKey(id))
-                  .forEach(left);
-              now.source().stream().filter(m -> !known.contains(m)).map(Member::id).forEach(joined);
-              known.clear();
-              known.addAll(now.source());
-            });
+    Set<Member> known = new HashSet<>(membership.list());
+    membership.onChange(
+        () -> {
+          MemberIndex now = roster();
+          known.stream().map(Member::id).filter(id -> !now.byId().containsKey(id)).forEach(left);
+          now.source().stream().filter(m -> !known.contains(m)).map(Member::id).forEach(joined);
+          known.clear();
+          known.addAll(now.source());
+        });
   }
 
   /** Hears of a node whose port refused a connection, which means that its process is gone. */
@@ -162,32 +161,31 @@ public final class Peers {
   }
 
   public <T> T get(Member peer, String path, Class<T> type, Duration timeout) throws IOException {
-    return call(peer, path, null, timeout, in -> HttpTransport.JSON.readValue(in, type));
+    return call(peer, path, null, timeout, in -> HttpJson.MAPPER.readValue(in, type));
   }
 
   /** JSON both ways. */
   public <T> T post(Member peer, String path, Object body, Class<T> type, Duration timeout)
       throws IOException {
-    byte[] json = HttpTransport.JSON.writeValueAsBytes(body);
-    return call(peer, path, json, timeout, in -> HttpTransport.JSON.readValue(in, type));
+    byte[] json = HttpJson.MAPPER.writeValueAsBytes(body);
+    return call(peer, path, json, timeout, in -> HttpJson.MAPPER.readValue(in, type));
   }
 
   /** A hint that may be lost. Returns at once. */
   public void tell(Member peer, String path) {
-    Thread.startVirtualThread(
-        new FutureTask<>(() -> call(peer, path, new byte[0], DISTRUST, _ -> null)));
+    tasks.once("a hint to a peer", () -> call(peer, path, new byte[0], DISTRUST, _ -> null));
   }
 
   /** Finds out, at most once a second and without waiting, whether the peer's port is closed. */
   public void knock(Member peer) {
-    long now = System.nanoTime();
+    long now = clock.nanoTime();
     long last = knockedAtNanos.merge(peer.id(), now, (a, b) -> b - a > KNOCK_EVERY_NANOS ? b : a);
     if (last == now && !isSelf(peer.id())) {
       tell(peer, KNOCK);
     }
   }
 
-  public <T> T download(Member peer, String path, HttpTransport.Reader<T> reader)
+  public <T> T download(Member peer, String path, Transport.BodyReader<T> reader)
       throws IOException {
     return call(peer, path, null, DOWNLOAD_SILENCE, reader);
   }
@@ -198,28 +196,32 @@ public final class Peers {
    * is frozen or cut off.
    */
   public <T> T call(
-      Member peer, String path, byte[] body, Duration silence, HttpTransport.Reader<T> reader)
+      Member peer, String path, byte[] body, Duration silence, Transport.BodyReader<T> reader)
       throws IOException {
-    var answer =
-        new FutureTask<>(() -> wire.exchange(peer.url().resolve(path), body, silence, reader));
-    Thread.startVirtualThread(answer);
+    var answered = new CountDownLatch(1);
+    Future<T> answer =
+        tasks.submit(
+            () -> {
+              try {
+                return transport.exchange(peer, path, body, silence, reader);
+              } finally {
+                answered.countDown();
+              }
+            });
     Optional<Member> called = find(peer.id());
-    var pulse = new FutureTask<>(() -> keepKnocking(peer));
+    Future<Void> pulse = new CompletableFuture<>();
     try {
-      for (int beat = 1; ; beat++) {
-        try {
-          return answer.get(BEAT.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (TimeoutException slow) {
-          if (called.isEmpty() || !called.equals(find(peer.id()))) {
-            throw new Unavailable(peer.id() + " has left");
-          }
-          if (beat == KNOCK_WHILE_WAITING.dividedBy(BEAT)) {
-            Thread.startVirtualThread(pulse);
-          } else if (pulse.isDone()) {
-            pulse.get();
-          }
+      for (int beat = 1; !answer.isDone() && !clock.await(BEAT, answered::await); beat++) {
+        if (called.isEmpty() || !called.equals(find(peer.id()))) {
+          throw new Unavailable(peer.id() + " has left");
+        }
+        if (beat == KNOCK_WHILE_WAITING.dividedBy(BEAT)) {
+          pulse = tasks.submit(() -> keepKnocking(peer));
+        } else if (pulse.isDone()) {
+          pulse.get();
         }
       }
+      return answer.get();
     } catch (ExecutionException e) {
       throw failure(peer, e.getCause());
     } catch (InterruptedException e) {
@@ -237,16 +239,16 @@ public final class Peers {
    */
   private Void keepKnocking(Member peer) throws IOException, InterruptedException {
     while (true) {
-      wire.exchange(peer.url().resolve(KNOCK), new byte[0], KNOCK_SILENCE, _ -> null);
-      Thread.sleep(KNOCK_WHILE_WAITING);
+      transport.exchange(peer, KNOCK, new byte[0], KNOCK_SILENCE, _ -> null);
+      clock.sleep(KNOCK_WHILE_WAITING);
     }
   }
 
   private Unavailable failure(Member peer, Throwable cause) {
-    if (cause instanceof HttpTransport.Refused || cause instanceof Unavailable) {
+    if (cause instanceof Transport.ErrorReply || cause instanceof Unavailable) {
       return new Unavailable(peer.id() + ": " + cause.getMessage(), cause);
     }
-    failedAtNanos.put(peer.id(), System.nanoTime());
+    failedAtNanos.put(peer.id(), clock.nanoTime());
     if (cause instanceof ConnectException) {
       refusalListeners.forEach(listener -> listener.accept(peer.id()));
     }
@@ -254,7 +256,7 @@ public final class Peers {
   }
 
   private MemberIndex roster() {
-    List<Member> members = coordination.members().list();
+    List<Member> members = membership.list();
     MemberIndex known = roster;
     if (known.source() != members) {
       roster = known = MemberIndex.of(members);

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
-import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,11 +25,13 @@ final class FileCountAudit {
   private static final Duration PAUSE = Duration.ofMillis(200);
 
   private final Peers peers;
+  private final Clock clock;
   private final RepairQueue backlog;
   private final Map<String, List<String>> runsByHolder = new HashMap<>();
   private final Map<String, Integer> filesHere = new HashMap<>();
 
-  FileCountAudit(Peers peers, RepairQueue backlog) {
+  FileCountAudit(Peers peers, RepairQueue backlog, Clock clock) {
+    this.clock = clock;
     this.peers = peers;
     this.backlog = backlog;
   }
@@ -48,7 +51,7 @@ final class FileCountAudit {
       } catch (IOException e) {
         LOG.debug("{} is left out of this census", holder.id(), e);
       }
-      Thread.sleep(PAUSE);
+      clock.sleep(PAUSE);
     }
   }
 

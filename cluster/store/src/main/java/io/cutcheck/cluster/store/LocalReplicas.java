@@ -4,10 +4,12 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Sha256;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +35,7 @@ public final class LocalReplicas {
   /** A run's files, and when they were last promised to anyone. Replaced, never changed. */
   private record Shelf(Set<Blob> files, long stamp, long touchedAtNanos) {}
 
+  private final Clock clock;
   private final Path root;
   private final Path runs;
   private final Map<String, Shelf> shelves = new ConcurrentHashMap<>();
@@ -40,7 +43,8 @@ public final class LocalReplicas {
   private final AtomicLong damaged = new AtomicLong();
   private volatile Consumer<String> onDamage = run -> {};
 
-  public LocalReplicas(Path root) throws IOException {
+  public LocalReplicas(Path root, Clock clock) throws IOException {
+    this.clock = clock;
     this.root = root;
     this.runs = Files.createDirectories(root.resolve("runs"));
     sync(root);
@@ -54,7 +58,7 @@ public final class LocalReplicas {
             files.put(file, new Blob(file.getFileName().toString(), Files.size(file)));
           }
         }
-        shelves.put(run, new Shelf(Set.copyOf(files.values()), 0, System.nanoTime()));
+        shelves.put(run, new Shelf(Set.copyOf(files.values()), 0, clock.nanoTime()));
       }
     }
   }
@@ -81,7 +85,10 @@ public final class LocalReplicas {
     }
   }
 
-  /** Moves the spool's file in, and returns once file and folders are synced. */
+  /**
+   * Adds the scratch file, which its owner may then delete, and returns once file and folders are
+   * synced.
+   */
   public void keep(String run, HashedFile spool) throws IOException {
     touch(run, null, null);
     // After a failed sync the kernel may drop the pages and report success the next time.
@@ -93,7 +100,12 @@ public final class LocalReplicas {
     }
     Path file = path(run, spool.blob());
     Files.createDirectories(file.getParent());
-    Files.move(spool.file(), file, ATOMIC_MOVE);
+    Path link = secondName(spool.file());
+    try {
+      Files.move(link, file, ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(link); // A rename onto another name of the same file leaves both.
+    }
     syncFolders(file);
     touch(run, spool.blob(), null);
   }
@@ -109,7 +121,7 @@ public final class LocalReplicas {
     }
     Path file = path(run, blob);
     if (!thorough) {
-      return file.toFile().length() == blob.bytes();
+      return Files.exists(file) && Files.size(file) == blob.bytes();
     }
     if (sound(run, blob).isEmpty()) {
       return false;
@@ -162,7 +174,7 @@ public final class LocalReplicas {
 
   boolean idleFor(String run, Duration time) {
     Shelf shelf = shelves.get(run);
-    return shelf == null || System.nanoTime() - shelf.touchedAtNanos() >= time.toNanos();
+    return shelf == null || clock.nanoTime() - shelf.touchedAtNanos() >= time.toNanos();
   }
 
   /** Removes all the run's files but these, unless its stamp has changed. */
@@ -193,7 +205,7 @@ public final class LocalReplicas {
   }
 
   public List<String> runs() {
-    return List.copyOf(shelves.keySet());
+    return shelves.keySet().stream().sorted().toList();
   }
 
   public int runCount() {
@@ -227,12 +239,24 @@ public final class LocalReplicas {
               (shelf == null ? Stream.<Blob>empty() : shelf.files().stream())
                   .filter(blob -> replaced == null || !blob.hash().equals(replaced.hash()));
           var files = Set.copyOf(Stream.concat(old, Stream.ofNullable(added)).toList());
-          return new Shelf(files, stamps.incrementAndGet(), System.nanoTime());
+          return new Shelf(files, stamps.incrementAndGet(), clock.nanoTime());
         });
   }
 
   private Path path(String run, Blob blob) {
     return runs.resolve(NameRule.require(run)).resolve(blob.hash());
+  }
+
+  /** A hard link to a synced file or, where the file system has none, a synced copy. */
+  private static Path secondName(Path file) throws IOException {
+    Path link = file.resolveSibling(file.getFileName() + ".link");
+    Files.deleteIfExists(link);
+    try {
+      return Files.createLink(link, file);
+    } catch (UnsupportedOperationException | FileSystemException noLinks) {
+      sync(Files.copy(file, link));
+      return link;
+    }
   }
 
   private void syncFolders(Path file) throws IOException {

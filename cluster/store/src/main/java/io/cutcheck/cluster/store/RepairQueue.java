@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.common.Clock;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 
 /**
@@ -23,12 +24,19 @@ final class RepairQueue {
 
   private record Due(long atNanos, String run) {}
 
-  private final long origin = System.nanoTime();
+  private final Clock clock;
+  private final long origin;
+  private final Semaphore scheduled = new Semaphore(0);
   private final Map<String, List<String>> companions = new HashMap<>();
   private final Set<String> lacking = new HashSet<>();
   private final Map<String, Due> dueByRun = new HashMap<>();
   private final TreeSet<Due> due =
       new TreeSet<>(Comparator.comparingLong(Due::atNanos).thenComparing(Due::run));
+
+  RepairQueue(Clock clock) {
+    this.clock = clock;
+    this.origin = clock.nanoTime();
+  }
 
   /** The catalog's word on who holds the run. */
   synchronized void heldBy(String run, List<String> holders) {
@@ -91,21 +99,34 @@ final class RepairQueue {
       }
       due.add(next);
       dueByRun.put(run, next);
-      notifyAll();
+      wakeOne();
     }
   }
 
-  synchronized String take() throws InterruptedException {
-    while (due.isEmpty() || due.first().atNanos() > now()) {
-      long nanos = due.isEmpty() ? Long.MAX_VALUE : due.first().atNanos() - now();
-      TimeUnit.NANOSECONDS.timedWait(this, nanos);
+  /** Waits until a run is due, and removes it from the queue. */
+  String take() throws InterruptedException {
+    while (true) {
+      long nanos;
+      synchronized (this) {
+        nanos = due.isEmpty() ? Long.MAX_VALUE : due.first().atNanos() - now();
+        if (nanos <= 0) {
+          String run = due.removeFirst().run();
+          dueByRun.remove(run);
+          wakeOne(); // The next may be due too.
+          return run;
+        }
+      }
+      clock.<Boolean>await(Duration.ofNanos(nanos), scheduled::tryAcquire);
     }
-    String run = due.removeFirst().run();
-    dueByRun.remove(run);
-    return run;
+  }
+
+  private void wakeOne() {
+    if (scheduled.availablePermits() == 0) {
+      scheduled.release();
+    }
   }
 
   private long now() {
-    return System.nanoTime() - origin;
+    return clock.nanoTime() - origin;
   }
 }

@@ -1,10 +1,11 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 
 /** Gets a sound copy of a file to this node: from its own disk, or else from a node that has it. */
 public final class ReplicaFetcher {
@@ -48,11 +48,6 @@ public final class ReplicaFetcher {
   /** The answer to a {@link Relay}: that of the far node, or null if it failed this one too. */
   public record Relayed(Held held) {}
 
-  /** Makes something of a file. */
-  public interface Reader<T> {
-    T read(Path file) throws IOException;
-  }
-
   private interface Sink<T> {
     /** Null if the bytes were not the ones asked for. */
     T take(InputStream in) throws IOException;
@@ -61,9 +56,11 @@ public final class ReplicaFetcher {
   private final LocalReplicas disk;
   private final ScratchFolder scratch;
   private final Peers peers;
+  private final Clock clock;
   private final Map<String, CountDownLatch> fetching = new ConcurrentHashMap<>();
 
-  public ReplicaFetcher(LocalReplicas disk, ScratchFolder scratch, Peers peers) {
+  public ReplicaFetcher(LocalReplicas disk, ScratchFolder scratch, Peers peers, Clock clock) {
+    this.clock = clock;
     this.disk = disk;
     this.scratch = scratch;
     this.peers = peers;
@@ -91,7 +88,7 @@ public final class ReplicaFetcher {
     String key = request.run() + "/" + blob.hash();
     var mine = new CountDownLatch(1);
     for (CountDownLatch other; (other = fetching.putIfAbsent(key, mine)) != null; ) {
-      if (!other.await(LONGEST_FETCH.toSeconds(), TimeUnit.SECONDS)) {
+      if (!clock.await(LONGEST_FETCH, other::await)) {
         throw new IOException("still fetching " + key);
       }
     }
@@ -111,7 +108,7 @@ public final class ReplicaFetcher {
   }
 
   /** Reads a sound copy. One that turns bad during the reading is caught by a second check. */
-  public <T> T read(String run, Blob blob, List<String> holders, Reader<T> reader)
+  public <T> T read(String run, Blob blob, List<String> holders, RunStore.CopyReader<T> reader)
       throws IOException {
     Optional<Path> local = disk.sound(run, blob);
     if (local.isPresent()) {
@@ -132,7 +129,7 @@ public final class ReplicaFetcher {
   }
 
   /** Hands over a copy that was sound a moment ago, once, to a reader that checks it again. */
-  public <T> T readOnce(String run, Blob blob, List<String> holders, Reader<T> reader)
+  public <T> T readOnce(String run, Blob blob, List<String> holders, RunStore.CopyReader<T> reader)
       throws IOException {
     Optional<Path> local = disk.sound(run, blob);
     if (local.isPresent()) {

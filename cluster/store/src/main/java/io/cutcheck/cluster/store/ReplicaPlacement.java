@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.store;
 
-import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,9 +1,9 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.coordination.Member;
-import io.cutcheck.cluster.peer.HttpTransport;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.peer.Transport;
 import io.cutcheck.cluster.store.ReplicaFetcher.Held;
 import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
 import java.io.IOException;
@@ -99,7 +99,7 @@ final class ReplicaProbe {
       heard(holder, replicator.ask(holder, request));
     } catch (IOException e) {
       LOG.info("{} can't hold {}: {}", holder.id(), request.run(), e.getMessage());
-      if (!peers.isSelf(holder.id()) && !(e.getCause() instanceof HttpTransport.Refused)) {
+      if (!peers.isSelf(holder.id()) && !(e.getCause() instanceof Transport.ErrorReply)) {
         silent.add(holder);
       }
     }

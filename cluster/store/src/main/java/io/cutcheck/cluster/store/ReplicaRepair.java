@@ -4,7 +4,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
 import java.io.IOException;

@@ -5,8 +5,11 @@ import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -19,8 +22,11 @@ import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This node's share of the store, put together. */
-public final class ReplicatedStore {
+/**
+ * The store on the nodes' own disks. All files of a run live on its replicas, three nodes by
+ * default, and a write needs a majority of them.
+ */
+public final class ReplicatedStore implements RunStore {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicatedStore.class);
   private static final Duration WAIT_FOR_SOURCES = Duration.ofSeconds(15);
   private static final int FETCHED_AT_ONCE = 8;
@@ -30,30 +36,38 @@ public final class ReplicatedStore {
   private final StoreSettings settings;
   private final ScratchFolder scratch;
   private final LocalReplicas disk;
-  private final RepairQueue backlog = new RepairQueue();
+  private final BackgroundTasks tasks;
+  private final Clock clock;
+  private final RepairQueue backlog;
   private final ReplicaFetcher copies;
   private final Replicator replicator;
   private final ReplicaRepair repair;
   private final RetentionPolicy retention;
 
-  public ReplicatedStore(Path data, StoreSettings settings, Catalog catalog, Peers peers)
+  public ReplicatedStore(
+      Path data, StoreSettings settings, Catalog catalog, Peers peers, BackgroundTasks tasks)
       throws IOException {
+    this.tasks = tasks;
+    clock = tasks.clock();
+    backlog = new RepairQueue(clock);
     this.catalog = catalog;
     this.peers = peers;
     this.settings = settings;
     scratch = new ScratchFolder(data.resolve("tmp"), settings.reserveBytes());
-    disk = new LocalReplicas(data.resolve("store"));
-    copies = new ReplicaFetcher(disk, scratch, peers);
-    replicator = new Replicator(peers, copies, backlog, settings.copies());
+    disk = new LocalReplicas(data.resolve("store"), clock);
+    copies = new ReplicaFetcher(disk, scratch, peers, clock);
+    replicator = new Replicator(peers, copies, backlog, settings.copies(), tasks);
     repair = new ReplicaRepair(catalog, peers, replicator, backlog, settings.repairAfter());
     retention = new RetentionPolicy(catalog, settings.retention());
   }
 
-  public void start(String catalogId, BackgroundTasks chores) {
+  @Override
+  public void start(String catalogId) throws IOException {
+    disk.bindTo(catalogId);
     var cleaner = new GarbageCollector(catalog, catalogId, disk, peers.self().id());
-    new StoreMaintenance(catalog, peers, disk, backlog, repair, cleaner, retention, settings)
-        .start(chores);
-    chores.repeat(
+    new StoreMaintenance(catalog, peers, disk, backlog, repair, cleaner, retention, settings, tasks)
+        .start();
+    tasks.repeat(
         "clock",
         Duration.ofSeconds(1),
         () -> {
@@ -68,6 +82,7 @@ public final class ReplicatedStore {
    * next machine may be taken down. In a large cluster reading the whole catalog would cost too
    * much; there the nodes that share runs with this one send them when they see it join.
    */
+  @Override
   public void catchUp() throws IOException, InterruptedException {
     catalog.catchUp();
     if (peers.isLarge()) {
@@ -85,8 +100,8 @@ public final class ReplicatedStore {
     LOG.info("the disk has {} runs, and may lack files of {}", disk.runCount(), owed.size());
     owed.forEach(run -> backlog.lacking(run, WAIT_FOR_SOURCES));
     List<String> left = owed;
-    long progressAt = System.nanoTime();
-    while (!left.isEmpty() && System.nanoTime() - progressAt < WAIT_FOR_SOURCES.toNanos()) {
+    long progressAt = clock.nanoTime();
+    while (!left.isEmpty() && clock.nanoTime() - progressAt < WAIT_FOR_SOURCES.toNanos()) {
       int before = left.size();
       left =
           left.stream()
@@ -94,8 +109,8 @@ public final class ReplicatedStore {
               .flatMap(Optional::stream)
               .toList();
       catalog.catchUp(); // Without the catalog, no progress says nothing about the sources.
-      progressAt = left.size() < before ? System.nanoTime() : progressAt;
-      Thread.sleep(left.isEmpty() ? 0 : 500);
+      progressAt = left.size() < before ? clock.nanoTime() : progressAt;
+      clock.sleep(Duration.ofMillis(left.isEmpty() ? 0 : 500));
     }
   }
 
@@ -125,10 +140,31 @@ public final class ReplicatedStore {
         : record.holders().size() < settings.copies();
   }
 
-  /**
-   * Stores a small file on a majority of the run's holders. A record may then name it, in a change
-   * made from this same entry.
-   */
+  @Override
+  public List<String> storeTrace(String run, HashedFile trace)
+      throws IOException, InterruptedException {
+    disk.keep(run, trace);
+    CrashPoint.UPLOAD_KEPT.reach();
+    return replicator.place(run, trace.blob());
+  }
+
+  @Override
+  public void confirmTrace(RunEntry run, HashedFile uploaded)
+      throws IOException, InterruptedException {
+    Blob trace = run.record().trace();
+    try {
+      secure(run, trace, false);
+    } catch (Unavailable e) {
+      if (!trace.equals(uploaded.blob())) {
+        throw e;
+      }
+      // The replicas may have lost it, and here it is again.
+      disk.keep(run.name(), uploaded);
+      secure(run, trace, false);
+    }
+  }
+
+  @Override
   public Blob save(RunEntry run, byte[] bytes) throws IOException, InterruptedException {
     try (HashedFile spool = scratch.spool(new ByteArrayInputStream(bytes), bytes.length)) {
       disk.keep(run.name(), spool);
@@ -140,7 +176,7 @@ public final class ReplicatedStore {
   /**
    * Has a majority of the holders confirm the file. If too few are left, the next try finds more.
    */
-  public void secure(RunEntry run, Blob file, boolean justKept)
+  private void secure(RunEntry run, Blob file, boolean justKept)
       throws IOException, InterruptedException {
     try {
       replicator.spread(run, file, justKept);
@@ -154,7 +190,7 @@ public final class ReplicatedStore {
     }
   }
 
-  /** Deletes a run, if there is one, and tells its holders so that the space comes back soon. */
+  @Override
   public void delete(String name) throws IOException {
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       catalog.catchUp();
@@ -164,47 +200,67 @@ public final class ReplicatedStore {
       }
       if (catalog.runs().delete(run)) {
         LOG.info("{} is deleted", name);
-        tidy(run);
+        collectGarbage(run);
         return;
       }
     }
     throw Catalog.contended(name);
   }
 
-  /** Tells the run's holders that some of its files are no longer needed. */
-  public void tidy(RunEntry run) {
+  @Override
+  public void collectGarbage(RunEntry run) {
     for (Member holder : peers.live(run.record().holders())) {
       peers.tell(holder, "/peer/review/" + run.name());
     }
   }
 
-  /** Compares this node's files of the run with the catalog soon. */
-  public void review(String run) {
-    backlog.schedule(run, Duration.ZERO);
+  @Override
+  public <T> T read(RunEntry run, Blob file, CopyReader<T> reader) throws IOException {
+    return copies.read(run.name(), file, run.record().holders(), reader);
   }
 
-  /** The runs, among those that concern this node, that may have too few copies. */
-  public List<String> lackingRuns() {
-    return backlog.lackingRuns();
+  @Override
+  public <T> T readOnce(RunEntry run, Blob file, CopyReader<T> reader) throws IOException {
+    return copies.readOnce(run.name(), file, run.record().holders(), reader);
   }
 
-  public StoreSettings settings() {
-    return settings;
+  @Override
+  public byte[] bytes(RunEntry run, Blob file) throws IOException {
+    return copies.bytes(run.name(), file, run.record().holders());
   }
 
+  @Override
+  public List<String> nodesFor(RunEntry run) {
+    return run.record().holders();
+  }
+
+  @Override
+  public void avoid(String node) {
+    replicator.spare(node);
+  }
+
+  @Override
   public ScratchFolder scratch() {
     return scratch;
   }
 
+  @Override
+  public StoreStatus status() {
+    return new StoreStatus(
+        disk.runCount(), disk.bytes(), scratch.freeBytes(), backlog.lackingRuns(), disk.damaged());
+  }
+
+  @Override
+  public List<PeerEndpoint> endpoints() {
+    return new ReplicaEndpoints(disk, replicator, backlog).all();
+  }
+
+  /** This node's own copies. */
   public LocalReplicas disk() {
     return disk;
   }
 
-  public ReplicaFetcher copies() {
-    return copies;
-  }
-
-  public Replicator replicator() {
+  Replicator replicator() {
     return replicator;
   }
 }

@@ -3,9 +3,10 @@ package io.cutcheck.cluster.store;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.ReplicaFetcher.Held;
 import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -37,10 +37,18 @@ public final class Replicator {
   private final ReplicaFetcher copies;
   private final RepairQueue backlog;
   private final int wanted;
-  private final Cache<String, Boolean> spared =
-      Caffeine.newBuilder().expireAfterWrite(SPARE_FOR).executor(Runnable::run).build();
+  private final BackgroundTasks tasks;
+  private final Cache<String, Boolean> spared;
 
-  Replicator(Peers peers, ReplicaFetcher copies, RepairQueue backlog, int wanted) {
+  Replicator(
+      Peers peers, ReplicaFetcher copies, RepairQueue backlog, int wanted, BackgroundTasks tasks) {
+    this.tasks = tasks;
+    this.spared =
+        Caffeine.newBuilder()
+            .ticker(tasks.clock()::nanoTime)
+            .expireAfterWrite(SPARE_FOR)
+            .executor(Runnable::run)
+            .build();
     this.peers = peers;
     this.copies = copies;
     this.backlog = backlog;
@@ -133,7 +141,7 @@ public final class Replicator {
         Member node = spares.remove();
         pending.add(node);
         Hold asked = justKept && peers.isSelf(node.id()) ? request.byName() : request;
-        Thread.startVirtualThread(() -> answers.add(answer(node, asked)));
+        tasks.once("a copy", () -> answers.add(answer(node, asked)));
       }
       if (confirmed.size() >= majority()) {
         var all = Stream.concat(confirmed.stream(), pending.stream()).map(Member::id).toList();
@@ -147,7 +155,10 @@ public final class Replicator {
         throw new Unavailable(
             "fewer than " + majority() + " nodes can store " + request.run() + " now " + failures);
       }
-      Answer answer = answers.poll(HEDGE_AFTER.toMillis(), TimeUnit.MILLISECONDS);
+      if (tasks.isClosed()) {
+        throw new Unavailable("the node is stopping");
+      }
+      Answer answer = tasks.clock().await(HEDGE_AFTER, answers::poll);
       dawdling = answer == null;
       if (answer != null) {
         pending.remove(answer.node());

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.common.BackgroundTasks;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -15,9 +17,11 @@ final class Scrubber {
   private static final long STINT_MILLIS = 15_000;
 
   private final LocalReplicas disk;
+  private final BackgroundTasks tasks;
   private final SequencedSet<String> line = new LinkedHashSet<>();
 
-  Scrubber(LocalReplicas disk) {
+  Scrubber(LocalReplicas disk, BackgroundTasks tasks) {
+    this.tasks = tasks;
     this.disk = disk;
   }
 
@@ -25,7 +29,7 @@ final class Scrubber {
   void stint() throws InterruptedException {
     var runs = new ArrayList<>(disk.runs());
     // A node that restarts often must not always begin with the same ones.
-    Collections.shuffle(runs);
+    Collections.shuffle(runs, tasks.random());
     line.retainAll(Set.copyOf(runs));
     line.addAll(runs);
     long millisLeft = STINT_MILLIS;
@@ -34,8 +38,8 @@ final class Scrubber {
       line.add(run);
       long millis = 1 + 1000 * disk.scrub(run) / BYTES_A_SECOND;
       millisLeft -= millis;
-      Thread.sleep(millis);
+      tasks.clock().sleep(Duration.ofMillis(millis));
     }
-    Thread.sleep(Math.max(0, millisLeft));
+    tasks.clock().sleep(Duration.ofMillis(Math.max(0, millisLeft)));
   }
 }

@@ -9,7 +9,6 @@ import io.cutcheck.cluster.store.ReplicaRepair.State;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +37,7 @@ final class StoreMaintenance {
   private final GarbageCollector cleaner;
   private final RetentionPolicy retention;
   private final StoreSettings settings;
+  private final BackgroundTasks tasks;
 
   StoreMaintenance(
       Catalog catalog,
@@ -47,7 +47,9 @@ final class StoreMaintenance {
       ReplicaRepair repair,
       GarbageCollector cleaner,
       RetentionPolicy retention,
-      StoreSettings settings) {
+      StoreSettings settings,
+      BackgroundTasks tasks) {
+    this.tasks = tasks;
     this.catalog = catalog;
     this.peers = peers;
     this.disk = disk;
@@ -58,15 +60,15 @@ final class StoreMaintenance {
     this.settings = settings;
   }
 
-  void start(BackgroundTasks chores) {
+  void start() {
     disk.onDamage(run -> backlog.lacking(run, Duration.ZERO));
     peers.onChange(backlog::joined, node -> backlog.left(node, settings.repairAfter()));
     for (int i = 0; i < REPAIRERS; i++) {
-      chores.repeat("repair", Duration.ZERO, () -> review(backlog.take()));
+      tasks.repeat("repair", Duration.ZERO, () -> review(backlog.take()));
     }
-    chores.repeat("patrol", Duration.ofSeconds(1), this::patrol);
-    chores.repeat("scrub", Duration.ZERO, new Scrubber(disk)::stint);
-    chores.repeat("sample", Duration.ofSeconds(5), this::sample);
+    tasks.repeat("patrol", Duration.ofSeconds(1), this::patrol);
+    tasks.repeat("scrub", Duration.ZERO, new Scrubber(disk, tasks)::stint);
+    tasks.repeat("sample", Duration.ofSeconds(5), this::sample);
   }
 
   private void review(String run) throws InterruptedException {
@@ -106,7 +108,7 @@ final class StoreMaintenance {
   private void patrol() throws IOException, InterruptedException {
     List<String> names = disk.runs();
     long now = catalog.clock().now();
-    var census = new FileCountAudit(peers, backlog);
+    var census = new FileCountAudit(peers, backlog, tasks.clock());
     for (RunEntry run : catalog.runs().readAll(names)) {
       if (!run.exists() || retention.expire(run, now)) {
         backlog.schedule(run.name(), Duration.ZERO);
@@ -127,16 +129,21 @@ final class StoreMaintenance {
     }
     census.take();
     long millis = Math.max(1000L * peers.all().size(), 10L * names.size());
-    Thread.sleep(
-        Math.min(Math.max(millis, SHORTEST_ROUND.toMillis()), settings.retention().toMillis() / 4));
+    tasks
+        .clock()
+        .sleep(
+            Duration.ofMillis(
+                Math.min(
+                    Math.max(millis, SHORTEST_ROUND.toMillis()),
+                    settings.retention().toMillis() / 4)));
   }
 
   /** The patrol only counts reports. This finds one that is missing, or left over, in time. */
   private void sample() throws InterruptedException {
     List<String> names = disk.runs();
     if (!names.isEmpty()) {
-      backlog.schedule(names.get(ThreadLocalRandom.current().nextInt(names.size())), QUIET);
+      backlog.schedule(names.get(tasks.random().nextInt(names.size())), QUIET);
     }
-    Thread.sleep(SAMPLE_PAUSE_A_NODE.multipliedBy(peers.all().size()));
+    tasks.clock().sleep(SAMPLE_PAUSE_A_NODE.multipliedBy(peers.all().size()));
   }
 }

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.coordination.Member;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.net.URI;
 import java.util.List;

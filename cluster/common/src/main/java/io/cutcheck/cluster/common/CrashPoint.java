@@ -1,4 +1,4 @@
-package io.cutcheck.cluster.jobs;
+package io.cutcheck.cluster.common;
 
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;

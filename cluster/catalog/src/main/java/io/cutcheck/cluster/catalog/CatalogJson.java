@@ -1,0 +1,26 @@
+package io.cutcheck.cluster.catalog;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** How the catalog's records are written as JSON, in znodes and in copies of them. */
+public final class CatalogJson {
+  /** Unknown keys are ignored, so that nodes of two versions can share a catalog. */
+  public static final ObjectMapper MAPPER =
+      new ObjectMapper()
+          .setDefaultPropertyInclusion(JsonInclude.Include.NON_NULL)
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+  private CatalogJson() {}
+
+  public static byte[] toBytes(Object value) {
+    try {
+      return MAPPER.writeValueAsBytes(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException("can't write a record", e);
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package io.cutcheck.cluster.catalog;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/**
+ * One znode as it was read.
+ *
+ * @param children how many it has
+ * @param createdMillis the time of day, by the clock of ZooKeeper's leader
+ */
+public record Znode(
+    byte[] data, int version, int children, long createdMillis, long modifiedMillis) {
+  <T> T as(Class<T> type) {
+    try {
+      return CatalogJson.MAPPER.readValue(data, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException("an unreadable " + type.getSimpleName(), e);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.Closeable;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * What the catalog needs of ZooKeeper: a tree of versioned znodes with atomic transactions. A read
+ * sees this session's own writes, and may lag behind those of others.
+ */
+public interface ZnodeTree {
+  /** Reads in the order given. */
+  List<Optional<Znode>> read(List<String> paths) throws Unavailable;
+
+  /** The children's names, in any order. A missing parent has none. */
+  List<String> children(String parent) throws Unavailable;
+
+  /**
+   * Applies all or nothing. False means that the tree was not as the operations assume, which may
+   * be the work of these very operations if a reply was lost: read again and decide again.
+   */
+  boolean commit(List<ZnodeOp> operations) throws Unavailable;
+
+  /**
+   * Reads the znode and, if it exists, reports its next change to the listener: with its path, or
+   * with null if changes may have been missed. A listener that is passed twice is kept once.
+   */
+  Optional<Znode> readAndWatch(String path, Consumer<String> listener) throws Unavailable;
+
+  /** Reports the name of each new descendant, and each time that some may have been missed. */
+  Closeable watchCreations(String parent, Consumer<String> created, Runnable missed);
+}

@@ -1,0 +1,15 @@
+package io.cutcheck.cluster.peer;
+
+import java.util.List;
+
+/** Who is in the cluster, as far as this node has heard. Reading it costs no traffic. */
+public interface Membership {
+  /** This node as it last joined. Its incarnation is 0 until it first has. */
+  Member self();
+
+  /** The members, sorted by id. It is the same object until they change. */
+  List<Member> list();
+
+  /** Listeners run on one thread, must not block, and hear of a burst of changes once. */
+  void onChange(Runnable listener);
+}

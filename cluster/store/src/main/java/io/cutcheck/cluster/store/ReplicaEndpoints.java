@@ -1,0 +1,62 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.PeerEndpoint;
+import io.cutcheck.cluster.peer.PeerEndpoint.Request;
+import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
+import io.cutcheck.cluster.store.ReplicaFetcher.Relay;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The calls that replicas make to each other. Their paths and bodies are those of version 1.0. */
+record ReplicaEndpoints(LocalReplicas disk, Replicator replicator, RepairQueue repairs) {
+  private static final int MOST_BYTES = 2 << 20;
+
+  List<PeerEndpoint> all() {
+    return List.of(
+        PeerEndpoint.get("/peer/files/{run}/{hash}", this::file),
+        PeerEndpoint.post("/peer/hold", this::hold),
+        PeerEndpoint.post(
+            "/peer/relay", call -> replicator.relay(call.json(Relay.class, MOST_BYTES))),
+        PeerEndpoint.post("/peer/census", this::countFiles),
+        PeerEndpoint.post("/peer/review/{run}", this::review),
+        PeerEndpoint.post("/peer/scrub/{run}", this::scrub));
+  }
+
+  private Path file(Request call) throws Unavailable {
+    String run = call.name("run");
+    long bytes = call.number("bytes", 0);
+    return Optional.of(call.name("hash"))
+        .filter(Blob::isHash)
+        .flatMap(hash -> disk.unchecked(run, new Blob(hash, bytes)))
+        .orElseThrow(() -> new Unavailable("there is no such file here"));
+  }
+
+  private ReplicaFetcher.Held hold(Request call) throws IOException, InterruptedException {
+    var held = replicator.hold(call.json(Hold.class, MOST_BYTES));
+    CrashPoint.COPY_KEPT.reach();
+    return held;
+  }
+
+  private int[] countFiles(Request call) throws IOException {
+    return Stream.of(call.json(String[].class, MOST_BYTES))
+        .mapToInt(run -> disk.files(run).size())
+        .toArray();
+  }
+
+  private Void review(Request call) {
+    repairs.schedule(call.name("run"), Duration.ZERO);
+    return null;
+  }
+
+  private Void scrub(Request call) {
+    disk.scrub(call.name("run"));
+    return null;
+  }
+}

@@ -1,0 +1,74 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.peer.PeerEndpoint;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Where the runs' files live: traces, reports and checkpoints. Files are immutable, and every read
+ * checks their SHA-256.
+ *
+ * <p>A writer reads the run's {@link RunEntry} first, then stores the file, then commits a
+ * transaction made from that entry. In that order, clean-up can never remove a file that a record
+ * names. If the commit fails, all three steps are repeated.
+ */
+public interface RunStore {
+  /** Makes something of a local copy of a file, which may be gone once this returns. */
+  interface CopyReader<T> {
+    T read(Path file) throws IOException;
+  }
+
+  /**
+   * Stores the trace of a new run durably. The caller still owns its scratch file.
+   *
+   * @return the nodes that are the run's replicas, for its record
+   */
+  List<String> storeTrace(String run, HashedFile trace) throws IOException, InterruptedException;
+
+  /**
+   * Makes sure that a recorded run's trace is durable and sound, as a repeated upload must.
+   *
+   * @param uploaded takes the place of lost copies, if it has the same bytes
+   */
+  void confirmTrace(RunEntry run, HashedFile uploaded) throws IOException, InterruptedException;
+
+  /** Stores a small file of a recorded run durably. */
+  Blob save(RunEntry run, byte[] bytes) throws IOException, InterruptedException;
+
+  /** Reads a sound copy. If the copy turns out bad afterwards, the reader is called again. */
+  <T> T read(RunEntry run, Blob file, CopyReader<T> reader) throws IOException;
+
+  /** Passes on a copy that was sound a moment ago, once, to a reader that checks it again. */
+  <T> T readOnce(RunEntry run, Blob file, CopyReader<T> reader) throws IOException;
+
+  /** The bytes of a small file. Needs no room on the disk. */
+  byte[] bytes(RunEntry run, Blob file) throws IOException;
+
+  /** A hint that the run has files which no record needs any more. */
+  void collectGarbage(RunEntry run);
+
+  /** The nodes on which the run's jobs should run, the best first. Some may be down. */
+  List<String> nodesFor(RunEntry run);
+
+  /** A hint that the node is busy moving bytes, and should get no new copies for a while. */
+  void avoid(String node);
+
+  ScratchFolder scratch();
+
+  StoreStatus status();
+
+  /** The calls that this store answers for the stores of other nodes. */
+  List<PeerEndpoint> endpoints();
+
+  /** Deletes a run with its records, if there is one. */
+  void delete(String run) throws IOException;
+
+  /** Starts the background work. Called once, when the catalog is open. */
+  void start(String catalogId) throws IOException;
+
+  /** Fetches what this node should have before it says that it is ready. */
+  void catchUp() throws IOException, InterruptedException;
+}
