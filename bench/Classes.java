@@ -6,7 +6,7 @@ import io.cutcheck.detect.formula.Formulas;
 import io.cutcheck.detect.order.Order;
 import io.cutcheck.detect.search.Search;
 import io.cutcheck.detect.search.Workers;
-import io.cutcheck.generate.Claim;
+import io.cutcheck.generate.GeneratedQuery;
 import io.cutcheck.generate.GeneratedRun;
 import io.cutcheck.generate.Generator;
 import io.cutcheck.generate.Recipe;
@@ -68,7 +68,7 @@ final class Classes {
       head.append(" %d x %dk |".formatted(size.processes, size.events / 1000));
       head.append(size.searched ? " search |" : "");
       for (String name : QUESTIONS) {
-        Claim claim = run.claims().stream().filter(c -> c.name().equals(name)).findAny().get();
+        GeneratedQuery claim = run.queries().stream().filter(c -> c.name().equals(name)).findAny().get();
         Query query = Queries.parse(claim.query());
         long best = Long.MAX_VALUE;
         for (int repeat = 0; repeat < 7; repeat++) {
@@ -87,7 +87,7 @@ final class Classes {
     rows.forEach((name, row) -> System.out.printf("| %s | %s |%s%n", name, methods.get(name), row));
   }
 
-  private static String searched(Trace trace, Query query, Claim claim) {
+  private static String searched(Trace trace, Query query, GeneratedQuery claim) {
     Order order = Order.of(trace);
     long start = System.nanoTime();
     Formula formula = new Binder(trace).bind(query.predicate(), new Formulas());
@@ -103,7 +103,7 @@ final class Classes {
     return " %.0f |".formatted(millis);
   }
 
-  private static Decision checked(Decision decision, Claim claim) {
+  private static Decision checked(Decision decision, GeneratedQuery claim) {
     if (decision instanceof Decision.Incomplete
         || decision instanceof Decision.Held != (claim.truth() == Status.HELD)) {
       throw new AssertionError(claim + ": " + decision);

@@ -27,7 +27,7 @@ final class SearchMemory {
       units = 0;
       mostBytes = 0;
       Decision decision =
-          detector.decide(Queries.parse(run.claims().getFirst().query()), Long.MAX_VALUE, watched);
+          detector.decide(Queries.parse(run.queries().getFirst().query()), Long.MAX_VALUE, watched);
       System.out.printf(
           "%,15d cuts: %s, %,d KiB%n",
           run.cuts().orElseThrow(), decision.getClass().getSimpleName(), mostBytes >> 10);

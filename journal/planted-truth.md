@@ -26,11 +26,11 @@ so the sum can't exceed the tokens issued. The tokens' paths are a feasible flow
 certificate first and then hides it, and the checker has to find one for itself.
 
 The surprise was that this one small class covers conjunctions too: "never all k busy" is a count with k - 1 tokens. Seven
-allowances keep eleven of the queries false. With 9,999 credit tokens, the exact near miss is a scene in which every node
+token budgets keep eleven of the queries false. With 9,999 credit tokens, the exact near miss is a scenario in which every node
 pays out all it holds and one overspends by 1; by 2 for the violation.
 
-Every other truth comes from short scripted scenes that background traffic never interrupts, so the only messages that order
-their events are their own. Scenes that don't fit a short run are left out, and the invariant then gives the answer.
+Every other truth comes from short scripted scenarios that background traffic never interrupts, so the only messages that order
+their events are their own. Scenarios that don't fit a short run are left out, and the invariant then gives the answer.
 
 ## Wrong first ideas
 

@@ -2,7 +2,7 @@ package io.cutcheck.cli;
 
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.local.LocalCluster;
-import io.cutcheck.generate.Claim;
+import io.cutcheck.generate.GeneratedQuery;
 import io.cutcheck.generate.GeneratedRun;
 import io.cutcheck.generate.Generator;
 import io.cutcheck.generate.Recipe;
@@ -87,16 +87,16 @@ final class DemoCommand implements Callable<Integer> {
     return LongStream.iterate(1, seed -> seed + 1)
         .mapToObj(seed -> Generator.generate(Recipe.of(seed, PROCESSES, EVENTS)))
         .map(run -> new GeneratedRun(run.recipe(), run.logs(), asked(run), OptionalLong.empty()))
-        .filter(run -> run.claims().stream().allMatch(DemoCommand::isAsPlanned))
+        .filter(run -> run.queries().stream().allMatch(DemoCommand::isAsPlanned))
         .findFirst()
         .orElseThrow();
   }
 
-  private static List<Claim> asked(GeneratedRun run) {
-    return run.claims().stream().filter(claim -> ASKED.contains(claim.name())).toList();
+  private static List<GeneratedQuery> asked(GeneratedRun run) {
+    return run.queries().stream().filter(claim -> ASKED.contains(claim.name())).toList();
   }
 
-  private static boolean isAsPlanned(Claim claim) {
+  private static boolean isAsPlanned(GeneratedQuery claim) {
     return (claim.held() != claim.heldWhenHealthy()) == claim.name().equals(VIOLATED);
   }
 

@@ -72,7 +72,7 @@ class CheckCommandTest {
   void exitCodesTakePrecedenceAsTheContractSays() throws IOException {
     GeneratedRun generated = Generator.generate(Recipe.of(1, 8, 2000).hot(100_000_000, false));
     Path hot = generated.writeTo(folder.resolve("hot"));
-    String hard = generated.claims().getFirst().query();
+    String hard = generated.queries().getFirst().query();
     String invalid = "possibly any(p.typo for p in procs)";
     assertThat(exit(hot, "possibly false")).isEqualTo(0);
     assertThat(exit(hot, "possibly false", hard)).isEqualTo(3);

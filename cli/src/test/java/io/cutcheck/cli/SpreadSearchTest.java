@@ -86,7 +86,7 @@ class SpreadSearchTest {
 
     static Case hot(String name, long cuts, boolean withNeedle, long budget) throws Exception {
       GeneratedRun run = Generator.generate(Recipe.of(1, 8, 2_000).hot(cuts, withNeedle));
-      return of(run.writeTo(folder.resolve(name)), name, run.claims().getFirst().query(), budget);
+      return of(run.writeTo(folder.resolve(name)), name, run.queries().getFirst().query(), budget);
     }
 
     void start(String run) throws Exception {
@@ -235,7 +235,7 @@ class SpreadSearchTest {
   void anEndlessSearchStarvesNoOrdinaryCheck() throws Exception {
     GeneratedRun vast = Generator.generate(Recipe.of(2, 12, 2_000).hot(100 * AMPLE, false));
     String toml = "[q]\nquery = '%s'\nbudget = %d\n";
-    client.putSuite("vast", toml.formatted(vast.claims().getFirst().query(), 1_000 * AMPLE));
+    client.putSuite("vast", toml.formatted(vast.queries().getFirst().query(), 1_000 * AMPLE));
     Case endless = new Case(vast.writeTo(folder.resolve("vast")), "vast", null, null);
     endless.start("vast");
     Eventually.holds("all to help", () -> progress("vast", endless).contains("on 4 nodes"));

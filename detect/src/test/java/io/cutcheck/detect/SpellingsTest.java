@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.detect.search.Workers;
-import io.cutcheck.generate.Claim;
+import io.cutcheck.generate.GeneratedQuery;
 import io.cutcheck.generate.GeneratedRun;
 import io.cutcheck.generate.Generator;
 import io.cutcheck.generate.Recipe;
@@ -30,8 +30,8 @@ class SpellingsTest {
     Set<Status> truths = EnumSet.noneOf(Status.class);
     for (long seed = 1; seed <= 8; seed++) {
       GeneratedRun run = Generator.generate(Recipe.of(seed, 24, 30_000));
-      Claim claim =
-          run.claims().stream().filter(c -> c.name().equals(question)).findAny().orElseThrow();
+      GeneratedQuery claim =
+          run.queries().stream().filter(c -> c.name().equals(question)).findAny().orElseThrow();
       truths.add(claim.truth());
       Detector detector = new Detector(Traces.read(RunSource.ofFiles("run", run.logs())));
       for (String spelling : spellingsOf(question)) {

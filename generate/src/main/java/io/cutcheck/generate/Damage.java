@@ -1,6 +1,6 @@
 package io.cutcheck.generate;
 
-import io.cutcheck.generate.log.Logs;
+import io.cutcheck.generate.log.LogWriter;
 import java.util.List;
 import java.util.Locale;
 
@@ -34,7 +34,7 @@ public enum Damage {
   }
 
   /** Ends the first process's log with the lines that break the run. */
-  void inflict(Logs logs) {
+  void applyTo(LogWriter logs) {
     List<String> added =
         this == TOO_LARGE
             ? List.of("{\"label\":\"" + "x".repeat(OVER_THE_LINE_LIMIT) + "\"}")

@@ -23,10 +23,13 @@ import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
  * @param cuts the number of consistent cuts, where the construction gives it
  */
 public record GeneratedRun(
-    Recipe recipe, SortedMap<String, byte[]> logs, List<Claim> claims, OptionalLong cuts) {
+    Recipe recipe,
+    SortedMap<String, byte[]> logs,
+    List<GeneratedQuery> queries,
+    OptionalLong cuts) {
   /** The text of {@code suite.toml}. */
   public String suite() {
-    return claims.stream().map(Claim::toml).collect(joining("\n"));
+    return queries.stream().map(GeneratedQuery::toml).collect(joining("\n"));
   }
 
   /** The text of {@code expected.json}: each query's status, or the code of a broken run. */
@@ -35,7 +38,10 @@ public record GeneratedRun(
         .damage()
         .map(damage -> "{\"rejected\": \"" + damage.code() + "\"}\n")
         .orElseGet(
-            () -> claims.stream().map(Claim::json).collect(joining(",\n  ", "{\n  ", "\n}\n")));
+            () ->
+                queries.stream()
+                    .map(GeneratedQuery::json)
+                    .collect(joining(",\n  ", "{\n  ", "\n}\n")));
   }
 
   /** Writes the logs, the suite and the truth into a folder that does not have them yet. */

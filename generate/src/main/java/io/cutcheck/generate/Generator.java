@@ -1,6 +1,6 @@
 package io.cutcheck.generate;
 
-import io.cutcheck.generate.log.Logs;
+import io.cutcheck.generate.log.LogWriter;
 import io.cutcheck.generate.payments.PaymentCluster;
 import java.util.List;
 import java.util.OptionalLong;
@@ -17,22 +17,22 @@ public final class Generator {
    * @throws IllegalArgumentException if a hot region of the size asked for does not fit the run
    */
   public static GeneratedRun generate(Recipe recipe) {
-    Logs logs = new Logs(recipe.processes(), recipe.compress());
+    LogWriter logs = new LogWriter(recipe.processes(), recipe.compress());
     SplittableRandom random = new SplittableRandom(recipe.seed());
-    List<Claim> claims;
+    List<GeneratedQuery> queries;
     OptionalLong cuts = OptionalLong.empty();
     if (recipe.shape() == Shape.HOT) {
-      HotRegion region = new HotRegion(logs, recipe, random);
-      claims = region.write();
+      HotRegionRun region = new HotRegionRun(logs, recipe, random);
+      queries = region.write();
       cuts = OptionalLong.of(region.cuts());
     } else {
-      claims = PaymentCluster.simulate(logs, recipe.shape(), recipe.events(), random);
+      queries = PaymentCluster.simulate(logs, recipe.shape(), recipe.events(), random);
     }
-    recipe.damage().ifPresent(damage -> damage.inflict(logs));
+    recipe.damage().ifPresent(damage -> damage.applyTo(logs));
     SortedMap<String, byte[]> files = logs.seal();
     if (recipe.damage().orElse(null) == Damage.EMPTY_RUN) {
       files.clear();
     }
-    return new GeneratedRun(recipe, files, claims, cuts);
+    return new GeneratedRun(recipe, files, queries, cuts);
   }
 }

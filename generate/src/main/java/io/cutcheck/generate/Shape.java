@@ -2,7 +2,7 @@ package io.cutcheck.generate;
 
 /** The kinds of run that can be generated. All but the last are payment clusters. */
 public enum Shape {
-  /** Zipf-hot nodes, faults, and planted violations and near misses. */
+  /** Nodes with Zipf-distributed load, faults, and planted violations and near misses. */
   PAYMENTS,
   /** The same, with nearly all events at one process. */
   LOPSIDED,

@@ -37,7 +37,7 @@ class GeneratorTest {
       int processes = size.nextInt(2, 5);
       GeneratedRun run =
           agreeWithBruteForce(Recipe.of(seed, processes, size.nextInt(1, 300 / processes)));
-      run.claims().forEach(claim -> seen.add(claim.name() + "=" + claim.held()));
+      run.queries().forEach(query -> seen.add(query.name() + "=" + query.held()));
     }
     for (String planted :
         List.of(
@@ -88,11 +88,11 @@ class GeneratorTest {
   void timestampOrderHidesEveryViolation() throws Exception {
     for (long seed = 0; seed < 20; seed++) {
       GeneratedRun run = Generator.generate(Recipe.of(seed, 12, 1_000));
-      for (Claim claim : run.claims()) {
-        if (Set.of("two_leases", "credits_over_limit", "batch_7").contains(claim.name())) {
-          assertThat(showsInTimestampOrder(run, claim.query()))
-              .as("%s in %s", claim.name(), run.recipe())
-              .isEqualTo(claim.heldWhenHealthy());
+      for (GeneratedQuery query : run.queries()) {
+        if (Set.of("two_leases", "credits_over_limit", "batch_7").contains(query.name())) {
+          assertThat(showsInTimestampOrder(run, query.query()))
+              .as("%s in %s", query.name(), run.recipe())
+              .isEqualTo(query.heldWhenHealthy());
         }
       }
     }
@@ -104,7 +104,7 @@ class GeneratorTest {
       GeneratedRun run =
           agreeWithBruteForce(Recipe.of(seed, 2 + seed % 14, 120 + seed).hot(2_000, seed % 2 == 0));
       BruteForce lattice = new BruteForce(read(run));
-      Query exact = Queries.parse(run.claims().getFirst().query());
+      Query exact = Queries.parse(run.queries().getFirst().query());
       assertThat(lattice.cuts()).hasSize((int) run.cuts().orElseThrow());
       assertThat(lattice.cuts().stream().filter(cut -> lattice.isTrue(exact, cut)))
           .hasSize(1 - seed % 2);
@@ -126,7 +126,7 @@ class GeneratorTest {
   @Test
   void largeRunsShareOneSuiteAndReadBackFromFolderAndTar(@TempDir Path scratch) throws Exception {
     GeneratedRun run = Generator.generate(Recipe.of(5, 40, 200_000));
-    assertThat(run.claims()).hasSize(32);
+    assertThat(run.queries()).hasSize(32);
     assertThat(run.suite()).isEqualTo(Generator.generate(Recipe.of(6, 4, 10)).suite());
     assertThat(Generator.generate(run.recipe()).logs())
         .usingRecursiveComparison()
@@ -146,9 +146,9 @@ class GeneratorTest {
     assertThat(trace.processNames()).as("%s", recipe).hasSize(recipe.processes());
     assertThat(trace.events().count()).as("%s", recipe).isEqualTo(recipe.events());
     BruteForce bruteForce = new BruteForce(trace);
-    for (Claim claim : run.claims()) {
-      Status found = bruteForce.status(Queries.parse(claim.query()));
-      assertThat(claim.truth()).as("%s in %s", claim.name(), recipe).isEqualTo(found);
+    for (GeneratedQuery query : run.queries()) {
+      Status found = bruteForce.status(Queries.parse(query.query()));
+      assertThat(query.truth()).as("%s in %s", query.name(), recipe).isEqualTo(found);
     }
     return run;
   }

@@ -24,8 +24,9 @@ record DecimalNumber(
   static DecimalNumber parse(byte[] text, int from, int end) {
     boolean negative = text[from] == '-';
     int start = negative ? from + 1 : from;
-    int point = Bytes.digitsEnd(text, start);
-    int digitsEnd = point < end && text[point] == '.' ? Bytes.digitsEnd(text, point + 1) : point;
+    int point = ByteWords.digitsEnd(text, start);
+    int digitsEnd =
+        point < end && text[point] == '.' ? ByteWords.digitsEnd(text, point + 1) : point;
     long exponent = digitsEnd < end ? exponent(text, digitsEnd + 1, end) : 0;
 
     long magnitude = 0; // unsigned, and below 10^19
@@ -65,7 +66,7 @@ record DecimalNumber(
         beyond,
         fractional,
         exact,
-        kept ? new BigDecimal(Bytes.decode(text, from, end - from)) : null);
+        kept ? new BigDecimal(ByteWords.decode(text, from, end - from)) : null);
   }
 
   private static long exponent(byte[] text, int from, int end) {

@@ -4,10 +4,10 @@ import java.util.BitSet;
 
 /**
  * Reads strict JSON (RFC 8259) from one line of a {@link LineBuffer}, token by token. It never
- * passes a {@code \n}. Whatever is not as the caller expects is a {@link Fault}.
+ * passes a {@code \n}. Whatever is not as the caller expects is a {@link BadLogException}.
  */
 final class JsonCursor {
-  private final JsonText text = new JsonText();
+  private final JsonString text = new JsonString();
   private final BitSet isObjectAtDepth = new BitSet();
   private byte[] bytes;
   private int lineStart;
@@ -78,7 +78,7 @@ final class JsonCursor {
   }
 
   /** Valid until the next string is read. */
-  JsonText key() {
+  JsonString key() {
     string("a key");
     if (!take(':')) {
       throw expected("':'");
@@ -87,7 +87,7 @@ final class JsonCursor {
   }
 
   /** Valid until the next string is read. */
-  JsonText string(String what) {
+  JsonString string(String what) {
     if (!take('"')) {
       throw expected("a string for " + what);
     }
@@ -102,7 +102,7 @@ final class JsonCursor {
     int start = at;
     boolean negative = bytes[at] == '-';
     if (!skipNumber(what)) {
-      throw Fault.malformed(
+      throw BadLogException.malformed(
           number(start) + " is no integer: " + what + " has no fraction or exponent");
     }
     long negated = 0;
@@ -112,7 +112,7 @@ final class JsonCursor {
       }
       return negative ? negated : Math.negateExact(negated);
     } catch (ArithmeticException e) {
-      throw Fault.malformed(number(start) + " does not fit a 64-bit signed integer");
+      throw BadLogException.malformed(number(start) + " does not fit a 64-bit signed integer");
     }
   }
 
@@ -228,7 +228,7 @@ final class JsonCursor {
     }
   }
 
-  private Fault expected(String what) {
+  private BadLogException expected(String what) {
     int column = at - lineStart + 1;
     int next = bytes[at] & 0xff;
     String found;
@@ -241,11 +241,13 @@ final class JsonCursor {
     } else {
       found = next == 'n' && takeWord("null") ? "null" : "'" + (char) next + "'";
     }
-    return Fault.malformed("expected " + what + " at column " + column + ", but found " + found);
+    return BadLogException.malformed(
+        "expected " + what + " at column " + column + ", but found " + found);
   }
 
   private String number(int start) {
-    return Bytes.decode(bytes, start, Math.min(at - start, 40)) + (at - start > 40 ? "..." : "");
+    return ByteWords.decode(bytes, start, Math.min(at - start, 40))
+        + (at - start > 40 ? "..." : "");
   }
 
   static boolean isSpace(int b) {

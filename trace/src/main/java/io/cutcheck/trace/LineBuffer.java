@@ -4,13 +4,14 @@ import java.util.Arrays;
 
 /**
  * Cuts logs into chunks of whole lines. Every line in a chunk ends in {@code \n}, and {@link
- * Bytes#SLACK} more bytes can be read after it, so parsers need no test for the end of their input.
+ * ByteWords#SLACK} more bytes can be read after it, so parsers need no test for the end of their
+ * input.
  */
 final class LineBuffer {
   private static final int CHUNK_BYTES = 1 << 17;
 
   private final Limits limits;
-  private byte[] bytes = new byte[Bytes.SLACK];
+  private byte[] bytes = new byte[ByteWords.SLACK];
   private long totalBytes;
   private LogInput input;
   private boolean exhausted;
@@ -62,7 +63,7 @@ final class LineBuffer {
   /** Reads no more than a line's limit, so that only a chunk's first line can exceed it. */
   private void fill() {
     int wanted = Math.min(Math.clamp(totalBytes, 1 << 12, CHUNK_BYTES), limits.lineBytes());
-    int needed = filled + wanted + 1 + Bytes.SLACK;
+    int needed = filled + wanted + 1 + ByteWords.SLACK;
     if (needed > bytes.length) {
       bytes = Arrays.copyOf(bytes, needed + needed / 2);
     }
@@ -94,13 +95,15 @@ final class LineBuffer {
     if (length > limits.lineBytes()
         && length - (bytes[length - 1] == '\r' ? 1 : 0) > limits.lineBytes()) {
       exhausted = true;
-      throw Fault.tooLarge("the line is too long", "on a line's bytes", limits.lineBytes());
+      throw BadLogException.tooLarge(
+          "the line is too long", "on a line's bytes", limits.lineBytes());
     }
   }
 
   static void checkTotal(long totalBytes, Limits limits) {
     if (totalBytes > limits.logBytes()) {
-      throw Fault.tooLarge("the logs are too long", "on decompressed bytes", limits.logBytes());
+      throw BadLogException.tooLarge(
+          "the logs are too long", "on decompressed bytes", limits.logBytes());
     }
   }
 }

@@ -3,8 +3,8 @@ package io.cutcheck.trace;
 import java.util.Locale;
 
 /**
- * The grammar of a log's line, in every legal spelling. It adds what it reads to the draft, and
- * shows it to {@link Shapes}.
+ * The grammar of a log's line, in every legal spelling. It adds what it reads to the partial trace,
+ * and shows it to {@link ShapeLearner}.
  */
 final class LineParser {
   enum Kind {
@@ -17,25 +17,25 @@ final class LineParser {
   static final int STATE_BITS = 13 + 4 + 4;
 
   private final JsonCursor json = new JsonCursor();
-  private final Draft draft;
-  private final Shapes shapes;
+  private final PartialTrace partial;
+  private final ShapeLearner shapes;
   private long objects;
   private long declaredEvents;
   private int valuesToPass;
   private int valueStart;
   private int seen;
-  private Key lineKey;
-  private Key messageKey;
+  private LogKey lineKey;
+  private LogKey messageKey;
 
   /** A fault of meaning waits for the end of the line: if that is not JSON, it has no meaning. */
-  private Fault deferred;
+  private BadLogException deferred;
 
-  LineParser(Draft draft, Shapes shapes) {
-    this.draft = draft;
+  LineParser(PartialTrace partial, ShapeLearner shapes) {
+    this.partial = partial;
     this.shapes = shapes;
   }
 
-  /** Reads a line that is not blank. Its first few values may be in the draft already. */
+  /** Reads a line that is not blank. Its first few values may be in the partial trace already. */
   Kind parse(byte[] bytes, int from, int valuesDone, boolean firstLine) {
     json.start(bytes, from);
 
@@ -43,20 +43,20 @@ final class LineParser {
     deferred = null;
     seen = 0;
     for (boolean more = json.openObject("the line"); more; more = json.more('}')) {
-      lineKey = Key.of(json.key(), Key.OF_LINE, seen);
+      lineKey = LogKey.of(json.key(), LogKey.OF_LINE, seen);
       messageKey = lineKey;
       seen |= lineKey.bit();
       member();
     }
     json.endLine();
-    Kind kind = isAlone(Key.INIT) ? Kind.INIT : isAlone(Key.END) ? Kind.END : Kind.EVENT;
+    Kind kind = isAlone(LogKey.INIT) ? Kind.INIT : isAlone(LogKey.END) ? Kind.END : Kind.EVENT;
     if (kind == Kind.INIT && !firstLine) {
-      throw Fault.malformed("\"init\" must be the first line");
+      throw BadLogException.malformed("\"init\" must be the first line");
     }
     if (deferred != null) {
       throw deferred;
     }
-    shapes.learn(Step.END_OF_EVENT, null, next(), next(), 0, false, false);
+    shapes.learn(ShapeStep.END_OF_EVENT, null, next(), next(), 0, false, false);
     return kind;
   }
 
@@ -70,9 +70,9 @@ final class LineParser {
     return declaredEvents;
   }
 
-  private boolean isAlone(Key key) {
+  private boolean isAlone(LogKey key) {
     if (key.isIn(seen) && seen != key.bit()) {
-      throw Fault.malformed("\"" + key + "\" must be alone on its line");
+      throw BadLogException.malformed("\"" + key + "\" must be alone on its line");
     }
     return seen == key.bit();
   }
@@ -82,48 +82,48 @@ final class LineParser {
     switch (lineKey) {
       case INIT -> {
         shapes.stop();
-        values(draft.variables, "\"init\"");
+        values(partial.variables, "\"init\"");
       }
       case END -> {
         shapes.stop();
         declaredEvents = json.integer("\"end\"");
       }
-      case SET -> values(draft.variables, "\"set\"");
+      case SET -> values(partial.variables, "\"set\"");
       case SEQ -> sequenceNumber();
-      case RECV -> receipts(Step.RECV, "\"recv\"");
-      case RECV_AGAIN -> receipts(Step.RECV_AGAIN, "\"recv_again\"");
+      case RECV -> receipts(ShapeStep.RECV, "\"recv\"");
+      case RECV_AGAIN -> receipts(ShapeStep.RECV_AGAIN, "\"recv_again\"");
       case SEND -> {
         for (boolean more = json.openArray("\"send\""); more; more = json.more(']')) {
           message();
         }
       }
       case LABEL -> {
-        JsonText label = json.string("\"label\"");
-        if (endValue(Step.LABEL)) {
-          draft.label(label);
+        JsonString label = json.string("\"label\"");
+        if (endValue(ShapeStep.LABEL)) {
+          partial.label(label);
         }
       }
       case TS -> {
         DecimalNumber ts = json.decimal("\"ts\"");
-        if (endValue(Step.TS)) {
-          draft.timestamps.add(draft.event(), ts);
+        if (endValue(ShapeStep.TS)) {
+          partial.timestamps.add(partial.event(), ts);
         }
       }
       default -> {
         json.skipValue();
-        endValue(Step.META);
+        endValue(ShapeStep.META);
       }
     }
   }
 
   private void sequenceNumber() {
     long seq = json.integer("\"seq\"");
-    if (seq != draft.number() && deferred == null) {
+    if (seq != partial.number() && deferred == null) {
       defer(
           Problem.Code.SEQUENCE_GAP,
-          "\"seq\" is " + seq + ", but this is event " + draft.number() + " of its log");
+          "\"seq\" is " + seq + ", but this is event " + partial.number() + " of its log");
     }
-    endValue(Step.SEQ);
+    endValue(ShapeStep.SEQ);
   }
 
   private void receipts(int role, String what) {
@@ -134,60 +134,60 @@ final class LineParser {
 
   private void id(int role) {
     startValue();
-    JsonText id = json.string("a message's id");
+    JsonString id = json.string("a message's id");
     if (id.length == 0) {
-      throw Fault.malformed("a message's id must not be empty");
+      throw BadLogException.malformed("a message's id must not be empty");
     }
     if (endValue(role)) {
-      draft.mention(role, Key.TO.isIn(seen), id);
+      partial.mention(role, LogKey.TO.isIn(seen), id);
     }
   }
 
   private void message() {
     for (boolean more = json.openObject("a message"); more; more = json.more('}')) {
-      messageKey = Key.of(json.key(), Key.OF_MESSAGE, seen);
+      messageKey = LogKey.of(json.key(), LogKey.OF_MESSAGE, seen);
       seen |= messageKey.bit();
       switch (messageKey) {
-        case ID -> id(Step.ID);
+        case ID -> id(ShapeStep.ID);
         case TO -> destination();
-        default -> values(draft.fields, "\"data\"");
+        default -> values(partial.fields, "\"data\"");
       }
     }
-    if (!Key.ID.isIn(seen) || !Key.TO.isIn(seen)) {
-      throw Fault.malformed("a message needs both \"id\" and \"to\"");
+    if (!LogKey.ID.isIn(seen) || !LogKey.TO.isIn(seen)) {
+      throw BadLogException.malformed("a message needs both \"id\" and \"to\"");
     }
-    seen &= Key.OF_LINE;
+    seen &= LogKey.OF_LINE;
   }
 
   private void destination() {
     startValue();
-    JsonText name = json.string("\"to\"");
-    int process = draft.processes.find(name);
-    if (process == TextTable.ABSENT && deferred == null) {
+    JsonString name = json.string("\"to\"");
+    int process = partial.processes.find(name);
+    if (process == StringTable.ABSENT && deferred == null) {
       defer(Problem.Code.UNKNOWN_PROCESS, "sends to " + name.quoted() + ", which has no log");
     }
-    if (endValue(Step.TO)) {
-      draft.address(process);
+    if (endValue(ShapeStep.TO)) {
+      partial.address(process);
     }
   }
 
-  private void values(Columns columns, String what) {
+  private void values(ColumnTable columns, String what) {
     objects++;
     boolean first = true;
     for (boolean more = json.openObject(what); more; more = json.more('}')) {
-      JsonText name = json.key();
+      JsonString name = json.key();
       startValue();
-      if (columns == draft.variables && (json.peek() == '{' || json.takeNull())) {
+      if (columns == partial.variables && (json.peek() == '{' || json.takeNull())) {
         patch(name, json.position() > valueStart);
         continue;
       }
       ValueType type = json.typeOfNext();
-      Column column = column(columns, name, type);
+      ColumnBuilder column = column(columns, name, type);
       long value = value(type);
-      if (lineKey == Key.INIT) {
-        draft.initialise(column, value);
-      } else if (endValue(Step.valueOf(type), column, !first)) {
-        draft.set(column, Key.TO.isIn(seen), value);
+      if (lineKey == LogKey.INIT) {
+        partial.initialise(column, value);
+      } else if (endValue(ShapeStep.valueOf(type), column, !first)) {
+        partial.set(column, LogKey.TO.isIn(seen), value);
       }
       first = false;
     }
@@ -197,25 +197,25 @@ final class LineParser {
     return switch (type) {
       case INTEGER -> json.integer("a value");
       case BOOLEAN -> json.truth() ? 1 : 0;
-      case STRING -> draft.codeOf(json.string("a value"));
+      case STRING -> partial.codeOf(json.string("a value"));
     };
   }
 
-  private void patch(JsonText name, boolean isNull) {
+  private void patch(JsonString name, boolean isNull) {
     shapes.stop();
-    MapColumn map = draft.map(name);
-    Column plain = draft.variables.find(name);
+    MapBuilder map = partial.map(name);
+    ColumnBuilder plain = partial.variables.find(name);
     if (map.lastObject == objects || plain != null && plain.lastObject == objects) {
-      throw Fault.repeatedKey(map.name);
+      throw BadLogException.repeatedKey(map.name);
     }
     map.lastObject = objects;
-    int state = lineKey == Key.INIT ? 0 : draft.number();
+    int state = lineKey == LogKey.INIT ? 0 : partial.number();
     if (isNull) {
-      map.firstNull = map.firstNull == null ? draft.sourceLine() : map.firstNull;
+      map.firstNull = map.firstNull == null ? partial.sourceLine() : map.firstNull;
       map.clear(state);
       return;
     }
-    map.firstObject = map.firstObject == null ? draft.sourceLine() : map.firstObject;
+    map.firstObject = map.firstObject == null ? partial.sourceLine() : map.firstObject;
     if (plain != null) {
       conflict("the variable", map.name, "a map", a(plain.type), plain.firstValue);
     }
@@ -228,7 +228,7 @@ final class LineParser {
       ValueType type = json.typeOfNext();
       if (map.type == null) {
         map.type = type;
-        map.firstValue = draft.sourceLine();
+        map.firstValue = partial.sourceLine();
       } else if (map.type != type) {
         conflict("a value of the map", map.name, a(type), a(map.type), map.firstValue);
       }
@@ -236,14 +236,14 @@ final class LineParser {
     }
   }
 
-  private Column column(Columns columns, JsonText name, ValueType type) {
-    Column column = columns.find(name);
+  private ColumnBuilder column(ColumnTable columns, JsonString name, ValueType type) {
+    ColumnBuilder column = columns.find(name);
     if (column == null) {
-      column = columns.add(name, type, draft.sourceLine());
+      column = columns.add(name, type, partial.sourceLine());
     }
-    MapColumn map = column.isField ? null : draft.findMap(name);
+    MapBuilder map = column.isField ? null : partial.findMap(name);
     if (column.lastObject == objects || map != null && map.lastObject == objects) {
-      throw Fault.repeatedKey(column.name);
+      throw BadLogException.repeatedKey(column.name);
     }
     column.lastObject = objects;
     if (map != null && map.firstObject != null) {
@@ -259,7 +259,8 @@ final class LineParser {
     if (deferred == null) {
       defer(
           Problem.Code.TYPE_CONFLICT,
-          "%s %s is %s here, but %s at %s".formatted(kind, Fault.quote(name), here, there, where));
+          "%s %s is %s here, but %s at %s"
+              .formatted(kind, BadLogException.quote(name), here, there, where));
     }
   }
 
@@ -276,16 +277,16 @@ final class LineParser {
     return endValue(value, null, false);
   }
 
-  /** Tells whether the value has yet to be added to the draft. */
-  private boolean endValue(int value, Column column, boolean inSameObject) {
+  /** Tells whether the value has yet to be added to the partial trace. */
+  private boolean endValue(int value, ColumnBuilder column, boolean inSameObject) {
     int state = seen << 8 | lineKey.ordinal() << 4 | messageKey.ordinal();
     shapes.learn(
-        value, column, valueStart, json.position(), state, Key.TO.isIn(seen), inSameObject);
+        value, column, valueStart, json.position(), state, LogKey.TO.isIn(seen), inSameObject);
     return --valuesToPass < 0;
   }
 
   private void defer(Problem.Code code, String message) {
-    deferred = new Fault(code, message);
+    deferred = new BadLogException(code, message);
     shapes.stop();
   }
 }

@@ -27,7 +27,7 @@ final class LogDigest {
           total += count;
           LineBuffer.checkTotal(total, limits);
         } while (count == chunk.length);
-      } catch (Fault fault) {
+      } catch (BadLogException fault) {
         throw new RejectedRun(List.of(fault.at(log.file(), 0)));
       }
       run.update((log.process() + '\0').getBytes(US_ASCII));

@@ -8,9 +8,9 @@ import java.io.UncheckedIOException;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
- * The bytes of one log after another, decompressed. Damage is a {@link Fault}. A failure of the
- * disk passes through the decompressor as an {@link UncheckedIOException}, so that it is never
- * mistaken for damage.
+ * The bytes of one log after another, decompressed. Damage is a {@link BadLogException}. A failure
+ * of the disk passes through the decompressor as an {@link UncheckedIOException}, so that it is
+ * never mistaken for damage.
  */
 final class LogInput implements Closeable {
   private Compression compression;
@@ -38,7 +38,7 @@ final class LogInput implements Closeable {
       };
     } catch (IOException e) {
       String why = e.getMessage() == null ? "it is cut off" : e.getMessage();
-      throw Fault.malformed("the compressed data is damaged: " + why);
+      throw BadLogException.malformed("the compressed data is damaged: " + why);
     }
   }
 

@@ -47,7 +47,7 @@ public final class LogLines implements Closeable {
       while (buffer.next()) {
         byte[] bytes = buffer.bytes();
         for (int at = 0; at < buffer.end(); line++) {
-          int end = Bytes.lineEnd(bytes, at);
+          int end = ByteWords.lineEnd(bytes, at);
           json.start(bytes, at);
           if (json.peek() != '\n') {
             // Only the first line can be "init", and "end" matters only inside the window.
@@ -64,7 +64,7 @@ public final class LogLines implements Closeable {
         }
       }
       return window;
-    } catch (Fault fault) {
+    } catch (BadLogException fault) {
       throw new RejectedRun(List.of(fault.at(logs.get(process).file(), line)));
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -85,7 +85,7 @@ public final class LogLines implements Closeable {
     for (boolean more = json.openObject("the line"); more; more = json.more('}')) {
       switch (json.key().toString()) {
         case "label" -> {
-          JsonText text = json.string("\"label\"");
+          JsonString text = json.string("\"label\"");
           label = shortened(text.bytes, text.from, text.length);
         }
         case "ts" -> {
@@ -127,7 +127,7 @@ public final class LogLines implements Closeable {
     while (kept < length && (bytes[from + kept] & 0xc0) == 0x80) {
       kept--;
     }
-    return Bytes.decode(bytes, from, kept) + (kept < length ? "..." : "");
+    return ByteWords.decode(bytes, from, kept) + (kept < length ? "..." : "");
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.cutcheck.trace;
 
-/** Reads logs into a draft, one after another, and keeps the rules about the order of lines. */
+/**
+ * Reads logs into a partial trace, one after another, and keeps the rules about the order of lines.
+ */
 final class LogReader {
   /**
    * @param problem the log's first problem, or null; the rest means nothing if there is one
@@ -12,24 +14,24 @@ final class LogReader {
 
   private static final int LINES_PER_LESSON = 64;
 
-  private final Draft draft;
+  private final PartialTrace partial;
   private final LineBuffer buffer;
-  private final Shapes shapes = new Shapes();
-  private final ShapeReader fast;
+  private final ShapeLearner shapes = new ShapeLearner();
+  private final FastLineParser fast;
   private final LineParser parser;
   private long slowLines;
   private boolean hasInit;
   private long endLine;
 
-  LogReader(Draft draft, Limits limits) {
-    this.draft = draft;
+  LogReader(PartialTrace partial, Limits limits) {
+    this.partial = partial;
     this.buffer = new LineBuffer(limits);
-    this.fast = new ShapeReader(draft, shapes);
-    this.parser = new LineParser(draft, shapes);
+    this.fast = new FastLineParser(partial, shapes);
+    this.parser = new LineParser(partial, shapes);
   }
 
   Result read(RunFiles.Log log, LogInput input) {
-    draft.startProcess(log.file());
+    partial.startProcess(log.file());
     hasInit = false;
     endLine = 0;
     buffer.start(input);
@@ -37,10 +39,10 @@ final class LogReader {
       while (buffer.next()) {
         readChunk(buffer.bytes(), buffer.end());
       }
-    } catch (Fault fault) {
-      return new Result(fault.at(log.file(), draft.line()), 0, false);
+    } catch (BadLogException fault) {
+      return new Result(fault.at(log.file(), partial.line()), 0, false);
     }
-    int events = draft.number() - 1;
+    int events = partial.number() - 1;
     if (endLine > 0 && parser.declaredEvents() != events) {
       String message =
           "\"end\" says " + parser.declaredEvents() + " events, but the log has " + events;
@@ -58,7 +60,7 @@ final class LogReader {
           at = parseLine(bytes, at, fast.valuesDone());
         }
       }
-    } catch (Fault fault) {
+    } catch (BadLogException fault) {
       // Damaged compression yields nonsense before its checksum fails: blame the damage, if any.
       if (!fault.isTooLarge()) {
         buffer.drain();
@@ -73,21 +75,21 @@ final class LogReader {
       return next;
     }
     if (endLine > 0) {
-      throw Fault.malformed("\"end\" must be the last line, but is on line " + endLine);
+      throw BadLogException.malformed("\"end\" must be the last line, but is on line " + endLine);
     }
     if (slowLines++ < FREE_LESSONS || slowLines % LINES_PER_LESSON == 0) {
       shapes.startLine(bytes, at);
     } else {
       shapes.stop();
     }
-    LineParser.Kind kind = parser.parse(bytes, at, valuesDone, !hasInit && draft.number() == 1);
+    LineParser.Kind kind = parser.parse(bytes, at, valuesDone, !hasInit && partial.number() == 1);
 
     hasInit |= kind == LineParser.Kind.INIT;
-    endLine = kind == LineParser.Kind.END ? draft.line() : endLine;
+    endLine = kind == LineParser.Kind.END ? partial.line() : endLine;
     if (kind == LineParser.Kind.EVENT) {
-      draft.endEvent();
+      partial.endEvent();
     } else {
-      draft.skipLines(1);
+      partial.skipLines(1);
     }
     return parser.next();
   }
@@ -105,7 +107,7 @@ final class LogReader {
       }
     }
     if (lines > 0) {
-      draft.skipLines(lines);
+      partial.skipLines(lines);
     }
     return next;
   }

@@ -47,7 +47,7 @@ final class LongIndex {
   /** The slot that holds the value, or the empty one where it belongs. */
   private int slotOf(long value) {
     int mask = slots.length - 1;
-    int slot = (int) (Bytes.hash(value, 0) >>> 32) & mask;
+    int slot = (int) (ByteWords.hash(value, 0) >>> 32) & mask;
     while (slots[slot] != 0 && values[slots[slot] - 1] != value) {
       slot = slot + 1 & mask;
     }

@@ -15,17 +15,18 @@ record Manifest(SortedMap<String, Long> events) {
   static Manifest read(Archive.Entry entry, Limits limits) throws IOException, RejectedRun {
     try (InputStream in = entry.content().open()) {
       if (entry.size() > limits.lineBytes()) {
-        throw Fault.tooLarge("the manifest is too long", "on a line's bytes", limits.lineBytes());
+        throw BadLogException.tooLarge(
+            "the manifest is too long", "on a line's bytes", limits.lineBytes());
       }
       return parse(asOneLine(in.readNBytes((int) entry.size())));
-    } catch (Fault fault) {
+    } catch (BadLogException fault) {
       throw new RejectedRun(List.of(fault.at(FILE, 0)));
     }
   }
 
   /** In JSON, a carriage return is legal exactly where a line feed is. */
   private static byte[] asOneLine(byte[] text) {
-    byte[] line = Arrays.copyOf(text, text.length + 1 + Bytes.SLACK);
+    byte[] line = Arrays.copyOf(text, text.length + 1 + ByteWords.SLACK);
     for (int i = 0; i < text.length; i++) {
       line[i] = text[i] == '\n' ? (byte) '\r' : text[i];
     }
@@ -37,20 +38,21 @@ record Manifest(SortedMap<String, Long> events) {
     var json = new JsonCursor();
     json.start(line, 0);
     var events = new TreeMap<String, Long>();
-    Fault oneKey = Fault.malformed("a manifest has one key, \"processes\"");
+    BadLogException oneKey = BadLogException.malformed("a manifest has one key, \"processes\"");
     if (!json.openObject("the manifest") || !json.key().toString().equals("processes")) {
       throw oneKey;
     }
     for (boolean more = json.openObject("\"processes\""); more; more = json.more('}')) {
       String process = json.key().toString();
       if (!RunFiles.isProcessName(process)) {
-        throw Fault.malformed(Fault.quote(process) + " is no process name");
+        throw BadLogException.malformed(BadLogException.quote(process) + " is no process name");
       }
       if (events.put(process, json.integer("a number of events")) != null) {
-        throw Fault.repeatedKey(process);
+        throw BadLogException.repeatedKey(process);
       }
       if (events.size() > Archive.MOST_ENTRIES) {
-        throw Fault.tooLarge("too many processes", "on a manifest's entries", Archive.MOST_ENTRIES);
+        throw BadLogException.tooLarge(
+            "too many processes", "on a manifest's entries", Archive.MOST_ENTRIES);
       }
     }
     if (json.more('}')) {

@@ -12,7 +12,7 @@ final class MapKeys {
   private final LongIndex byCode;
   private final LongIndex byInteger;
 
-  MapKeys(long[] codes, TextTable strings) {
+  MapKeys(long[] codes, StringTable strings) {
     this.codes = codes;
     this.integers = new long[codes.length];
     var isInteger = new BitSet();

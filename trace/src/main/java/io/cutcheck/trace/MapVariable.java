@@ -231,7 +231,7 @@ public final class MapVariable {
       for (int change = 0; change < states.length; change++) {
         firstOfKey[key(change) + 1]++;
       }
-      int[] next = RunningTotals.of(firstOfKey).clone();
+      int[] next = PrefixSums.of(firstOfKey).clone();
       int[] changes = new int[states.length];
       for (int change = 0; change < states.length; change++) {
         changes[next[key(change)]++] = change;

@@ -25,7 +25,7 @@ final class MemoryAccount {
   void spend(long bytes) {
     left -= bytes;
     if (left < 0) {
-      throw Fault.tooLarge(
+      throw BadLogException.tooLarge(
           "too many messages, values or names", "on a run's bytes of memory", limit);
     }
   }

@@ -25,15 +25,16 @@ final class MessageIds {
     this.memory = memory;
   }
 
-  void mention(IdList list, byte[] bytes, int from, int length, long payload) {
+  void mention(IdPartitions list, byte[] bytes, int from, int length, long payload) {
     memory.spend(MemoryAccount.MESSAGE_END);
     if (length > INLINE_BYTES) {
-      list.add(Bytes.hash(bytes, from, length), keep(bytes, from, length), payload);
+      list.add(ByteWords.hash(bytes, from, length), keep(bytes, from, length), payload);
       return;
     }
     int inHead = 8 + (length - 8 & length - 8 >> 31);
-    long head = Bytes.word(bytes, from) & Bytes.mask(inHead);
-    long tail = Bytes.word(bytes, from + 8) & Bytes.mask(length - inHead) | (long) length << 56;
+    long head = ByteWords.word(bytes, from) & ByteWords.mask(inHead);
+    long tail =
+        ByteWords.word(bytes, from + 8) & ByteWords.mask(length - inHead) | (long) length << 56;
     list.add(head, tail, payload);
   }
 
@@ -45,14 +46,14 @@ final class MessageIds {
       pages.add(page);
       used = 0;
     }
-    Bytes.putWord(page, used, length);
+    ByteWords.putWord(page, used, length);
     System.arraycopy(bytes, from, page, used + 8, length);
     used += size;
     return Long.MIN_VALUE | (long) (pages.size() - 1) << 32 | used - size;
   }
 
   static long hash(long head, long tail) {
-    return Bytes.hash(head, tail & ~(tail >> 63));
+    return ByteWords.hash(head, tail & ~(tail >> 63));
   }
 
   /** Whether two keys with equal heads are one id. */
@@ -72,12 +73,13 @@ final class MessageIds {
 
   String quoted(long head, long tail) {
     if (tail < 0) {
-      return Fault.quote(Bytes.decode(pageOf(tail), (int) tail + 8, endOf(tail) - (int) tail - 8));
+      return BadLogException.quote(
+          ByteWords.decode(pageOf(tail), (int) tail + 8, endOf(tail) - (int) tail - 8));
     }
     byte[] bytes = new byte[16];
-    Bytes.putWord(bytes, 0, head);
-    Bytes.putWord(bytes, 8, tail);
-    return Fault.quote(Bytes.decode(bytes, 0, bytes[15]));
+    ByteWords.putWord(bytes, 0, head);
+    ByteWords.putWord(bytes, 8, tail);
+    return BadLogException.quote(ByteWords.decode(bytes, 0, bytes[15]));
   }
 
   private byte[] pageOf(long tail) {
@@ -85,6 +87,6 @@ final class MessageIds {
   }
 
   private int endOf(long tail) {
-    return (int) tail + 8 + (int) Bytes.word(pageOf(tail), (int) tail);
+    return (int) tail + 8 + (int) ByteWords.word(pageOf(tail), (int) tail);
   }
 }

@@ -61,7 +61,7 @@ public final class Messages {
       first[event + 1]++;
     }
     first[0] = 0; // the lost messages were counted here
-    return RunningTotals.of(first);
+    return PrefixSums.of(first);
   }
 
   public int count() {

@@ -77,7 +77,8 @@ final class RunFiles implements Closeable {
       throw new RejectedRun(Problem.Code.EMPTY_RUN, message, null);
     }
     if (logs.size() > limits.processes()) {
-      Fault fault = Fault.tooLarge(logs.size() + " logs", "on processes", limits.processes());
+      BadLogException fault =
+          BadLogException.tooLarge(logs.size() + " logs", "on processes", limits.processes());
       throw new RejectedRun(List.of(fault.at(null, 0)));
     }
   }
@@ -105,7 +106,7 @@ final class RunFiles implements Closeable {
     if (!isProcessName(log.process())) {
       malformed(
           log.file(),
-          Fault.quote(log.process())
+          BadLogException.quote(log.process())
               + " is no process name: one matches [A-Za-z0-9][A-Za-z0-9_.:@-]{0,127}");
     } else if (logs.putIfAbsent(log.process(), log) instanceof Log other) {
       malformed(log.file(), "a second log of process " + log.process() + ", after " + other.file());
@@ -113,7 +114,7 @@ final class RunFiles implements Closeable {
   }
 
   private void malformed(String file, String message) {
-    problems.add(Fault.malformed(message).at(file, 0));
+    problems.add(BadLogException.malformed(message).at(file, 0));
   }
 
   /** In process order. */
@@ -139,7 +140,7 @@ final class RunFiles implements Closeable {
           file.endsWith("/" + Manifest.FILE) || file.equals(Manifest.FILE)
               ? "a manifest lies beside the logs"
               : "a log's name ends in .jsonl, .jsonl.zst or .jsonl.gz";
-      warnings.add("the file " + Fault.quote(file) + " is ignored: " + why);
+      warnings.add("the file " + BadLogException.quote(file) + " is ignored: " + why);
     }
     if (ignored.size() > Problem.MOST) {
       warnings.add(ignored.size() - Problem.MOST + " more such files are ignored");

@@ -18,14 +18,14 @@ final class RunReader {
   private final Limits limits;
   private final List<RunFiles.Log> logs;
   private final List<String> processNames;
-  private final Draft draft;
+  private final PartialTrace partial;
 
   RunReader(RunFiles files, Limits limits) {
     this.files = files;
     this.limits = limits;
     this.logs = files.logs();
     this.processNames = logs.stream().map(RunFiles.Log::process).toList();
-    this.draft = new Draft(processNames, limits);
+    this.partial = new PartialTrace(processNames, limits);
   }
 
   Trace read() throws IOException, RejectedRun {
@@ -35,25 +35,27 @@ final class RunReader {
     }
     boolean sealed = readLogs(manifest);
     refuseStrayNulls();
-    Events events = draft.events();
-    Places places = draft.places.build(logs.stream().map(RunFiles.Log::file).toList());
-    Messages messages = new Linker(draft, events, places).link();
-    CausalOrder.Sorted order = new CausalOrder(events, messages).sort(processNames, places);
+    Events events = partial.events();
+    LineNumbers lineNumbers =
+        partial.lineNumbers.build(logs.stream().map(RunFiles.Log::file).toList());
+    Messages messages = new MessageLinker(partial, events, lineNumbers).link();
+    TopologicalSort.Sorted order =
+        new TopologicalSort(events, messages).sort(processNames, lineNumbers);
 
     var variables = new TreeMap<String, Variable>();
-    for (Column column : draft.variables.all()) {
+    for (ColumnBuilder column : partial.variables.all()) {
       variables.put(column.name, column.toVariable());
     }
     var fields = new TreeMap<String, Field>();
-    for (Column column : draft.fields.all()) {
+    for (ColumnBuilder column : partial.fields.all()) {
       fields.put(column.name, column.toField());
     }
-    Labels labels = draft.labels(events);
-    var strings = new Strings(draft.strings);
+    Labels labels = partial.labels(events);
+    var strings = new Strings(partial.strings);
     var maps = new TreeMap<String, MapVariable>();
-    for (MapColumn map : draft.maps) {
+    for (MapBuilder map : partial.maps) {
       if (map.type != null) {
-        maps.put(map.name, map.toVariable(draft.strings, strings));
+        maps.put(map.name, map.toVariable(partial.strings, strings));
       }
     }
     var warnings = new ArrayList<>(files.warnings());
@@ -69,9 +71,9 @@ final class RunReader {
         fields,
         maps,
         labels,
-        draft.timestamps.toTimestamps(events),
+        partial.timestamps.toTimestamps(events),
         strings,
-        places,
+        lineNumbers,
         sealed,
         warnings);
   }
@@ -79,13 +81,14 @@ final class RunReader {
   /** Only the whole run shows whether a name that stands with {@code null} is a map. */
   private void refuseStrayNulls() throws RejectedRun {
     var problems = new ArrayList<Problem>();
-    for (MapColumn map : draft.maps) {
+    for (MapBuilder map : partial.maps) {
       if (map.firstObject == null) {
         String message =
-            Fault.quote(map.name)
+            BadLogException.quote(map.name)
                 + " is null, but is nowhere in the run a map: give a plain variable its type's"
                 + " zero, or make it a map with {} in \"init\"";
-        problems.add(Fault.malformed(message).at(map.firstNull.file(), map.firstNull.line()));
+        problems.add(
+            BadLogException.malformed(message).at(map.firstNull.file(), map.firstNull.line()));
       }
     }
     RejectedRun.throwIfAny(problems);
@@ -93,7 +96,7 @@ final class RunReader {
 
   /** Tells whether the run is sealed. */
   private boolean readLogs(Manifest manifest) throws IOException, RejectedRun {
-    var reader = new LogReader(draft, limits);
+    var reader = new LogReader(partial, limits);
     var problems = new ArrayList<Problem>();
     var withoutEnd = new ArrayList<String>();
     String withEnd = null;

@@ -31,7 +31,10 @@ public final class RunSource {
   public static RunSource of(String name, Path folderOrTar) {
     return new RunSource(
         name,
-        () -> Files.isDirectory(folderOrTar) ? Folder.open(folderOrTar) : Tar.open(folderOrTar));
+        () ->
+            Files.isDirectory(folderOrTar)
+                ? FolderArchive.open(folderOrTar)
+                : TarArchive.open(folderOrTar));
   }
 
   /** Files in memory, such as {@code "n1.jsonl"} with its text. */
@@ -44,7 +47,7 @@ public final class RunSource {
   /** Files in memory, which may be compressed. */
   public static RunSource ofFiles(String name, Map<String, byte[]> fileNameToBytes) {
     var files = Map.copyOf(fileNameToBytes);
-    return new RunSource(name, () -> Folder.inMemory(files));
+    return new RunSource(name, () -> FolderArchive.inMemory(files));
   }
 
   public String name() {

@@ -6,11 +6,11 @@ package io.cutcheck.trace;
  */
 public final class Strings {
   /** The code of a string that the run does not contain. */
-  public static final int ABSENT = TextTable.ABSENT;
+  public static final int ABSENT = StringTable.ABSENT;
 
-  private final TextTable table;
+  private final StringTable table;
 
-  Strings(TextTable table) {
+  Strings(StringTable table) {
     this.table = table;
   }
 
@@ -23,7 +23,7 @@ public final class Strings {
   }
 
   public int codeOf(String value) {
-    return table.find(JsonText.of(value));
+    return table.find(JsonString.of(value));
   }
 
   long memoryBytes() {

@@ -23,7 +23,7 @@ record TarHeader(String path, long size, char type, String linkTarget) {
     }
     long checksum = number(block, CHECKSUM_AT, CHECKSUM_BYTES);
     if (checksum != unsigned && checksum != signed) {
-      throw Fault.malformed("a header's checksum is wrong");
+      throw BadLogException.malformed("a header's checksum is wrong");
     }
     boolean ustar = new String(block, 257, 6, ISO_8859_1).equals("ustar\0");
     String prefix = ustar ? text(block, 345, 155) : "";
@@ -40,7 +40,7 @@ record TarHeader(String path, long size, char type, String linkTarget) {
       int equals = bytes.indexOf('=', at);
       long end = space < 0 ? -1 : at + decimal(bytes.substring(at, space));
       if (equals <= space || end <= equals || end > body.length || body[(int) end - 1] != '\n') {
-        throw Fault.malformed("a pax header is damaged");
+        throw BadLogException.malformed("a pax header is damaged");
       }
       at = (int) end;
       records.put(bytes.substring(space + 1, equals), text(body, equals + 1, at - equals - 2));
@@ -52,7 +52,7 @@ record TarHeader(String path, long size, char type, String linkTarget) {
     if (digits.isEmpty()
         || digits.length() > 18
         || !digits.chars().allMatch(c -> c >= '0' && c <= '9')) {
-      throw Fault.malformed("a pax header has a bad number");
+      throw BadLogException.malformed("a pax header has a bad number");
     }
     return Long.parseLong(digits);
   }
@@ -71,7 +71,7 @@ record TarHeader(String path, long size, char type, String linkTarget) {
     if (block[from] == (byte) 0x80) {
       for (int i = 1; i < length; i++) {
         if (value >= 1L << 53) {
-          throw Fault.malformed("a header has a bad number");
+          throw BadLogException.malformed("a header has a bad number");
         }
         value = value << 8 | block[from + i] & 0xff;
       }
@@ -79,7 +79,7 @@ record TarHeader(String path, long size, char type, String linkTarget) {
     }
     for (char digit : text(block, from, length).trim().toCharArray()) {
       if (digit < '0' || digit > '7') {
-        throw Fault.malformed("a header has a bad number");
+        throw BadLogException.malformed("a header has a bad number");
       }
       value = value * 8 + digit - '0';
     }

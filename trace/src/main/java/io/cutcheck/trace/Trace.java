@@ -15,14 +15,14 @@ public final class Trace {
   private final List<String> processNames;
   private final Events events;
   private final Messages messages;
-  private final CausalOrder.Sorted order;
+  private final TopologicalSort.Sorted order;
   private final SortedMap<String, Variable> variables;
   private final SortedMap<String, Field> fields;
   private final SortedMap<String, MapVariable> maps;
   private final Labels labels;
   private final Timestamps timestamps;
   private final Strings strings;
-  private final Places places;
+  private final LineNumbers lineNumbers;
   private final boolean sealed;
   private final List<String> warnings;
 
@@ -30,14 +30,14 @@ public final class Trace {
       List<String> processNames,
       Events events,
       Messages messages,
-      CausalOrder.Sorted order,
+      TopologicalSort.Sorted order,
       SortedMap<String, Variable> variables,
       SortedMap<String, Field> fields,
       SortedMap<String, MapVariable> maps,
       Labels labels,
       Timestamps timestamps,
       Strings strings,
-      Places places,
+      LineNumbers lineNumbers,
       boolean sealed,
       List<String> warnings) {
     this.processNames = List.copyOf(processNames);
@@ -50,7 +50,7 @@ public final class Trace {
     this.labels = labels;
     this.timestamps = timestamps;
     this.strings = strings;
-    this.places = places;
+    this.lineNumbers = lineNumbers;
     this.sealed = sealed;
     this.warnings = List.copyOf(warnings);
   }
@@ -116,12 +116,12 @@ public final class Trace {
 
   /** The name of the process's log file. */
   public String fileOf(int process) {
-    return places.fileOf(process);
+    return lineNumbers.fileOf(process);
   }
 
   /** The event's line in its log, from 1. */
   public long lineOf(int event) {
-    return places.lineOf(event);
+    return lineNumbers.lineOf(event);
   }
 
   public boolean sealed() {
@@ -145,6 +145,6 @@ public final class Trace {
       bytes += 500 + 2L * map.name().length() + map.memoryBytes();
     }
     bytes += labels.memoryBytes() + timestamps.memoryBytes();
-    return bytes + strings.memoryBytes() + places.memoryBytes();
+    return bytes + strings.memoryBytes() + lineNumbers.memoryBytes();
   }
 }

@@ -65,7 +65,7 @@ final class ZstdDecoder implements AutoCloseable {
       throw new OutOfMemoryError("no native memory for zstd");
     }
     if (code == Zstd.errFrameParameterWindowTooLarge()) {
-      throw new Fault(
+      throw new BadLogException(
           Problem.Code.TOO_LARGE, "needs a zstd window over 128 MiB; compress it without --long");
     }
     return new IOException(Zstd.getErrorName(-code));

@@ -5,12 +5,14 @@
  * <p>{@code RunReader} takes a run through these stages:
  *
  * <ol>
- *   <li>Files: a {@code Folder} or {@code Tar} lists them, and {@code RunFiles} picks the logs.
+ *   <li>Files: a {@code FolderArchive} or {@code TarArchive} lists them, and {@code RunFiles} picks
+ *       the logs.
  *   <li>Bytes: {@code LogInput} decompresses, and {@code LineBuffer} cuts chunks of whole lines.
- *   <li>Lines: {@code LineParser} knows the grammar, and teaches {@code Shapes} the spellings that
- *       it meets; {@code ShapeReader} reads those fast. Both fill the columns of a {@code Draft}.
- *   <li>Links: {@code Linker} matches receipts with sends.
- *   <li>Order: {@code CausalOrder} sorts the events, or finds a cycle.
+ *   <li>Lines: {@code LineParser} knows the grammar, and teaches {@code ShapeLearner} the spellings
+ *       that it meets; {@code FastLineParser} reads those fast. Both fill the columns of a {@code
+ *       PartialTrace}.
+ *   <li>Links: {@code MessageLinker} matches receipts with sends.
+ *   <li>Order: {@code TopologicalSort} sorts the events, or finds a cycle.
  * </ol>
  */
 package io.cutcheck.trace;

@@ -1,7 +1,7 @@
 package io.cutcheck.trace;
 
-import static io.cutcheck.trace.Runs.json;
-import static io.cutcheck.trace.Runs.rejection;
+import static io.cutcheck.trace.TestRuns.json;
+import static io.cutcheck.trace.TestRuns.rejection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,15 +65,15 @@ class ArchiveTest {
 
   @Test
   void everyLayoutGivesTheSameTrace() throws Exception {
-    List<String> facts = Facts.of(Traces.read(Runs.of("a.jsonl", "{}", "b.jsonl", "{}")));
+    List<String> facts = TraceFacts.of(Traces.read(TestRuns.of("a.jsonl", "{}", "b.jsonl", "{}")));
     for (RunSource source :
         List.of(
             tar("b.jsonl", "a.jsonl"),
             tar("./", "./a.jsonl", "./b.jsonl", "docs/x.txt"),
             tar("r/", "r/b.jsonl", "r//a.jsonl", "README", "../x -> /etc"),
             tar("./r.jsonl/", "./r.jsonl/a.jsonl", "./r.jsonl/b.jsonl => ./r.jsonl/a.jsonl"))) {
-      assertThat(Facts.of(Traces.read(source))).isEqualTo(facts);
-      assertThat(Facts.of(Traces.read(repacked(source)))).isEqualTo(facts);
+      assertThat(TraceFacts.of(Traces.read(source))).isEqualTo(facts);
+      assertThat(TraceFacts.of(Traces.read(repacked(source)))).isEqualTo(facts);
     }
   }
 
@@ -118,7 +118,7 @@ class ArchiveTest {
   @Test
   void aCompressedTarIsNamedAsSuch() throws Exception {
     byte[] tar = tar(TarArchiveOutputStream.LONGFILE_POSIX, "a.jsonl");
-    for (byte[] compressed : List.of(Runs.gzip(tar), Zstd.compress(tar))) {
+    for (byte[] compressed : List.of(TestRuns.gzip(tar), Zstd.compress(tar))) {
       assertThatThrownBy(() -> Traces.read(file(compressed))).hasMessageContaining("decompress it");
     }
   }
@@ -126,11 +126,11 @@ class ArchiveTest {
   @Test
   void hardLinksAreNoBomb() throws Exception {
     var bytes = new ByteArrayOutputStream();
-    Traces.writeTar(Runs.of("a.jsonl", " ".repeat(1 << 20)), bytes);
+    Traces.writeTar(TestRuns.of("a.jsonl", " ".repeat(1 << 20)), bytes);
     String[] links = new String[20];
     Arrays.setAll(links, i -> i + ".jsonl => a.jsonl");
     byte[] withoutEnd = Arrays.copyOf(bytes.toByteArray(), 512 + (1 << 20));
-    byte[] bomb = Runs.join(withoutEnd, tar(TarArchiveOutputStream.LONGFILE_GNU, links));
+    byte[] bomb = TestRuns.join(withoutEnd, tar(TarArchiveOutputStream.LONGFILE_GNU, links));
     assertThat(rejection(file(bomb))).containsExactly("too_large null:0");
   }
 
@@ -152,7 +152,7 @@ class ArchiveTest {
     renamed[1024 + 3] = 'x';
     byte[] zeroed = whole.clone();
     Arrays.fill(zeroed, 1024, 1536, (byte) 0);
-    for (byte[] damaged : List.of(renamed, zeroed, Runs.join(whole, whole))) {
+    for (byte[] damaged : List.of(renamed, zeroed, TestRuns.join(whole, whole))) {
       assertThat(rejection(file(damaged))).containsExactly("malformed null:0");
     }
   }
@@ -168,7 +168,7 @@ class ArchiveTest {
     assertThat(source.name()).isEqualTo("r17");
     Trace trace = Traces.read(source);
     Trace fromTar = Traces.read(repacked(source));
-    assertThat(Facts.of(fromTar)).isEqualTo(Facts.of(trace));
+    assertThat(TraceFacts.of(fromTar)).isEqualTo(TraceFacts.of(trace));
     assertThat(fromTar.warnings()).isNotEmpty().isEqualTo(trace.warnings());
     assertThat(Traces.estimateMemory(source, Limits.DEFAULT))
         .isBetween(trace.memoryBytes(), 8L << 20);
@@ -183,11 +183,11 @@ class ArchiveTest {
   void theDigestTellsRunsApart() throws Exception {
     var runs =
         List.of(
-            Runs.of("a.jsonl", "{}", "b.jsonl", ""),
-            Runs.of("a.jsonl", "", "b.jsonl", "{}"),
-            Runs.of("a.jsonl", "{}", "c.jsonl", ""),
-            Runs.of("a.jsonl", "{}\n", "b.jsonl", ""),
-            Runs.of("a.jsonl", "{}"));
+            TestRuns.of("a.jsonl", "{}", "b.jsonl", ""),
+            TestRuns.of("a.jsonl", "", "b.jsonl", "{}"),
+            TestRuns.of("a.jsonl", "{}", "c.jsonl", ""),
+            TestRuns.of("a.jsonl", "{}\n", "b.jsonl", ""),
+            TestRuns.of("a.jsonl", "{}"));
     assertThat(runs).extracting(run -> Traces.digest(run, Limits.DEFAULT)).doesNotHaveDuplicates();
   }
 

@@ -1,7 +1,7 @@
 package io.cutcheck.trace;
 
-import static io.cutcheck.trace.Runs.join;
-import static io.cutcheck.trace.Runs.json;
+import static io.cutcheck.trace.TestRuns.join;
+import static io.cutcheck.trace.TestRuns.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -20,7 +20,7 @@ class CompressionTest {
 
   private static byte[] compress(String ending, byte[] plain) throws IOException {
     try (var zstd = new ZstdCompressCtx()) {
-      return ending.equals(".gz") ? Runs.gzip(plain) : zstd.setChecksum(true).compress(plain);
+      return ending.equals(".gz") ? TestRuns.gzip(plain) : zstd.setChecksum(true).compress(plain);
     }
   }
 
@@ -29,12 +29,12 @@ class CompressionTest {
   }
 
   private static void assertSame(RunSource run, RunSource plain) throws Exception {
-    assertThat(Facts.of(Traces.read(run))).isEqualTo(Facts.of(Traces.read(plain)));
+    assertThat(TraceFacts.of(Traces.read(run))).isEqualTo(TraceFacts.of(Traces.read(plain)));
     assertThat(Traces.digest(run, Limits.DEFAULT)).isEqualTo(Traces.digest(plain, Limits.DEFAULT));
   }
 
   private static void assertMalformed(RunSource run) {
-    assertThat(Runs.rejection(run)).singleElement().asString().startsWith("malformed");
+    assertThat(TestRuns.rejection(run)).singleElement().asString().startsWith("malformed");
   }
 
   @ParameterizedTest

@@ -1,6 +1,6 @@
 package io.cutcheck.trace;
 
-import static io.cutcheck.trace.Runs.rejection;
+import static io.cutcheck.trace.TestRuns.rejection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
@@ -16,9 +16,9 @@ class LimitsTest {
   @Test
   void theDefaultsAdmitWhatTheContractSays() throws Exception {
     String longest = "{'label':'" + "x".repeat((16 << 20) - 12) + "'}";
-    assertThat(Traces.read(Runs.of("a.jsonl", "{}\n" + longest + "\r\n{}")).events().count())
+    assertThat(Traces.read(TestRuns.of("a.jsonl", "{}\n" + longest + "\r\n{}")).events().count())
         .isEqualTo(3);
-    assertThat(rejection(Runs.of("a.jsonl", "{}\n" + longest + " \n{}")))
+    assertThat(rejection(TestRuns.of("a.jsonl", "{}\n" + longest + " \n{}")))
         .containsExactly("too_large a.jsonl:2");
 
     var logs = new HashMap<String, String>();
@@ -32,7 +32,7 @@ class LimitsTest {
 
   @Test
   void eachLimitIsExact() throws Exception {
-    RunSource run = Runs.of("a.jsonl", "{}\n{}\n{'ts':1}\n{}", "b.jsonl", "{}");
+    RunSource run = TestRuns.of("a.jsonl", "{}\n{}\n{'ts':1}\n{}", "b.jsonl", "{}");
     Limits exact = Limits.DEFAULT.withLineBytes(8).withProcesses(2).withEvents(5).withLogBytes(19);
     assertThat(Traces.read(run, exact).events().count()).isEqualTo(5);
     assertThat(rejection(run, exact.withLineBytes(7))).containsExactly("too_large a.jsonl:3");
@@ -45,8 +45,8 @@ class LimitsTest {
   @Test
   void bombsEndInTooLarge() {
     for (String unit : new String[] {"\0\0\0\0", "    ", "\n\n\n\n", "   \n", "{ }\n"}) {
-      byte[] frame = Zstd.compress(Runs.json(unit.repeat(1 << 24)));
-      byte[] bomb = Runs.join(Collections.nCopies(1024, frame).toArray(byte[][]::new));
+      byte[] frame = Zstd.compress(TestRuns.json(unit.repeat(1 << 24)));
+      byte[] bomb = TestRuns.join(Collections.nCopies(1024, frame).toArray(byte[][]::new));
       RunSource run = RunSource.ofFiles("run", Map.of("a.jsonl.zst", bomb));
       assertThat(rejection(run, Limits.DEFAULT.withLogBytes(1 << 27)))
           .singleElement()
@@ -74,7 +74,7 @@ class LimitsTest {
     long forEvents = 10_000L * MemoryAccount.EVENT;
     Trace trace =
         Traces.read(
-            Runs.of("a.jsonl", state.repeat(5000), "b.jsonl", state.repeat(5000)),
+            TestRuns.of("a.jsonl", state.repeat(5000), "b.jsonl", state.repeat(5000)),
             Limits.DEFAULT.withMemoryBytes(forEvents + 5000));
     assertThat(trace.variables().get("a").first(2)).isEqualTo(2);
     assertThat(trace.maps().get("m").changeCount()).isEqualTo(4);
@@ -82,7 +82,7 @@ class LimitsTest {
 
   private static void assertCounted(IntFunction<String> line) throws Exception {
     RunSource run =
-        Runs.of(
+        TestRuns.of(
             "a.jsonl", IntStream.range(0, 20_000).mapToObj(line).collect(Collectors.joining("\n")));
     long size = Traces.read(run).memoryBytes();
     assertThat(rejection(run, Limits.DEFAULT.withMemoryBytes(size)))
@@ -102,7 +102,7 @@ class LimitsTest {
           "{'set':{'s':'%s'},'send':[{'id':'%s','to':'a'}]}\n{'recv':['%s']}\n"
               .formatted(text, text, text));
     }
-    Trace trace = Traces.read(Runs.of("a.jsonl", log.toString()));
+    Trace trace = Traces.read(TestRuns.of("a.jsonl", log.toString()));
     assertThat(trace.strings().size()).isEqualTo(count + 1);
     assertThat(IntStream.range(0, count))
         .allMatch(m -> trace.messages().receiveEvent(m) == 2 * m + 1);

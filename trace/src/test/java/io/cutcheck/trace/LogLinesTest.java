@@ -16,7 +16,7 @@ class LogLinesTest {
         "{'label':'h\\u00e9','ts':"
             + " 1.50,'recv':['m'],'send':[{'data':{'id':'no'},'to':'a','id':'n'}]}";
     RunSource run =
-        Runs.of(
+        TestRuns.of(
             "a.jsonl",
             "{'init':{}}\n{'send':[{'id':'m','to':'a'}]}\n\n"
                 + event
@@ -40,7 +40,7 @@ class LogLinesTest {
 
   @Test
   void longTextIsCutBetweenCharacters() throws Exception {
-    RunSource run = Runs.of("a.jsonl", "{'label':'" + "€".repeat(9999) + "'}");
+    RunSource run = TestRuns.of("a.jsonl", "{'label':'" + "€".repeat(9999) + "'}");
     assertThat(LogLines.read(run, Limits.DEFAULT, 0, 1, 1).getFirst().label())
         .isEqualTo("€".repeat(1365) + "...");
   }

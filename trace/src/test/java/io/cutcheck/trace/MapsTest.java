@@ -1,6 +1,6 @@
 package io.cutcheck.trace;
 
-import static io.cutcheck.trace.Runs.rejection;
+import static io.cutcheck.trace.TestRuns.rejection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -17,7 +17,7 @@ class MapsTest {
         {'set':{'txn':{'t1':''}}}
         {'set':{'txn':null}}
         """;
-    Trace trace = Traces.read(Runs.of("a.jsonl", "{'set':{'txn':null}}", "b.jsonl", log));
+    Trace trace = Traces.read(TestRuns.of("a.jsonl", "{'set':{'txn':null}}", "b.jsonl", log));
     MapVariable txn = trace.maps().get("txn");
     assertThat(IntStream.range(0, txn.keyCount()).mapToObj(txn::keyText))
         .containsExactly("t1", "t2");
@@ -56,12 +56,13 @@ class MapsTest {
   }
 
   private static MapVariable mapOf(String entries) throws Exception {
-    return Traces.read(Runs.of("a.jsonl", "{'set':{'m':{" + entries + "}}}")).maps().get("m");
+    return Traces.read(TestRuns.of("a.jsonl", "{'set':{'m':{" + entries + "}}}")).maps().get("m");
   }
 
   @Test
   void aMapThatNeverHasAKeyOccursNowhere() throws Exception {
-    Trace trace = Traces.read(Runs.of("a.jsonl", "{'set':{'m':null}}\n{'set':{'m':{'k':null}}}"));
+    Trace trace =
+        Traces.read(TestRuns.of("a.jsonl", "{'set':{'m':null}}\n{'set':{'m':{'k':null}}}"));
     assertThat(trace.maps()).isEmpty();
     assertThat(trace.variables()).isEmpty();
   }
@@ -77,12 +78,12 @@ class MapsTest {
     assertRejected("{}", "{'m':{'a':1.5}}", "malformed b.jsonl:1");
     assertRejected("{}", "{'m':{'a':null,'a':1}}", "malformed b.jsonl:1");
     assertRejected("{}", "{'m':{},'m':null}", "malformed b.jsonl:1");
-    assertThat(rejection(Runs.of("a.jsonl", "{'send':[{'id':'1','to':'a','data':{'m':{}}}]}")))
+    assertThat(rejection(TestRuns.of("a.jsonl", "{'send':[{'id':'1','to':'a','data':{'m':{}}}]}")))
         .containsExactly("malformed a.jsonl:1");
   }
 
   private static void assertRejected(String inA, String inB, String problem) {
-    RunSource run = Runs.of("a.jsonl", "{'set':" + inA + "}", "b.jsonl", "{'set':" + inB + "}");
+    RunSource run = TestRuns.of("a.jsonl", "{'set':" + inA + "}", "b.jsonl", "{'set':" + inB + "}");
     assertThat(rejection(run)).containsExactly(problem);
   }
 }

@@ -62,7 +62,7 @@ final class ReferenceReader {
       if (trace.timestamps().firstIncomparable() >= 0) {
         reference.facts.removeIf(fact -> fact.matches("\\S+ has ts .*"));
       }
-      assertThat(Facts.of(trace)).isEqualTo(reference.facts);
+      assertThat(TraceFacts.of(trace)).isEqualTo(reference.facts);
       return Set.of();
     } catch (RejectedRun rejected) {
       Problem first = rejected.problems().getFirst();
@@ -118,7 +118,7 @@ final class ReferenceReader {
 
   private static String timestamp(String text) {
     try {
-      return Facts.timestamp(new BigDecimal(text));
+      return TraceFacts.timestamp(new BigDecimal(text));
     } catch (NumberFormatException e) {
       return text.matches("-?[0.]+[eE].*") ? "0" : "too long to compare";
     }

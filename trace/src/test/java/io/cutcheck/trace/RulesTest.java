@@ -1,6 +1,6 @@
 package io.cutcheck.trace;
 
-import static io.cutcheck.trace.Runs.rejection;
+import static io.cutcheck.trace.TestRuns.rejection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HexFormat;
@@ -86,7 +86,7 @@ class RulesTest {
         "\f"
       })
   void malformedLines(String line) {
-    assertThat(rejection(Runs.of("a.jsonl", WARM_UP + line)))
+    assertThat(rejection(TestRuns.of("a.jsonl", WARM_UP + line)))
         .containsExactly("malformed a.jsonl:9");
   }
 
@@ -94,22 +94,25 @@ class RulesTest {
   @ValueSource(
       strings = {"80", "c0af", "c3", "e080af", "eda080", "f08fbfbf", "f4908080", "f09f98", "ff"})
   void invalidUtf8(String hex) {
-    byte[] log = Runs.join(Runs.json("{'meta':'"), HexFormat.of().parseHex(hex), Runs.json("'}"));
+    byte[] log =
+        TestRuns.join(
+            TestRuns.json("{'meta':'"), HexFormat.of().parseHex(hex), TestRuns.json("'}"));
     assertThat(rejection(RunSource.ofFiles("run", Map.of("a.jsonl", log))))
         .containsExactly("malformed a.jsonl:1");
   }
 
   @Test
   void initAndEndKeepTheirPlaces() throws Exception {
-    assertThat(rejection(Runs.of("a.jsonl", "{'init':{}}\n{'init':{}}")))
+    assertThat(rejection(TestRuns.of("a.jsonl", "{'init':{}}\n{'init':{}}")))
         .containsExactly("malformed a.jsonl:2");
-    assertThat(rejection(Runs.of("a.jsonl", "{'init':{},'ts':1}")))
+    assertThat(rejection(TestRuns.of("a.jsonl", "{'init':{},'ts':1}")))
         .containsExactly("malformed a.jsonl:1");
-    assertThat(rejection(Runs.of("a.jsonl", "{}\n{'end':1}\n{}")))
+    assertThat(rejection(TestRuns.of("a.jsonl", "{}\n{'end':1}\n{}")))
         .containsExactly("malformed a.jsonl:3");
-    assertThat(rejection(Runs.of("a.jsonl", "{'end':0}\n{'end':0}")))
+    assertThat(rejection(TestRuns.of("a.jsonl", "{'end':0}\n{'end':0}")))
         .containsExactly("malformed a.jsonl:2");
-    Trace trace = Traces.read(Runs.of("a.jsonl", "\n \r\n{'init':{}}\r\n\n{}\n{'end':1}\n\n\t"));
+    Trace trace =
+        Traces.read(TestRuns.of("a.jsonl", "\n \r\n{'init':{}}\r\n\n{}\n{'end':1}\n\n\t"));
     assertThat(trace.lineOf(0)).isEqualTo(5);
     assertThat(trace.sealed()).isTrue();
     assertThat(trace.warnings()).isEmpty();
@@ -118,41 +121,47 @@ class RulesTest {
   @Test
   void metaMayBeAsDeepAsItLikes() throws Exception {
     String deep = "{'a':[".repeat(500_000) + "]}".repeat(500_000);
-    assertThat(Traces.read(Runs.of("a.jsonl", "{'meta':" + deep + "}")).events().count()).isOne();
+    assertThat(Traces.read(TestRuns.of("a.jsonl", "{'meta':" + deep + "}")).events().count())
+        .isOne();
   }
 
   @Test
   void meaningIsChecked() {
-    assertThat(rejection(Runs.of("a.jsonl", "{'seq':1}\n\n{'seq':3}")))
+    assertThat(rejection(TestRuns.of("a.jsonl", "{'seq':1}\n\n{'seq':3}")))
         .containsExactly("sequence_gap a.jsonl:3");
-    assertThat(rejection(Runs.of("a.jsonl", "{'init':{'x':0}}", "b.jsonl", "{'set':{'x':false}}")))
+    assertThat(
+            rejection(TestRuns.of("a.jsonl", "{'init':{'x':0}}", "b.jsonl", "{'set':{'x':false}}")))
         .containsExactly("type_conflict b.jsonl:1");
-    assertThat(rejection(Runs.of("a.jsonl", SEND))).containsExactly("unknown_process a.jsonl:1");
+    assertThat(rejection(TestRuns.of("a.jsonl", SEND)))
+        .containsExactly("unknown_process a.jsonl:1");
   }
 
   @Test
   void aVariableAndAFieldMayShareAName() throws Exception {
     Trace trace =
         Traces.read(
-            Runs.of("a.jsonl", "{'set':{'x':1},'send':[{'id':'m','to':'a','data':{'x':''}}]}"));
+            TestRuns.of("a.jsonl", "{'set':{'x':1},'send':[{'id':'m','to':'a','data':{'x':''}}]}"));
     assertThat(trace.variables().get("x").type()).isEqualTo(ValueType.INTEGER);
     assertThat(trace.fields().get("x").type()).isEqualTo(ValueType.STRING);
   }
 
   @Test
   void linksAreChecked() {
-    assertThat(rejection(Runs.of("a.jsonl", SEND, "b.jsonl", RECV + SEND)))
+    assertThat(rejection(TestRuns.of("a.jsonl", SEND, "b.jsonl", RECV + SEND)))
         .containsExactly("duplicate_send b.jsonl:2");
-    assertThat(rejection(Runs.of("a.jsonl", SEND + RECV, "b.jsonl", RECV)))
+    assertThat(rejection(TestRuns.of("a.jsonl", SEND + RECV, "b.jsonl", RECV)))
         .containsExactly("wrong_receiver a.jsonl:2");
-    assertThat(rejection(Runs.of("a.jsonl", SEND, "b.jsonl", "{'recv':['m','m']}")))
+    assertThat(rejection(TestRuns.of("a.jsonl", SEND, "b.jsonl", "{'recv':['m','m']}")))
         .containsExactly("duplicate_receive b.jsonl:1");
-    assertThat(rejection(Runs.of("a.jsonl", SEND, "b.jsonl", "{'recv':['m'],'recv_again':['m']}")))
+    assertThat(
+            rejection(TestRuns.of("a.jsonl", SEND, "b.jsonl", "{'recv':['m'],'recv_again':['m']}")))
         .containsExactly("unmatched_receive b.jsonl:1");
     assertThat(
-            rejection(Runs.of("a.jsonl", SEND + "{'recv_again':['m']}", "b.jsonl", "{}\n" + RECV)))
+            rejection(
+                TestRuns.of("a.jsonl", SEND + "{'recv_again':['m']}", "b.jsonl", "{}\n" + RECV)))
         .containsExactly("unmatched_receive a.jsonl:2");
-    assertThat(Runs.problems(Runs.of("n2.jsonl", "\n{'recv':['m\\u001b7']}"), Limits.DEFAULT))
+    assertThat(
+            TestRuns.problems(TestRuns.of("n2.jsonl", "\n{'recv':['m\\u001b7']}"), Limits.DEFAULT))
         .singleElement()
         .hasToString(
             "n2.jsonl:2: receives \"m\\u001b7\", which no process sends (unmatched_receive)");
@@ -164,7 +173,8 @@ class RulesTest {
     for (int i = 0; i < 1000; i++) {
       log.append("{'recv':['m").append(i).append("']}\n");
     }
-    List<Problem> problems = Runs.problems(Runs.of("a.jsonl", log.toString()), Limits.DEFAULT);
+    List<Problem> problems =
+        TestRuns.problems(TestRuns.of("a.jsonl", log.toString()), Limits.DEFAULT);
     assertThat(problems).hasSize(20).extracting(Problem::line).isSorted().endsWith(20L);
   }
 
@@ -175,24 +185,25 @@ class RulesTest {
         "{}\n{'recv':['back']}\n\n{}\n{'send':[{'id':'forth','to':'c'},{'id':'late','to':'a'}]}";
     String c = "{'recv':['forth'],'send':[{'id':'back','to':'b'}]}";
     Problem problem =
-        Runs.problems(Runs.of("a.jsonl", a, "b.jsonl", b, "c.jsonl", c), Limits.DEFAULT).getFirst();
+        TestRuns.problems(TestRuns.of("a.jsonl", a, "b.jsonl", b, "c.jsonl", c), Limits.DEFAULT)
+            .getFirst();
     assertThat(problem.code()).isEqualTo(Problem.Code.CAUSAL_CYCLE);
     assertThat(problem.message())
         .endsWith("c.jsonl:1 -> b.jsonl:2 -> b.jsonl:4 -> b.jsonl:5 -> c.jsonl:1");
     assertThat(problem.cycle())
         .extracting(event -> event.process() + event.number())
         .containsExactly("c1", "b2", "b3", "b4");
-    assertThat(rejection(Runs.of("b.jsonl", "{'recv':['m'],'send':[{'id':'m','to':'b'}]}")))
+    assertThat(rejection(TestRuns.of("b.jsonl", "{'recv':['m'],'send':[{'id':'m','to':'b'}]}")))
         .containsExactly("causal_cycle b.jsonl:1");
   }
 
   @Test
   void endsSealARun() throws Exception {
-    assertThat(rejection(Runs.of("a.jsonl", "{}\n{'end':2}")))
+    assertThat(rejection(TestRuns.of("a.jsonl", "{}\n{'end':2}")))
         .containsExactly("truncated a.jsonl:2");
-    assertThat(rejection(Runs.of("a.jsonl", "", "b.jsonl", "{'end':0}")))
+    assertThat(rejection(TestRuns.of("a.jsonl", "", "b.jsonl", "{'end':0}")))
         .containsExactly("truncated a.jsonl:0");
-    Trace unsealed = Traces.read(Runs.of("a.jsonl", ""));
+    Trace unsealed = Traces.read(TestRuns.of("a.jsonl", ""));
     assertThat(unsealed.sealed()).isFalse();
     assertThat(unsealed.warnings()).singleElement().asString().contains("unsealed");
   }
@@ -227,22 +238,23 @@ class RulesTest {
   }
 
   private static RunSource withManifest(String manifest) {
-    return Runs.of("a.jsonl", "{}", "b.jsonl", "{'end':0}", "manifest.json", manifest);
+    return TestRuns.of("a.jsonl", "{}", "b.jsonl", "{'end':0}", "manifest.json", manifest);
   }
 
   @Test
   void fileNamesAreChecked() throws Exception {
-    assertThat(rejection(Runs.of("notes.txt", "", "a.jsonl.bak", "")))
+    assertThat(rejection(TestRuns.of("notes.txt", "", "a.jsonl.bak", "")))
         .containsExactly("empty_run null:0");
     for (String name : List.of("", "_a", "._a", "a b", "é", "a".repeat(129))) {
-      assertThat(rejection(Runs.of(name + ".jsonl", "")))
+      assertThat(rejection(TestRuns.of(name + ".jsonl", "")))
           .containsExactly("malformed " + name + ".jsonl:0");
     }
-    assertThat(rejection(Runs.of("a.jsonl", "", "a.jsonl.gz", "")))
+    assertThat(rejection(TestRuns.of("a.jsonl", "", "a.jsonl.gz", "")))
         .containsExactly("malformed a.jsonl.gz:0");
     Trace trace =
         Traces.read(
-            Runs.of("a-b.jsonl", "", "a.jsonl", "", "B.jsonl", "", "a.jsonl.bak", "", "x.txt", ""));
+            TestRuns.of(
+                "a-b.jsonl", "", "a.jsonl", "", "B.jsonl", "", "a.jsonl.bak", "", "x.txt", ""));
     assertThat(trace.processNames()).containsExactly("B", "a", "a-b");
     assertThat(trace.warnings()).hasSize(2).first().asString().contains("a.jsonl.bak");
   }

@@ -24,7 +24,7 @@ class TimestampsTest {
   void aStateHasTheLastTimestampOfItsOwnProcess() throws Exception {
     Timestamps ts =
         Traces.read(
-                Runs.of(
+                TestRuns.of(
                     "a.jsonl",
                     "{}\n{'ts':7}\n{}\n{'ts':-2.5}",
                     "b.jsonl",
@@ -75,6 +75,6 @@ class TimestampsTest {
 
   private static Timestamps read(String... numbers) throws Exception {
     String log = Stream.of(numbers).map("{'ts':%s}\n"::formatted).collect(Collectors.joining());
-    return Traces.read(Runs.of("a.jsonl", log)).timestamps();
+    return Traces.read(TestRuns.of("a.jsonl", log)).timestamps();
   }
 }

@@ -1,8 +1,8 @@
 package io.cutcheck.generate.payments;
 
-import io.cutcheck.generate.log.Logs;
-import io.cutcheck.generate.log.Message;
-import io.cutcheck.generate.log.Message.Kind;
+import io.cutcheck.generate.log.LogWriter;
+import io.cutcheck.generate.log.SentMessage;
+import io.cutcheck.generate.log.SentMessage.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -17,25 +17,27 @@ import java.util.stream.IntStream;
 final class Accounts {
   static final int START_BALANCE = 100_000;
 
-  private final Logs logs;
+  private final LogWriter logs;
   private final int[] balances;
-  private final Allowance inFlight;
-  private final Allowance zoneLoss;
+  private final TokenBudget inFlight;
+  private final TokenBudget zoneLoss;
   private int overspent;
   private boolean overdrawn;
 
-  Accounts(Logs logs, Layout layout) {
+  Accounts(LogWriter logs, ClusterLayout layout) {
     this.logs = logs;
     balances = new int[layout.nodes()];
     Arrays.fill(balances, START_BALANCE);
     int tokens = layout.creditLimit() - 1;
-    inFlight = new Allowance(layout.nodes(), _ -> 0, _ -> tokens);
+    inFlight = new TokenBudget(layout.nodes(), _ -> 0, _ -> tokens);
     zoneLoss =
-        new Allowance(
-            layout.nodes(), node -> layout.zoneOf(node) == 0 ? 0 : Allowance.OUTSIDE, _ -> tokens);
+        new TokenBudget(
+            layout.nodes(),
+            node -> layout.zoneOf(node) == 0 ? 0 : TokenBudget.OUTSIDE,
+            _ -> tokens);
   }
 
-  List<Allowance> allowances() {
+  List<TokenBudget> budgets() {
     return List.of(inFlight, zoneLoss);
   }
 
@@ -44,20 +46,20 @@ final class Accounts {
   }
 
   /** Sends a payment in the open event. */
-  Message pay(int to, int credits) {
+  SentMessage pay(int to, int credits) {
     change(-credits);
     return logs.send(to, Kind.PAY, credits);
   }
 
   /** Books a payment that the open event receives. */
-  void book(Message payment) {
+  void book(SentMessage payment) {
     change(payment.value());
   }
 
   /**
-   * A scene for a silent network: each node in turn pays out all its tokens to one that already
-   * has, so the payments land one by one, yet one cut has them all in flight. The poorest node
-   * starts, and overspends: by 1 to reach the limit exactly, by 2 to pass it.
+   * A scenario for a network with nothing in flight: each node in turn pays out all its tokens to
+   * one that already has, so the payments land one by one, yet one cut has them all in flight. The
+   * poorest node starts, and overspends: by 1 to reach the limit exactly, by 2 to pass it.
    */
   void surge(int overspend, SplittableRandom random) {
     overspent = overspend;
@@ -71,7 +73,7 @@ final class Accounts {
       int credits = inFlight.available(node) + (done.isEmpty() ? overspend : 0);
       if (credits > 0) {
         logs.begin(node).label("end-of-day settlement");
-        Message payment =
+        SentMessage payment =
             pay(done.isEmpty() ? node : done.get(random.nextInt(done.size())), credits);
         logs.end();
         logs.begin(payment);

@@ -1,8 +1,8 @@
 package io.cutcheck.generate.payments;
 
-import io.cutcheck.generate.Claim;
+import io.cutcheck.generate.GeneratedQuery;
 import io.cutcheck.generate.Shape;
-import io.cutcheck.generate.log.Logs;
+import io.cutcheck.generate.log.LogWriter;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -13,51 +13,53 @@ public final class PaymentCluster {
   private static final double VIOLATION = .4;
   private static final int EVENTS_A_NODE_BETWEEN_BARRIERS = 800;
   private static final int MOST_BARRIERS = 40;
-  private static final List<Load.Storm> STORMS =
+  private static final List<NodeLoad.Storm> STORMS =
       List.of(
-          new Load.Storm(true, 0),
-          new Load.Storm(true, Load.STALLED),
-          new Load.Storm(false, Load.BACKED_UP));
+          new NodeLoad.Storm(true, 0),
+          new NodeLoad.Storm(true, NodeLoad.STALLED),
+          new NodeLoad.Storm(false, NodeLoad.BACKED_UP));
 
   private final SplittableRandom random;
-  private final Layout layout;
+  private final ClusterLayout layout;
   private final Accounts accounts;
-  private final Load load;
-  private final Lease lease;
-  private final Commits commits;
-  private final Barriers barriers;
-  private final Traffic traffic;
+  private final NodeLoad load;
+  private final LeaseHandover lease;
+  private final CommitRounds commits;
+  private final PauseBarriers barriers;
+  private final BackgroundTraffic traffic;
 
   /** Writes exactly so many events, and returns the suite with its truth. */
-  public static List<Claim> simulate(Logs logs, Shape shape, int events, SplittableRandom random) {
+  public static List<GeneratedQuery> simulate(
+      LogWriter logs, Shape shape, int events, SplittableRandom random) {
     int limit =
         shape == Shape.FLOOD
             ? Math.clamp((long) FLOOD_CREDITS_AN_EVENT * events, CREDIT_LIMIT, 1 << 29)
             : CREDIT_LIMIT;
-    return new PaymentCluster(logs, new Layout(logs.processes(), limit), shape, random)
+    return new PaymentCluster(logs, new ClusterLayout(logs.processes(), limit), shape, random)
         .play(shape, events);
   }
 
-  private PaymentCluster(Logs logs, Layout layout, Shape shape, SplittableRandom random) {
+  private PaymentCluster(
+      LogWriter logs, ClusterLayout layout, Shape shape, SplittableRandom random) {
     this.random = random;
     this.layout = layout;
     accounts = new Accounts(logs, layout);
-    load = new Load(logs, layout);
-    lease = new Lease(logs, layout);
-    commits = new Commits(logs, layout);
-    barriers = new Barriers(logs, layout, accounts, load);
-    traffic = new Traffic(logs, layout, shape, accounts, load, lease, random.split());
+    load = new NodeLoad(logs, layout);
+    lease = new LeaseHandover(logs, layout);
+    commits = new CommitRounds(logs, layout);
+    barriers = new PauseBarriers(logs, layout, accounts, load);
+    traffic = new BackgroundTraffic(logs, layout, shape, accounts, load, lease, random.split());
     for (int node = 0; node < layout.nodes(); node++) {
       logs.init(node, initialState(node));
     }
   }
 
   private String initialState(int node) {
-    boolean leads = node == Layout.LEADER;
+    boolean leads = node == ClusterLayout.LEADER;
     return "\"role\":\""
         + (layout.isReplica(node) ? "replica" : "client")
         + "\",\"zone\":\""
-        + Layout.zoneName(layout.zoneOf(node))
+        + ClusterLayout.zoneName(layout.zoneOf(node))
         + "\",\"balance\":"
         + Accounts.START_BALANCE
         + ",\"holds_lease\":"
@@ -67,32 +69,32 @@ public final class PaymentCluster {
         + ",\"committed\":0,\"paused\":false,\"busy\":false,\"queue\":0";
   }
 
-  private List<Claim> play(Shape shape, int events) {
+  private List<GeneratedQuery> play(Shape shape, int events) {
     traffic.open(events > 1 && shape != Shape.SILENT);
-    Plot plot = new Plot(traffic, events);
+    ScenarioSchedule schedule = new ScenarioSchedule(traffic, events);
     if (shape == Shape.PAYMENTS || shape == Shape.LOPSIDED) {
-      planLease(plot);
-      planLastBatch(plot);
-      planSurge(plot);
-      planBarriers(plot, events);
-      planStorm(plot);
-      planRounds(plot);
+      planLease(schedule);
+      planLastBatch(schedule);
+      planSurge(schedule);
+      planBarriers(schedule, events);
+      planStorm(schedule);
+      planRounds(schedule);
     }
-    plot.play();
+    schedule.play();
     return new PaymentSuite(layout)
         .leases(lease)
         .money(accounts)
         .load(load.storm())
         .commits(commits)
         .barriers(barriers)
-        .claims();
+        .queries();
   }
 
-  private void planLease(Plot plot) {
+  private void planLease(ScenarioSchedule schedule) {
     boolean violated = random.nextDouble() < VIOLATION;
-    plot.add(
+    schedule.add(
         random.nextDouble(),
-        Lease.SCENE_EVENTS,
+        LeaseHandover.SCENARIO_EVENTS,
         () -> {
           traffic.drain();
           if (violated) {
@@ -103,9 +105,9 @@ public final class PaymentCluster {
         });
   }
 
-  private void planSurge(Plot plot) {
+  private void planSurge(ScenarioSchedule schedule) {
     int overspend = random.nextDouble() < VIOLATION ? 2 : 1;
-    plot.add(
+    schedule.add(
         random.nextDouble(),
         accounts.surgeEvents(),
         () -> {
@@ -114,30 +116,31 @@ public final class PaymentCluster {
         });
   }
 
-  private void planLastBatch(Plot plot) {
-    Commits.Ending ending =
+  private void planLastBatch(ScenarioSchedule schedule) {
+    CommitRounds.Ending ending =
         random.nextDouble() < VIOLATION
-            ? Commits.Ending.LOST_EARLY
-            : random.nextInt(3) == 0 ? Commits.Ending.KEPT : Commits.Ending.LOST_LATE;
-    plot.add(random.nextDouble(.8, 1), commits.lastRoundEvents(), () -> commits.lastRound(ending));
+            ? CommitRounds.Ending.LOST_EARLY
+            : random.nextInt(3) == 0 ? CommitRounds.Ending.KEPT : CommitRounds.Ending.LOST_LATE;
+    schedule.add(
+        random.nextDouble(.8, 1), commits.lastRoundEvents(), () -> commits.lastRound(ending));
   }
 
   /** The batches before the last: two to four in one round, the others one a round. */
-  private void planRounds(Plot plot) {
+  private void planRounds(ScenarioSchedule schedule) {
     int batches = random.nextInt(2, 5);
-    for (int left = Commits.LAST_BATCH - 1; left > 0; left -= batches, batches = 1) {
+    for (int left = CommitRounds.LAST_BATCH - 1; left > 0; left -= batches, batches = 1) {
       int size = batches;
-      plot.add(random.nextDouble(.8), commits.roundEvents(size), () -> commits.round(size));
+      schedule.add(random.nextDouble(.8), commits.roundEvents(size), () -> commits.round(size));
     }
   }
 
-  private void planBarriers(Plot plot, int events) {
+  private void planBarriers(ScenarioSchedule schedule, int events) {
     int count =
         Math.min(MOST_BARRIERS, 1 + events / (EVENTS_A_NODE_BETWEEN_BARRIERS * layout.nodes()));
     for (int barrier = 0; barrier < count; barrier++) {
       boolean quiet = random.nextInt(4 * count) == 0;
       boolean idle = random.nextInt(2 * count) == 0;
-      plot.add(
+      schedule.add(
           random.nextDouble(),
           barriers.events(),
           () -> {
@@ -149,10 +152,10 @@ public final class PaymentCluster {
     }
   }
 
-  private void planStorm(Plot plot) {
+  private void planStorm(ScenarioSchedule schedule) {
     if (random.nextInt(4) == 0) {
-      Load.Storm storm = STORMS.get(random.nextInt(STORMS.size()));
-      plot.add(random.nextDouble(), load.stormEvents(), () -> load.blow(storm));
+      NodeLoad.Storm storm = STORMS.get(random.nextInt(STORMS.size()));
+      schedule.add(random.nextDouble(), load.stormEvents(), () -> load.playStorm(storm));
     }
   }
 }

@@ -1,6 +1,6 @@
 package io.cutcheck.generate.payments;
 
-import io.cutcheck.generate.Claim;
+import io.cutcheck.generate.GeneratedQuery;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,14 +14,14 @@ final class PaymentSuite {
   private static final String CREDITS = "sum(m.credits for m in inflight)";
   private static final String GAIN = "p.balance - " + Accounts.START_BALANCE;
 
-  private final List<Claim> claims = new ArrayList<>();
-  private final Layout layout;
+  private final List<GeneratedQuery> queries = new ArrayList<>();
+  private final ClusterLayout layout;
 
-  PaymentSuite(Layout layout) {
+  PaymentSuite(ClusterLayout layout) {
     this.layout = layout;
   }
 
-  PaymentSuite leases(Lease lease) {
+  PaymentSuite leases(LeaseHandover lease) {
     String two = "count(p.holds_lease for p in procs) >= 2";
     possibly("two_leases", two, lease.sharedInOneTerm() || lease.sharedAcrossTerms());
     possibly(
@@ -36,8 +36,8 @@ final class PaymentSuite {
         "held_and_granted",
         "any(p.holds_lease for p in procs) and any(m.kind == \"lease\" for m in inflight)",
         false);
-    claims.add(
-        Claim.possibly(
+    queries.add(
+        GeneratedQuery.possibly(
                 "nobody_holds", "not any(p.holds_lease for p in procs)", lease.everReleased())
             .usually(true));
     possibly("client_holds", "any(p.holds_lease and p.role == \"client\" for p in procs)", false);
@@ -49,8 +49,9 @@ final class PaymentSuite {
   PaymentSuite money(Accounts accounts) {
     int limit = layout.creditLimit();
     possibly("credits_over_limit", CREDITS + " > " + limit, accounts.passedLimit());
-    claims.add(
-        Claim.possibly("credits_at_limit", CREDITS + " >= " + limit, accounts.reachedLimit())
+    queries.add(
+        GeneratedQuery.possibly(
+                "credits_at_limit", CREDITS + " >= " + limit, accounts.reachedLimit())
             .usually(true));
     possibly("money_conserved", "sum(" + GAIN + " for p in procs) + " + CREDITS + " != 0", false);
     possibly("overdraft", "any(p.balance < 0 for p in procs)", accounts.overdrawn());
@@ -61,12 +62,12 @@ final class PaymentSuite {
     possibly(
         "inbox_flood",
         "count(dst(m) == \"n1\" and m.kind == \"ping\" and not lost(m) for m in inflight) > "
-            + Traffic.INBOX_PINGS,
+            + BackgroundTraffic.INBOX_PINGS,
         false);
     return this;
   }
 
-  PaymentSuite load(Load.Storm storm) {
+  PaymentSuite load(NodeLoad.Storm storm) {
     possibly(
         "mostly_busy",
         "4 * count(p.busy for p in procs) > 3 * count(true for p in procs)",
@@ -74,25 +75,25 @@ final class PaymentSuite {
     possibly("replicas_all_busy", "all(p.busy " + REPLICAS + ")", storm.busy());
     possibly(
         "everyone_backed_up",
-        "all(p.queue >= " + Load.BACKED_UP + " for p in procs)",
-        storm.queue() >= Load.BACKED_UP);
+        "all(p.queue >= " + NodeLoad.BACKED_UP + " for p in procs)",
+        storm.queue() >= NodeLoad.BACKED_UP);
     for (int zone = 0; zone < layout.zones(); zone++) {
-      char name = Layout.zoneName(zone);
+      char name = ClusterLayout.zoneName(zone);
       possibly(
           "zone_" + name + "_stalled",
           "all(p.busy and p.queue >= "
-              + Load.STALLED
+              + NodeLoad.STALLED
               + " for p in procs if p.zone == \""
               + name
               + "\")",
-          storm.busy() && storm.queue() >= Load.STALLED);
+          storm.busy() && storm.queue() >= NodeLoad.STALLED);
     }
     avoidable("all_busy_at_once", "all(p.busy for p in procs)");
     avoidable("pair_busy", "proc(\"n0\").busy and proc(\"n1\").busy");
     return this;
   }
 
-  PaymentSuite commits(Commits commits) {
+  PaymentSuite commits(CommitRounds commits) {
     possibly(
         "channel_backlog",
         "count(src(m) == \"n0\" and dst(m) == \"n1\" and m.kind == \"commit\" for m in inflight) >="
@@ -108,13 +109,13 @@ final class PaymentSuite {
         commits.widestLag() > 3);
     definitely(
         "batch_7",
-        "all(p.committed >= " + Commits.LAST_BATCH + " " + REPLICAS + ")",
+        "all(p.committed >= " + CommitRounds.LAST_BATCH + " " + REPLICAS + ")",
         commits.lastBatchForced());
     avoidable("batch_million", "all(p.committed >= 1000000 " + REPLICAS + ")");
     return this;
   }
 
-  PaymentSuite barriers(Barriers barriers) {
+  PaymentSuite barriers(PauseBarriers barriers) {
     String paused = "all(p.paused " + REPLICAS + ")";
     possibly(
         "paused_and_quiet",
@@ -129,19 +130,19 @@ final class PaymentSuite {
     return this;
   }
 
-  List<Claim> claims() {
-    return List.copyOf(claims);
+  List<GeneratedQuery> queries() {
+    return List.copyOf(queries);
   }
 
   private void possibly(String name, String predicate, boolean held) {
-    claims.add(Claim.possibly(name, predicate, held));
+    queries.add(GeneratedQuery.possibly(name, predicate, held));
   }
 
   private void definitely(String name, String predicate, boolean held) {
-    claims.add(Claim.definitely(name, predicate, held));
+    queries.add(GeneratedQuery.definitely(name, predicate, held));
   }
 
   private void avoidable(String name, String predicate) {
-    claims.add(Claim.definitely(name, predicate, false).usually(false));
+    queries.add(GeneratedQuery.definitely(name, predicate, false).usually(false));
   }
 }

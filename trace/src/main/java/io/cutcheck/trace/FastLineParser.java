@@ -1,0 +1,151 @@
+package io.cutcheck.trace;
+
+/**
+ * The fast way through a log: follows the {@link ShapeLearner} learnt so far, and adds the values
+ * to the partial trace as it goes. Where it can't go on, {@link LineParser} reads the line again
+ * and passes over the values that are done, so nothing ever has to be undone.
+ */
+final class FastLineParser {
+  private static final int STUCK = -1;
+  private static final long TRUE = 0x65757274L;
+  private static final long FALSE = 0x65736c6166L;
+  private static final int[] POWERS_OF_TEN = {
+    1, 10, 100, 1000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
+  };
+
+  private final PartialTrace partial;
+  private final ShapeStep.Place start;
+  private final JsonCursor json = new JsonCursor();
+  private final JsonString text = new JsonString();
+  private int valuesDone;
+  private long number;
+
+  FastLineParser(PartialTrace partial, ShapeLearner shapes) {
+    this.partial = partial;
+    this.start = shapes.start;
+  }
+
+  /** Reads events' lines, and returns the start of the first that it is stuck in, or the end. */
+  int readLines(byte[] lines, int from, int end) {
+    int at = from;
+    for (int next; at < end && (next = read(lines, at)) != STUCK; at = next) {
+      partial.endEvent();
+    }
+    return at;
+  }
+
+  private int read(byte[] line, int from) {
+    int done = 0;
+    int at = from;
+    ShapeStep step = start.first;
+    while ((step = ShapeStep.find(step, line, at)) != null) {
+      if (step.value == ShapeStep.END_OF_EVENT) {
+        return at + step.length;
+      }
+      int end =
+          step.value >= ShapeStep.STRING
+              ? string(step, line, at + step.length)
+              : bare(step, line, from, at + step.length);
+      if (end == STUCK) {
+        step = step.alternative;
+      } else {
+        done += step.value == ShapeStep.NOTHING ? 0 : 1;
+        at = end;
+        step = step.next.first;
+      }
+    }
+    valuesDone = done;
+    return STUCK;
+  }
+
+  /** How many of the line's values were read before getting stuck. */
+  int valuesDone() {
+    return valuesDone;
+  }
+
+  private int string(ShapeStep step, byte[] line, int from) {
+    int end = text.read(line, from);
+    if (step.value == ShapeStep.STRING) {
+      partial.set(step.column, step.addressed, partial.codeOf(text));
+    } else if (step.value == ShapeStep.TO) {
+      int process = partial.processes.find(text);
+      if (process == StringTable.ABSENT) {
+        return STUCK;
+      }
+      partial.address(process);
+    } else if (step.value == ShapeStep.LABEL) {
+      partial.label(text);
+    } else {
+      if (text.length == 0) {
+        return STUCK;
+      }
+      partial.mention(step.value, step.addressed, text);
+    }
+    return end;
+  }
+
+  private int bare(ShapeStep step, byte[] line, int lineStart, int from) {
+    int end;
+    switch (step.value) {
+      case ShapeStep.NOTHING -> {
+        return from;
+      }
+      case ShapeStep.TS -> {
+        return timestamp(line, lineStart, from);
+      }
+      case ShapeStep.META -> {
+        json.start(line, lineStart, from);
+        json.skipValue();
+        return json.position();
+      }
+      case ShapeStep.BOOLEAN -> end = truth(line, from);
+      default -> end = integer(line, from);
+    }
+    if (step.value == ShapeStep.SEQ) {
+      return number == partial.number() ? end : STUCK;
+    }
+    if (end != STUCK) {
+      partial.set(step.column, step.addressed, number);
+    }
+    return end;
+  }
+
+  /** Takes up to 18 digits, which can't overflow. What follows them is the next step's business. */
+  private int integer(byte[] line, int from) {
+    int first = line[from] == '-' ? from + 1 : from;
+    int end = first;
+    long value = 0;
+    int count;
+    do {
+      long word = ByteWords.word(line, end);
+      count = ByteWords.leadingDigits(word);
+      value = value * POWERS_OF_TEN[count] + ByteWords.decimal(word, count);
+      end += count;
+    } while (count == 8);
+    number = first == from ? value : -value;
+    return end == first || end - first > 18 || line[first] == '0' && end - first > 1 ? STUCK : end;
+  }
+
+  private int truth(byte[] line, int from) {
+    long word = ByteWords.word(line, from);
+    int bit = (int) word >> 4 & 1; // set in 't', clear in 'f'
+    number = bit;
+    return (word & ByteWords.mask(5 - bit)) == (FALSE ^ (TRUE ^ FALSE) & -bit)
+        ? from + 5 - bit
+        : STUCK;
+  }
+
+  private int timestamp(byte[] line, int lineStart, int from) {
+    int end = integer(line, from);
+    if (end != STUCK && line[end] != '.' && (line[end] | ' ') != 'e') {
+      partial.timestamps.add(partial.event(), number);
+      return end;
+    }
+    if (JsonCursor.isSpace(line[from])) {
+      return STUCK;
+    }
+    json.start(line, lineStart, from);
+    partial.timestamps.add(partial.event(), json.decimal("\"ts\""));
+    return json.position();
+  }
+}

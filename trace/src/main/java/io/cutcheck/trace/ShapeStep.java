@@ -1,0 +1,96 @@
+package io.cutcheck.trace;
+
+/**
+ * A piece of a line that {@link ShapeLearner} has learnt: fixed text, then one value. The steps
+ * that may follow one place in a line are a linked list.
+ */
+final class ShapeStep {
+  static final int MOST_TEXT_BYTES = 24;
+
+  // What the value is. These are not an enum because a switch on one costs two more loads.
+  static final int NOTHING = 0;
+  static final int END_OF_EVENT = 1;
+  static final int SEQ = 2;
+  static final int TS = 3;
+  static final int META = 4;
+  static final int INTEGER = 5;
+  static final int BOOLEAN = 6;
+
+  // These are strings, and their opening quote belongs to the fixed text.
+  static final int STRING = 7;
+  static final int LABEL = 8;
+  static final int RECV = 9;
+  static final int RECV_AGAIN = 10;
+  static final int ID = 11;
+  static final int TO = 12;
+
+  /** A place between two steps. */
+  static final class Place {
+    final int number;
+    ShapeStep first;
+
+    Place(int number) {
+      this.number = number;
+    }
+  }
+
+  final int length;
+  final int value;
+
+  /** Where a variable's or field's value goes. */
+  final ColumnBuilder column;
+
+  /** Whether the message's {@code to} comes before this step. */
+  final boolean addressed;
+
+  final Place next;
+  ShapeStep alternative;
+
+  private final long word0;
+  private final long word1;
+  private final long word2;
+  private final long mask0;
+  private final long mask1;
+  private final long mask2;
+
+  ShapeStep(
+      byte[] line,
+      int from,
+      int length,
+      int value,
+      ColumnBuilder column,
+      boolean addressed,
+      Place next) {
+    this.length = length;
+    this.value = value;
+    this.column = column;
+    this.addressed = addressed;
+    this.next = next;
+    mask0 = ByteWords.mask(Math.min(length, 8));
+    mask1 = ByteWords.mask(Math.clamp(length - 8, 0, 8));
+    mask2 = ByteWords.mask(Math.clamp(length - 16, 0, 8));
+    word0 = ByteWords.word(line, from) & mask0;
+    word1 = ByteWords.word(line, from + 8) & mask1;
+    word2 = ByteWords.word(line, from + 16) & mask2;
+  }
+
+  static int valueOf(ValueType type) {
+    return type == ValueType.INTEGER ? INTEGER : type == ValueType.BOOLEAN ? BOOLEAN : STRING;
+  }
+
+  /** The step or the first of its alternatives whose text is there, or null. */
+  static ShapeStep find(ShapeStep first, byte[] line, int at) {
+    long third = ByteWords.word(line, at + 16);
+    long second = ByteWords.word(line, at + 8);
+    long head = ByteWords.word(line, at);
+    ShapeStep step = first;
+    while (step != null
+        && (head & step.mask0 ^ step.word0
+                | second & step.mask1 ^ step.word1
+                | third & step.mask2 ^ step.word2)
+            != 0) {
+      step = step.alternative;
+    }
+    return step;
+  }
+}

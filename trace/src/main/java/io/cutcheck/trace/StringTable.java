@@ -1,0 +1,141 @@
+package io.cutcheck.trace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/** Numbers distinct texts from 0, in the order in which they are added, without making strings. */
+final class StringTable {
+  static final int ABSENT = -1;
+
+  private byte[] texts = new byte[2 * ByteWords.SLACK];
+  private int[] starts = new int[9];
+  private long[] heads = new long[8];
+
+  /** Open addressing; a slot holds a number plus one. At most a quarter full, for speed. */
+  private int[] slots = new int[32];
+
+  private int size;
+
+  static StringTable of(Iterable<String> texts) {
+    var table = new StringTable();
+    for (String text : texts) {
+      byte[] bytes = text.getBytes(UTF_8);
+      table.add(Arrays.copyOf(bytes, bytes.length + ByteWords.SLACK), 0, bytes.length);
+    }
+    return table;
+  }
+
+  int size() {
+    return size;
+  }
+
+  int find(JsonString text) {
+    return find(text.bytes, text.from, text.length);
+  }
+
+  /** The number here of another table's text, which is added if it is absent. */
+  int intern(StringTable other, int numberThere) {
+    int from = other.starts[numberThere];
+    int length = other.starts[numberThere + 1] - from;
+    int number = find(other.texts, from, length);
+    return number != ABSENT ? number : add(other.texts, from, length);
+  }
+
+  private int find(byte[] bytes, int from, int length) {
+    long head = head(bytes, from, length);
+    for (int slot = home(head, bytes, from, length); ; slot = slot + 1 & slots.length - 1) {
+      int number = slots[slot] - 1;
+      if (number == ABSENT
+          || heads[number] == head && (length < 8 || matches(number, bytes, from, length))) {
+        return number;
+      }
+    }
+  }
+
+  /** Adds a text that is absent. */
+  int add(byte[] bytes, int from, int length) {
+    if (size == heads.length) {
+      grow();
+    }
+    int start = starts[size];
+    long needed = (long) start + length + ByteWords.SLACK;
+    if (needed > texts.length) {
+      if (needed > 1 << 30) {
+        throw BadLogException.tooLarge("too much distinct text", "on its bytes", 1 << 30);
+      }
+      texts = Arrays.copyOf(texts, (int) (needed + needed / 2));
+    }
+    System.arraycopy(bytes, from, texts, start, length);
+    starts[size + 1] = start + length;
+    heads[size] = head(bytes, from, length);
+    place(size);
+    return size++;
+  }
+
+  String get(int number) {
+    return ByteWords.decode(texts, starts[number], starts[number + 1] - starts[number]);
+  }
+
+  /** Whether the text is the plain decimal text of a 64-bit integer. */
+  boolean isInteger(int number) {
+    int end = starts[number + 1];
+    boolean negative = texts[starts[number]] == '-';
+    int from = starts[number] + (negative ? 1 : 0);
+    if (from >= end || end - from > 19 || texts[from] == '0' && (negative || end - from > 1)) {
+      return false;
+    }
+    for (int at = from; at < end; at++) {
+      if (texts[at] < '0' || texts[at] > '9') {
+        return false;
+      }
+    }
+    return integer(number) < 0 == negative; // nineteen digits overflow at most once
+  }
+
+  /** The value of a text that {@link #isInteger}. */
+  long integer(int number) {
+    boolean negative = texts[starts[number]] == '-';
+    long value = 0;
+    for (int at = starts[number] + (negative ? 1 : 0); at < starts[number + 1]; at++) {
+      value = value * 10 + texts[at] - '0';
+    }
+    return negative ? -value : value;
+  }
+
+  long memoryBytes() {
+    return starts[size] + 44L * size;
+  }
+
+  /** Up to seven bytes and the length, which is all that there is to a short text. */
+  private static long head(byte[] bytes, int from, int length) {
+    return ByteWords.word(bytes, from) & ByteWords.mask(Math.min(length, 7))
+        | (long) Math.min(length, 8) << 56;
+  }
+
+  private boolean matches(int number, byte[] bytes, int from, int length) {
+    return Arrays.equals(texts, starts[number], starts[number + 1], bytes, from, from + length);
+  }
+
+  private int home(long head, byte[] bytes, int from, int length) {
+    long hash = length < 8 ? ByteWords.hash(head, 0) : ByteWords.hash(bytes, from, length);
+    return (int) (hash >>> 32) & slots.length - 1;
+  }
+
+  private void place(int number) {
+    int slot = home(heads[number], texts, starts[number], starts[number + 1] - starts[number]);
+    while (slots[slot] != 0) {
+      slot = slot + 1 & slots.length - 1;
+    }
+    slots[slot] = number + 1;
+  }
+
+  private void grow() {
+    heads = Arrays.copyOf(heads, 2 * size);
+    starts = Arrays.copyOf(starts, 2 * size + 1);
+    slots = new int[8 * size];
+    for (int number = 0; number < size; number++) {
+      place(number);
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.cutcheck.trace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Everything that a trace says, as sorted sentences, for comparing. Checks its invariants too. */
+final class TraceFacts {
+  private TraceFacts() {}
+
+  static List<String> of(Trace trace) {
+    var facts = new ArrayList<String>();
+    Events events = trace.events();
+    Messages messages = trace.messages();
+    for (int event = 0; event < events.count(); event++) {
+      facts.add(name(trace, event) + " on line " + trace.lineOf(event));
+      long label = trace.labels().codeOf(event);
+      assertThat(trace.labels().occurs(label)).isTrue();
+      facts.add(name(trace, event) + " has label " + value(trace, ValueType.STRING, label));
+      if (trace.timestamps().has(event) && trace.timestamps().firstIncomparable() < 0) {
+        facts.add(name(trace, event) + " has ts " + timestamp(trace.timestamps(), event));
+      }
+      for (int slot = messages.firstReceipt(event);
+          slot < messages.firstReceipt(event + 1);
+          slot++) {
+        assertThat(messages.receiveEvent(messages.received(slot))).isEqualTo(event);
+        facts.add(
+            name(trace, event)
+                + " receipt "
+                + (slot - messages.firstReceipt(event))
+                + " is message "
+                + messages.received(slot));
+      }
+      for (int message = messages.firstSent(event);
+          message < messages.firstSent(event + 1);
+          message++) {
+        assertThat(messages.sendEvent(message)).isEqualTo(event);
+        facts.add(
+            name(trace, event)
+                + " sends message "
+                + message
+                + " to "
+                + trace.processNames().get(messages.destination(message))
+                + (messages.receiveEvent(message) == Messages.LOST ? ", lost" : ""));
+      }
+    }
+    for (int message = 0; message < messages.count(); message++) {
+      int deliveries = messages.receiveEvent(message) == Messages.LOST ? 0 : 1;
+      for (int slot = messages.firstRedelivery(message);
+          slot < messages.firstRedelivery(message + 1);
+          slot++, deliveries++) {
+        facts.add(
+            name(trace, messages.redeliveryEvent(slot))
+                + " receives message "
+                + message
+                + " again");
+      }
+      assertThat(messages.deliveries(message)).isEqualTo(deliveries);
+    }
+    trace.maps().values().forEach(map -> addChanges(trace, map, facts));
+    for (Variable variable : trace.variables().values()) {
+      for (int process = 0; process < events.processCount(); process++) {
+        for (int i = variable.first(process); i < variable.first(process + 1); i++) {
+          facts.add(
+              trace.processNames().get(process)
+                  + "#"
+                  + variable.state(i)
+                  + " sets "
+                  + variable.name()
+                  + " = "
+                  + value(trace, variable.type(), variable.value(i)));
+        }
+      }
+    }
+    for (Field field : trace.fields().values()) {
+      for (int i = 0; i < field.size(); i++) {
+        facts.add(
+            "message "
+                + field.message(i)
+                + " has "
+                + field.name()
+                + " = "
+                + value(trace, field.type(), field.valueOf(field.message(i))));
+      }
+    }
+    for (int rank = 0; rank < events.count(); rank++) {
+      facts.add(name(trace, trace.eventAt(rank)) + " has rank " + rank);
+    }
+    facts.add("processes " + trace.processNames() + (trace.sealed() ? " sealed" : ""));
+    facts.sort(null);
+    return facts;
+  }
+
+  private static void addChanges(Trace trace, MapVariable map, List<String> facts) {
+    for (int process = 0; process < trace.events().processCount(); process++) {
+      String subject = trace.processNames().get(process) + "#%s sets %s";
+      for (int change = map.first(process); change < map.first(process + 1); change++) {
+        int key = map.key(change);
+        assertThat(map.process(change)).isEqualTo(process);
+        assertThat(map.keyOfCode(map.keyCode(key))).isEqualTo(key);
+        assertThat(map.changeIn(process, map.state(change), key)).isEqualTo(change);
+        assertThat(map.changeIn(process, map.state(change) - 1, key)).isLessThan(change);
+        facts.add(
+            subject.formatted(map.state(change), map.name())
+                + "["
+                + map.keyText(key)
+                + "] = "
+                + (map.isRemoval(change) ? null : value(trace, map.type(), map.value(change))));
+      }
+      Variable sizes = map.sizes();
+      for (int i = sizes.first(process); i < sizes.first(process + 1); i++) {
+        facts.add(
+            subject.formatted(sizes.state(i), map.name()) + " to " + sizes.value(i) + " keys");
+      }
+    }
+  }
+
+  private static String timestamp(Timestamps timestamps, int event) {
+    BigDecimal exact = timestamps.exact(event);
+    assertThat(BigDecimal.valueOf(timestamps.floorOf(event)))
+        .isEqualByComparingTo(
+            exact
+                .setScale(0, RoundingMode.FLOOR)
+                .max(BigDecimal.valueOf(Long.MIN_VALUE))
+                .min(BigDecimal.valueOf(Long.MAX_VALUE)));
+    return timestamp(exact);
+  }
+
+  static String timestamp(BigDecimal exact) {
+    return exact.stripTrailingZeros().toString();
+  }
+
+  private static String name(Trace trace, int event) {
+    return trace.processNames().get(trace.events().processOf(event))
+        + "#"
+        + trace.events().numberOf(event);
+  }
+
+  private static String value(Trace trace, ValueType type, long value) {
+    return switch (type) {
+      case INTEGER -> Long.toString(value);
+      case BOOLEAN -> List.of("false", "true").get((int) value);
+      case STRING -> {
+        assertThat(trace.strings().codeOf(trace.strings().get(value))).isEqualTo(value);
+        yield "'" + trace.strings().get(value) + "'";
+      }
+    };
+  }
+}
