@@ -16,6 +16,7 @@
     <module>peer</module>
     <module>catalog</module>
     <module>coordination</module>
+    <module>simulation</module>
     <module>store</module>
     <module>node</module>
     <module>client</module>
@@ -57,6 +58,11 @@
       </dependency>
       <dependency>
         <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-simulation</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
         <artifactId>cutcheck-store</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -87,4 +93,16 @@
       </dependency>
     </dependencies>
   </dependencyManagement>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The simulation gives virtual threads a scheduler of its own. -->
+          <argLine>--enable-native-access=ALL-UNNAMED --add-opens java.base/java.lang=ALL-UNNAMED</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

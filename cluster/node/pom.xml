@@ -51,5 +51,10 @@
       <artifactId>cutcheck-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -23,5 +23,10 @@
       <artifactId>caffeine</artifactId>
       <version>3.3.1</version>
     </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -36,7 +36,10 @@ public final class BackgroundTasks implements AutoCloseable {
 
   /** With real time and real threads. */
   public BackgroundTasks() {
-    this(Clock.SYSTEM, Thread.ofVirtual().factory(), new Random());
+    this(
+        Clock.SYSTEM,
+        Thread.ofVirtual().uncaughtExceptionHandler(BackgroundTasks::logBug).factory(),
+        new Random());
   }
 
   public BackgroundTasks(Clock clock, ThreadFactory threads, RandomGenerator random) {
@@ -92,9 +95,15 @@ public final class BackgroundTasks implements AutoCloseable {
     } catch (IOException e) {
       LOG.debug("{} must wait: {}", name, e.toString());
     } catch (RuntimeException | OutOfMemoryError e) {
-      LOG.error("{} failed", name, e);
+      Thread thread = Thread.currentThread();
+      thread.setName(name);
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
     }
     return false;
+  }
+
+  private static void logBug(Thread thread, Throwable failure) {
+    LOG.error("{} failed", thread.getName(), failure);
   }
 
   public boolean isClosed() {

@@ -1,0 +1,170 @@
+package io.cutcheck.cluster.simulation;
+
+import io.cutcheck.cluster.peer.HttpJson;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.PeerEndpoint;
+import io.cutcheck.cluster.peer.Transport;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.SocketTimeoutException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+
+/** Carries calls between simulated nodes, with delays, cut links and lost messages. */
+public final class SimulatedNetwork {
+  private static final int LONGEST_DELAY_MICROS = 20_000;
+
+  /** A request as an endpoint sees it. */
+  private record Delivered(Map<String, String> values, byte[] body)
+      implements PeerEndpoint.Request {
+    @Override
+    public String name(String key) {
+      return values.get(key);
+    }
+
+    @Override
+    public long number(String key, long otherwise) {
+      return values.containsKey(key) ? Long.parseLong(values.get(key)) : otherwise;
+    }
+
+    @Override
+    public <T> T json(Class<T> type, int mostBytes) throws IOException {
+      return HttpJson.MAPPER.readValue(body, type);
+    }
+  }
+
+  private record Reply(byte[] body, IOException failure) {}
+
+  private final SimulatedCluster cluster;
+  private final Set<List<String>> cuts = new HashSet<>();
+  private double lostMessages;
+
+  SimulatedNetwork(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Calls in this one direction get no answer from now on. */
+  public void cut(String from, String to) {
+    cuts.add(List.of(from, to));
+  }
+
+  /** This share of the requests, and of the replies, is lost. */
+  public void loseMessages(double share) {
+    lostMessages = share;
+  }
+
+  public void heal() {
+    cuts.clear();
+    lostMessages = 0;
+  }
+
+  Transport transportOf(SimulatedNode caller) {
+    return new Transport() {
+      @Override
+      public <T> T exchange(
+          Member peer, String path, byte[] body, Duration silence, BodyReader<T> reader)
+          throws IOException {
+        try {
+          return reader.read(
+              new ByteArrayInputStream(send(caller, peer.id(), path, body, silence)));
+        } catch (InterruptedException e) {
+          Thread.currentThread().interrupt();
+          throw new IOException("the call was interrupted", e);
+        }
+      }
+    };
+  }
+
+  private byte[] send(SimulatedNode caller, String to, String path, byte[] body, Duration silence)
+      throws IOException, InterruptedException {
+    travel();
+    var replies = new LinkedBlockingQueue<Reply>();
+    SimulatedNode callee = cluster.node(to);
+    if (!caller.isKilled() && !cuts.contains(List.of(caller.id(), to))) {
+      if (callee.isKilled()) {
+        throw new ConnectException("connection refused");
+      }
+      if (isLost()) {
+        throw new IOException("connection reset");
+      }
+      callee.tasks().once(path, () -> replies.add(answer(callee, path, body)));
+    }
+    Reply reply = cluster.clock().await(silence, replies::poll);
+    if (reply == null) {
+      throw new SocketTimeoutException("no answer in " + silence);
+    }
+    travel();
+    if (callee.isKilled() || isLost()) {
+      throw new IOException("connection reset");
+    }
+    if (reply.failure() != null) {
+      throw new Transport.ErrorReply(reply.failure().getMessage());
+    }
+    return reply.body();
+  }
+
+  private static Reply answer(SimulatedNode callee, String path, byte[] body) {
+    try {
+      for (PeerEndpoint endpoint : callee.endpoints()) {
+        Optional<Map<String, String>> values = match(endpoint.pattern(), path);
+        if (values.isPresent() && endpoint.method().equals(body == null ? "GET" : "POST")) {
+          return new Reply(
+              encode(endpoint.handler().handle(new Delivered(values.get(), body))), null);
+        }
+      }
+      throw new IOException("there is no such call");
+    } catch (IOException | InterruptedException e) {
+      return new Reply(null, new IOException(e.getMessage()));
+    }
+  }
+
+  private static byte[] encode(Object answer) throws IOException {
+    return switch (answer) {
+      case null -> new byte[0];
+      case Path file -> Files.readAllBytes(file);
+      default -> HttpJson.MAPPER.writeValueAsBytes(answer);
+    };
+  }
+
+  private static Optional<Map<String, String>> match(String pattern, String target) {
+    String[] pathAndQuery = target.split("\\?");
+    String[] wanted = pattern.split("/");
+    String[] given = pathAndQuery[0].split("/");
+    var values = new HashMap<String, String>();
+    for (int i = 0; i < wanted.length; i++) {
+      if (wanted.length != given.length
+          || !wanted[i].startsWith("{") && !wanted[i].equals(given[i])) {
+        return Optional.empty();
+      }
+      if (wanted[i].startsWith("{")) {
+        values.put(wanted[i].substring(1, wanted[i].length() - 1), given[i]);
+      }
+    }
+    Stream.of(pathAndQuery)
+        .skip(1)
+        .flatMap(query -> Stream.of(query.split("&")))
+        .map(pair -> pair.split("="))
+        .forEach(pair -> values.put(pair[0], pair[1]));
+    return Optional.of(values);
+  }
+
+  private boolean isLost() {
+    return cluster.random().nextDouble() < lostMessages;
+  }
+
+  private void travel() throws InterruptedException {
+    cluster
+        .clock()
+        .sleep(Duration.ofNanos(1000L * cluster.random().nextInt(1, LONGEST_DELAY_MICROS)));
+  }
+}

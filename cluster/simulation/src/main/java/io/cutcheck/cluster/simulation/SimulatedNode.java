@@ -1,0 +1,126 @@
+package io.cutcheck.cluster.simulation;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.PeerEndpoint;
+import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadFactory;
+
+/** One process of a simulated node, from its start until it is killed. A restart is a new one. */
+public final class SimulatedNode {
+  private final String id;
+  private final VirtualTimeScheduler scheduler;
+  private final BackgroundTasks tasks;
+  private final SimulatedSession session;
+  private final Peers peers;
+  private final Catalog catalog;
+  private final List<Runnable> heldSteps = new ArrayList<>();
+  private final List<PeerEndpoint> endpoints = new ArrayList<>();
+  private boolean paused;
+  private boolean killed;
+
+  SimulatedNode(String id, String zone, SimulatedCluster cluster) {
+    this.id = id;
+    scheduler = cluster.scheduler();
+    ThreadFactory threads =
+        VirtualTimeScheduler.threadsRunBy(step -> scheduler.execute(() -> run(step)))
+            .uncaughtExceptionHandler(cluster::reportBug)
+            .factory();
+    tasks = new BackgroundTasks(scheduler, threads, cluster.random());
+    session =
+        new SimulatedSession(
+            new Member(id, 0, URI.create("http://" + id), zone, false), this, cluster);
+    peers = new Peers(session, cluster.network().transportOf(this), tasks);
+    catalog = new Catalog(session, scheduler);
+    endpoints.add(PeerEndpoint.post("/peer/knock", _ -> null));
+    session.renew();
+  }
+
+  public String id() {
+    return id;
+  }
+
+  public BackgroundTasks tasks() {
+    return tasks;
+  }
+
+  public Peers peers() {
+    return peers;
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  /** Answers these calls from now on. */
+  public void serve(List<PeerEndpoint> more) {
+    endpoints.addAll(more);
+  }
+
+  /** Runs the work in this process and waits for it. It fails if the node is killed meanwhile. */
+  public <T> T call(Callable<T> work) throws IOException, InterruptedException {
+    try {
+      return tasks.submit(work).get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IOException failure) {
+        throw failure;
+      }
+      if (killed) {
+        throw new Unavailable(id + " was killed", e);
+      }
+      throw new IllegalStateException("work on " + id + " failed", e.getCause());
+    }
+  }
+
+  /** Stops all its threads, as SIGSTOP does. Its session ends if that lasts. */
+  public void pause() {
+    paused = !killed;
+    session.lapse();
+  }
+
+  public void resume() {
+    paused = false;
+    heldSteps.forEach(step -> scheduler.execute(() -> run(step)));
+    heldSteps.clear();
+    session.renew();
+  }
+
+  /** From now on nothing that it does reaches the catalog or a peer. Returns when it has ended. */
+  public void kill() throws InterruptedException {
+    killed = true;
+    session.lapse();
+    tasks.close();
+    resume();
+    scheduler.sleep(Duration.ofNanos(1));
+  }
+
+  public boolean isKilled() {
+    return killed;
+  }
+
+  public boolean isRunning() {
+    return !killed && !paused;
+  }
+
+  List<PeerEndpoint> endpoints() {
+    return endpoints;
+  }
+
+  /** Runs a step of this process now, or when it is resumed. */
+  void run(Runnable step) {
+    if (paused) {
+      heldSteps.add(step);
+    } else {
+      step.run();
+    }
+  }
+}

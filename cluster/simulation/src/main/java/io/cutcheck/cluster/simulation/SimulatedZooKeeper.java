@@ -1,0 +1,91 @@
+package io.cutcheck.cluster.simulation;
+
+import io.cutcheck.cluster.catalog.ZnodeOp;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.peer.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The simulated ensemble: its znodes, its sessions, and the faults that it can have. */
+public final class SimulatedZooKeeper {
+  private final VersionedTree tree = new VersionedTree();
+  private final Clock clock;
+  private final List<SimulatedSession> sessions = new ArrayList<>();
+  private final SortedMap<String, Member> members = new TreeMap<>();
+  private long sessionsMade;
+  private boolean down;
+  private double lostReplies;
+
+  SimulatedZooKeeper(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** While it is down, every call fails. */
+  public void setDown(boolean down) {
+    this.down = down;
+  }
+
+  /**
+   * This share of the transactions is applied, though the caller hears of a conflict or an outage.
+   */
+  public void loseReplies(double share) {
+    lostReplies = share;
+  }
+
+  /** The present state, as an argument for {@link #restore}. */
+  public long backUp() {
+    return tree.latest();
+  }
+
+  /** Goes back to an earlier state, or with 0 to an empty one. Every session ends. */
+  public void restore(long backup) {
+    tree.rollBack(backup);
+    members.clear();
+    List.copyOf(sessions).forEach(SimulatedSession::expire);
+  }
+
+  VersionedTree tree() {
+    return tree;
+  }
+
+  boolean isDown() {
+    return down;
+  }
+
+  double lostReplies() {
+    return lostReplies;
+  }
+
+  boolean commit(List<ZnodeOp> operations) {
+    boolean applied = tree.commit(operations, clock.now().toEpochMilli());
+    if (applied) {
+      sessions.forEach(session -> operations.forEach(session::hear));
+    }
+    return applied;
+  }
+
+  /** Starts a session. It takes the place of any other of that node. */
+  Member join(SimulatedSession session, Member node) {
+    Member member = node.inSession(++sessionsMade);
+    sessions.add(session);
+    members.put(member.id(), member);
+    announce();
+    return member;
+  }
+
+  void leave(SimulatedSession session, Member member) {
+    sessions.remove(session);
+    members.remove(member.id(), member);
+    announce();
+  }
+
+  List<Member> members() {
+    return List.copyOf(members.values());
+  }
+
+  private void announce() {
+    sessions.forEach(SimulatedSession::hearOfMembers);
+  }
+}

@@ -1,0 +1,109 @@
+package io.cutcheck.cluster.simulation;
+
+import io.cutcheck.cluster.catalog.Znode;
+import io.cutcheck.cluster.catalog.ZnodeOp;
+import java.util.HashMap;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Znodes in memory, with every earlier state of them, so that a reader can lag. */
+final class VersionedTree {
+  /** A znode from one transaction on. It is null once deleted. */
+  private record Revision(long transaction, Znode znode, Revision before) {}
+
+  private final NavigableMap<String, Revision> revisions = new TreeMap<>();
+  private long latest;
+
+  VersionedTree() {
+    revisions.put("", new Revision(0, new Znode(new byte[0], 0, 0, 0, 0), null));
+  }
+
+  long latest() {
+    return latest;
+  }
+
+  Optional<Znode> read(String path, long transaction) {
+    return Optional.ofNullable(at(revisions.get(path), transaction)).map(Revision::znode);
+  }
+
+  List<String> children(String parent, long transaction) {
+    return revisions.subMap(parent + "/", parent + "0").keySet().stream()
+        .filter(path -> parentOf(path).equals(parent) && read(path, transaction).isPresent())
+        .map(path -> path.substring(parent.length() + 1))
+        .toList();
+  }
+
+  /** Applies all or nothing, by ZooKeeper's rules. */
+  boolean commit(List<ZnodeOp> operations, long millis) {
+    var changed = new HashMap<String, Znode>();
+    Function<String, Znode> current =
+        path -> changed.containsKey(path) ? changed.get(path) : read(path, latest).orElse(null);
+    for (ZnodeOp op : operations) {
+      Znode old = current.apply(op.path());
+      Znode parent = current.apply(parentOf(op.path()));
+      if (!isAllowed(op, old, parent)) {
+        return false;
+      }
+      switch (op.type()) {
+        case CREATE -> {
+          changed.put(op.path(), new Znode(op.data(), 0, 0, millis, millis));
+          changed.put(parentOf(op.path()), withMoreChildren(parent, 1));
+        }
+        case DELETE -> {
+          changed.put(op.path(), null);
+          changed.put(parentOf(op.path()), withMoreChildren(parent, -1));
+        }
+        case SET ->
+            changed.put(
+                op.path(),
+                new Znode(
+                    op.data(), old.version() + 1, old.children(), old.createdMillis(), millis));
+        case CHECK -> {}
+      }
+    }
+    latest++;
+    changed.forEach(
+        (path, znode) -> revisions.put(path, new Revision(latest, znode, revisions.get(path))));
+    return true;
+  }
+
+  /** Forgets everything after that transaction. */
+  void rollBack(long transaction) {
+    revisions.replaceAll((_, revision) -> at(revision, transaction));
+    revisions.values().removeIf(Objects::isNull);
+  }
+
+  private static boolean isAllowed(ZnodeOp op, Znode old, Znode parent) {
+    if (op.type() == ZnodeOp.Type.CREATE) {
+      return old == null && parent != null;
+    }
+    return old != null
+        && (op.version() == -1 || op.version() == old.version())
+        && (op.type() != ZnodeOp.Type.DELETE || old.children() == 0);
+  }
+
+  private static Revision at(Revision newest, long transaction) {
+    Revision revision = newest;
+    while (revision != null && revision.transaction() > transaction) {
+      revision = revision.before();
+    }
+    return revision;
+  }
+
+  private static Znode withMoreChildren(Znode znode, int more) {
+    return new Znode(
+        znode.data(),
+        znode.version(),
+        znode.children() + more,
+        znode.createdMillis(),
+        znode.modifiedMillis());
+  }
+
+  private static String parentOf(String path) {
+    return path.substring(0, path.lastIndexOf('/'));
+  }
+}
