@@ -4,6 +4,7 @@ import io.cutcheck.detect.Decision;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Finding;
@@ -22,11 +23,14 @@ record Certifier(Trace trace, Verifier verifier) {
     if (!showsProof && !(options.certify() && verdict.status().isDecided())) {
       return verdict;
     }
+    long budget = Math.min(question.budget().orElse(options.budget()), Verifier.STEPS);
+    long steps = verifier.freeSteps() + budget;
     Verifier.Certificate certificate =
         verifier.certify(
-            question.query(),
+            question,
             withSchedule(verdict.outcome(), decision),
-            hasProof ? proofOf(decision) : Proof.UNAIDED);
+            hasProof ? proofOf(decision) : Proof.UNAIDED,
+            Meter.of(steps, options.safePoint()));
     Finding finding = certificate.finding();
     if (finding.isRefused()) {
       throw new Unconfirmed(question, decision.method(), finding.note());

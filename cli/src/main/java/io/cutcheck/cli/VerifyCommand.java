@@ -1,5 +1,6 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.query.Suite;
 import io.cutcheck.verify.Finding;
 import io.cutcheck.verify.Finding.Level;
 import io.cutcheck.verify.ReportVerifier;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -37,6 +39,12 @@ final class VerifyCommand implements Callable<Integer> {
   @Parameters(index = "1", paramLabel = "REPORT", description = "The run's report, as JSON.")
   private Path report;
 
+  @Option(
+      names = "--suite",
+      paramLabel = "FILE",
+      description = "The suite that the report must answer in full. Its \"unset\" is then known.")
+  private Path suite;
+
   @Option(names = "--strict", description = "Exit 3 unless every verdict is confirmed in full.")
   private boolean strict;
 
@@ -57,20 +65,18 @@ final class VerifyCommand implements Callable<Integer> {
     }
     PrintWriter out = spec.commandLine().getOut();
     Map<Level, Integer> counts = new EnumMap<>(Level.class);
-    ReportVerifier.verify(
-        run,
-        Files.readAllBytes(report),
-        budget,
-        (String name, Finding finding) -> {
-          counts.merge(finding.level(), 1, Integer::sum);
-          out.println(TextFormat.printable(name + ": " + finding));
-        });
+    Optional<Suite> asked = suite == null ? Optional.empty() : Optional.of(InputFiles.suite(suite));
+    new ReportVerifier(run, asked, budget)
+        .verify(
+            Files.readAllBytes(report),
+            (String name, Finding finding) -> {
+              counts.merge(finding.level(), 1, Integer::sum);
+              out.println(TextFormat.printable(name + ": " + finding));
+            });
     out.println(
-        counts.isEmpty()
-            ? "no verdicts"
-            : counts.entrySet().stream()
-                .map(count -> count.getValue() + " " + count.getKey().words())
-                .collect(Collectors.joining(", ")));
+        counts.entrySet().stream()
+            .map(count -> count.getValue() + " " + count.getKey().words())
+            .collect(Collectors.joining(", ")));
     if (counts.containsKey(Level.REFUSED)) {
       return ExitCode.UNEXPECTED.number();
     }

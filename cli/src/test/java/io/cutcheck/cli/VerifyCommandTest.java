@@ -3,8 +3,11 @@ package io.cutcheck.cli;
 import static io.cutcheck.cli.Ran.cutcheck;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.query.Json;
 import io.cutcheck.trace.Problem;
+import io.cutcheck.verify.run.LogFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -46,7 +49,8 @@ class VerifyCommandTest {
     Path log = run.resolve("n0.jsonl.zst");
     Files.write(log, Arrays.copyOf(Files.readAllBytes(log), 7), StandardOpenOption.APPEND);
     Ran verified = verify(run, report);
-    assertThat(verified.out()).contains("cut off");
+    assertThat(verified.out()).contains("the logs are no run");
+    assertThatThrownBy(() -> LogFiles.read(run)).hasMessageContaining("cut off");
     assertThat(verified.exit()).isOne();
   }
 
@@ -117,6 +121,53 @@ class VerifyCommandTest {
     assertThat(verify(run, report, "--strict").exit()).isZero();
     Files.writeString(run.resolve("manifest.json"), "{\"processes\": {\"a\": 2, \"b\": 0}}");
     assertThat(verify(run, report).exit()).isEqualTo(1);
+  }
+
+  @Test
+  void aReportWithoutVerdictsConfirmsNothing() throws IOException {
+    Path run = generate("run");
+    String empty = report(run).replaceFirst("\"verdicts\":\\[.*\\]", "\"verdicts\":[]");
+    assertThat(verify(run, empty, "--strict").exit()).isEqualTo(3);
+    assertThat(verify(run, empty, "--suite=" + run.resolve("suite.toml")).exit()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "any(dst(m) == \"n01\" for m in inflight)",
+        "any(name(p) in [\"n01\"] for p in procs)",
+        "proc(\"n01\").x > 1",
+        "any(p.x > 9 for p in procs(\"m*\"))",
+        "any(p.x == \"one\" for p in procs)",
+        "any(p.x and false for p in procs)",
+        "any(p.x * 9223372036854775807 * 2 < 0 and false for p in procs)"
+      })
+  void noVerdictOnAnInvalidQueryIsConfirmed(String predicate) throws IOException {
+    Path run = runOfOneEvent();
+    String query = "possibly " + predicate;
+    assertThat(cutcheck("check", run, "--query", query).exit()).isEqualTo(2);
+    String honest = cutcheck("check", run, "--query", "possibly false", "--json", "--proofs").out();
+    Ran verified = verify(run, honest.replace("\"possibly false\"", Json.quote(query)));
+    assertThat(verified.out()).contains("REFUSED: the query is invalid");
+    assertThat(verified.exit()).isOne();
+  }
+
+  @Test
+  void onlyTheSuiteShowsThatANameMayBeUnset() throws IOException {
+    Path run = runOfOneEvent();
+    String question = "[q]\nquery = 'possibly any(p.y for p in procs)'\n";
+    Path suite = Files.writeString(run.resolve("suite.toml"), question + "unset = { y = false }");
+    String report = report(run, "--proofs");
+    assertThat(verify(run, report).out()).contains("confirmed in part");
+    assertThat(verify(run, report, "--strict", "--suite=" + suite).exit()).isZero();
+    Files.writeString(suite, question);
+    assertThat(verify(run, report, "--suite=" + suite).exit()).isOne();
+  }
+
+  private Path runOfOneEvent() throws IOException {
+    Path run = Files.createDirectory(scratch.resolve("run"));
+    Files.writeString(run.resolve("n1.jsonl"), "{\"set\":{\"x\":1}}");
+    return run;
   }
 
   private Path generate(String name, String... options) {

@@ -5,6 +5,8 @@ import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Schedule;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Flow;
 import io.cutcheck.query.proof.Gate;
 import io.cutcheck.query.proof.Proof;
@@ -14,9 +16,9 @@ import io.cutcheck.verify.rules.Order;
 import io.cutcheck.verify.rules.Replay;
 import io.cutcheck.verify.rules.Rules;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Effort;
 import io.cutcheck.verify.term.Grounding;
 import io.cutcheck.verify.term.Term;
+import io.cutcheck.verify.term.TooLarge;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -29,16 +31,16 @@ final class Examination {
   private final Query query;
   private final Expr predicate;
   private final Proof proof;
-  private final Effort effort;
+  private final Meter meter;
   private final Rules rules;
 
-  Examination(Run run, Order order, Query query, Proof proof, long steps) {
+  Examination(Run run, Order order, Query query, Proof proof, Meter meter) {
     this.run = run;
     this.query = query;
     this.predicate = query.predicate();
     this.proof = proof;
-    this.effort = new Effort(steps);
-    this.rules = new Rules(order, proof.flows(), effort);
+    this.meter = meter;
+    this.rules = new Rules(order, proof.flows(), meter);
   }
 
   Finding of(Outcome outcome) {
@@ -57,8 +59,10 @@ final class Examination {
         default ->
             Finding.unconfirmed("it is " + outcome.status().word() + ", which claims nothing");
       };
-    } catch (Effort.Spent spent) {
-      return unfinished(outcome, spent.getMessage());
+    } catch (OutOfSteps _) {
+      return unfinished(outcome, "the checker's steps ran out");
+    } catch (TooLarge tooLarge) {
+      return unfinished(outcome, tooLarge.getMessage());
     } catch (ArithmeticException _) {
       return unfinished(outcome, "the checker's arithmetic would pass 64 bits");
     }
@@ -130,7 +134,7 @@ final class Examination {
         .map(Finding::refused)
         .or(
             () ->
-                Replay.firstTrueCut(term(), run, schedule, effort)
+                Replay.firstTrueCut(term(), run, schedule, meter)
                     .map(cut -> disproved("the schedule passes a true cut, ", cut)))
         .orElse(Finding.inFull("its schedule avoids the predicate"));
   }
@@ -150,7 +154,7 @@ final class Examination {
   }
 
   private Term term() {
-    return Grounding.of(predicate, run, effort);
+    return Grounding.of(predicate, run, meter);
   }
 
   private boolean isWellFormed() {

@@ -2,61 +2,49 @@ package io.cutcheck.verify;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
-import io.cutcheck.query.Expr.StateRef;
-import io.cutcheck.query.Glob;
-import io.cutcheck.verify.run.Run;
-import java.util.Optional;
+import io.cutcheck.trace.Trace;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
-/** The variables, fields and processes that a predicate names. */
+/** The variables, maps and fields that a predicate names. */
 final class Mentions {
   final SortedSet<String> variables = new TreeSet<>();
+  final SortedSet<String> maps = new TreeSet<>();
   final SortedSet<String> fields = new TreeSet<>();
-  private final SortedSet<String> processes = new TreeSet<>();
-  private final SortedSet<String> globs = new TreeSet<>();
 
   Mentions(Expr predicate) {
     visit(predicate);
   }
 
-  /** A process or a glob that the run has nothing for, which makes the query invalid there. */
-  Optional<String> missingProcess(Run run) {
-    return Stream.concat(
-            processes.stream().filter(name -> run.named(name) < 0),
-            globs.stream().filter(glob -> run.matching(new Glob(glob)).length == 0))
-        .findFirst();
-  }
-
-  /** A variable or field that the run lacks, which only a suite can excuse. */
-  Optional<String> missingValue(Run run) {
-    return Stream.concat(
-            variables.stream().filter(name -> run.variableType(name).isEmpty()),
-            fields.stream().filter(name -> run.fieldType(name).isEmpty()))
-        .findFirst();
+  /** The names that the run lacks, which only a suite's {@code unset} can excuse. */
+  List<String> absentFrom(Trace trace) {
+    List<String> absent = new ArrayList<>();
+    variables.stream().filter(name -> !trace.variables().containsKey(name)).forEach(absent::add);
+    maps.stream().filter(name -> !trace.maps().containsKey(name)).forEach(absent::add);
+    fields.stream().filter(name -> !trace.fields().containsKey(name)).forEach(absent::add);
+    return absent;
   }
 
   private void visit(Expr expr) {
     switch (expr) {
-      case Expr.VariableOf it -> {
-        variables.add(it.variable());
-        add(it.state());
-      }
-      case Expr.NameOf it -> add(it.state());
+      case Expr.VariableOf it -> variables.add(it.variable());
       case Expr.FieldOf it -> fields.add(it.field());
-      case Expr.Aggregate all when all.domain() instanceof Domain.Processes it ->
-          globs.add(it.glob().pattern());
-      case Expr.Aggregate all when all.domain() instanceof Domain.ProcessPairs it ->
-          globs.add(it.glob().pattern());
+      case Expr.MapEntry it -> maps.add(it.map().map());
+      case Expr.HasKey it -> maps.add(it.map().map());
+      case Expr.MapSize it -> maps.add(it.map().map());
+      case Expr.Aggregate it -> it.clauses().forEach(clause -> visit(clause.domain()));
       default -> {}
     }
     expr.children().forEach(this::visit);
   }
 
-  private void add(StateRef process) {
-    if (process instanceof StateRef.Named named) {
-      processes.add(named.process());
+  private void visit(Domain domain) {
+    switch (domain) {
+      case Domain.PresentKeys it -> maps.add(it.map().map());
+      case Domain.AllKeys it -> maps.add(it.map());
+      default -> {}
     }
   }
 }

@@ -1,34 +1,44 @@
 package io.cutcheck.verify;
 
+import io.cutcheck.query.Question;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
+import io.cutcheck.query.Suite;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.trace.Limits;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
 import io.cutcheck.verify.run.BadLogs;
 import io.cutcheck.verify.run.LogFiles;
 import io.cutcheck.verify.run.Run;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
-/** Holds a whole report against the raw logs. */
-public final class ReportVerifier {
+/**
+ * Checks a whole report against the raw logs.
+ *
+ * @param logs a folder of logs, or a tar of one
+ * @param suite the suite that the report must answer, if it is known
+ * @param budget the steps that one verdict may take
+ */
+public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
   /** The subject of a finding that is about no single verdict. */
   public static final String REPORT = "(report)";
 
-  private ReportVerifier() {}
+  /** Whoever made the report may have raised the limits on a run's size. */
+  private static final Limits HIGHEST_LIMITS =
+      new Limits(1 << 30, Character.MAX_VALUE, 1 << 30, Long.MAX_VALUE, 32L << 30);
 
   /**
-   * Passes on each finding, with its verdict's name, as soon as it is made.
-   *
-   * @param moreSteps the work that a verdict may take, if above {@link Verifier#STEPS}; less could
-   *     refuse a good proof
+   * Passes on each finding, with its verdict's name, as soon as it is made. There is always one.
    */
-  public static void verify(
-      Path folderOrTar, byte[] json, long moreSteps, BiConsumer<String, Finding> findings)
-      throws IOException {
+  public void verify(byte[] json, BiConsumer<String, Finding> findings) throws IOException {
     RunResult result;
-    Run run;
     try {
       result = RunResult.parse(json);
     } catch (IOException e) {
@@ -37,33 +47,63 @@ public final class ReportVerifier {
       return;
     }
     try {
-      run = LogFiles.read(folderOrTar);
-    } catch (BadLogs bad) {
+      if (result instanceof Report report) {
+        verify(report, findings);
+      } else {
+        LogFiles.read(logs);
+        findings.accept(
+            REPORT,
+            Finding.unconfirmed("the checker's more lenient reader finds no fault in the logs"));
+      }
+    } catch (BadLogs | RejectedRun bad) {
+      String why = bad.getMessage();
       findings.accept(
           REPORT,
           result instanceof Rejection
               ? Finding.inPart(
-                  "the logs are no run ("
-                      + bad.getMessage()
-                      + "); the problems listed are taken on trust")
-              : Finding.refused("it has verdicts, but the logs are no run: " + bad.getMessage()));
-      return;
+                  "the logs are no run (" + why + "); the problems listed are taken on trust")
+              : Finding.refused("it has verdicts, but the logs are no run: " + why));
     }
-    if (!(result instanceof Report report)) {
-      findings.accept(
-          REPORT,
-          Finding.unconfirmed("the checker's more lenient reader finds no fault in the logs"));
-    } else if (report.processes() != run.processes() || report.events() != run.events()) {
+  }
+
+  private void verify(Report report, BiConsumer<String, Finding> findings)
+      throws IOException, BadLogs, RejectedRun {
+    List<Optional<Finding>> objections = objections(report);
+    Run run = LogFiles.read(logs);
+    if (report.processes() != run.processes() || report.events() != run.events()) {
       findings.accept(
           REPORT,
           Finding.refused(
               "it is about %d processes and %d events, but the logs have %d and %d"
                   .formatted(report.processes(), report.events(), run.processes(), run.events())));
-    } else {
-      Verifier verifier = new Verifier(run, Math.max(Verifier.STEPS, moreSteps));
-      for (Verdict verdict : report.verdicts()) {
-        findings.accept(verdict.name(), verifier.verify(verdict, report.proofs()));
+      return;
+    }
+    Verifier verifier = new Verifier(run, Math.max(Verifier.STEPS, budget));
+    for (int index = 0; index < objections.size(); index++) {
+      Verdict verdict = report.verdicts().get(index);
+      Optional<Finding> objection = objections.get(index);
+      Finding finding =
+          objection
+              .filter(Finding::isRefused)
+              .orElseGet(() -> verifier.verify(verdict, report.proofs()));
+      findings.accept(
+          verdict.name(),
+          finding.level() == Finding.Level.IN_FULL ? objection.orElse(finding) : finding);
+    }
+    List<String> answered = report.verdicts().stream().map(Verdict::name).toList();
+    for (Question question : suite.map(Suite::questions).orElse(List.of())) {
+      if (!answered.contains(question.name())) {
+        findings.accept(question.name(), Finding.refused("the report has no verdict on it"));
       }
     }
+    if (answered.isEmpty()) {
+      findings.accept(REPORT, Finding.unconfirmed("it has no verdicts"));
+    }
+  }
+
+  /** The trace is dropped before the checker's own reader starts, so only one is in memory. */
+  private List<Optional<Finding>> objections(Report report) throws IOException, RejectedRun {
+    var validator = new QueryValidator(Traces.read(RunSource.of(logs), HIGHEST_LIMITS), suite);
+    return report.verdicts().stream().map(validator::objection).toList();
   }
 }

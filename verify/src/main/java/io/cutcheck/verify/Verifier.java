@@ -7,8 +7,11 @@ import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
+import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Gap;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
@@ -38,6 +41,9 @@ public final class Verifier {
   /** A verdict without a proof gets this much less, since more rarely helps. */
   private static final int UNAIDED_SHARE = 4;
 
+  private static final long FREE_STEPS = 20_000_000;
+  private static final long FREE_STEPS_AN_EVENT = 150;
+
   private final Run run;
   private final Order order;
   private final long steps;
@@ -55,6 +61,11 @@ public final class Verifier {
     this.steps = Math.min(steps, Long.MAX_VALUE / REPLAY_FACTOR);
   }
 
+  /** The steps that the checker may take on any question, beyond its budget. */
+  public long freeSteps() {
+    return FREE_STEPS + FREE_STEPS_AN_EVENT * ((long) run.events() + run.messages());
+  }
+
   /** Whether a verdict with this status carries a proof, where proofs are asked for. */
   public static boolean needsProof(Query query, Status status) {
     return status == Status.NEVER_HELD
@@ -67,9 +78,9 @@ public final class Verifier {
   }
 
   /** Checks an outcome that is about to be published. The query must fit the run. */
-  public Certificate certify(Query query, Outcome outcome, Proof proof) {
-    long allowed = outcome instanceof Outcome.Avoidable ? steps * REPLAY_FACTOR : steps;
-    Finding finding = new Examination(run, order, query, proof, allowed).of(outcome);
+  public Certificate certify(Question question, Outcome outcome, Proof proof, Meter meter) {
+    Query query = question.query();
+    Finding finding = new Examination(run, order, query, proof, meter).of(outcome);
     return finding.isOpen() && needsProof(query, outcome.status())
         ? new Certificate(
             finding, proof.admitting(new Gap(Claims.digest(run, query), finding.note())))
@@ -77,7 +88,7 @@ public final class Verifier {
   }
 
   /**
-   * Checks a published verdict, trusting nothing in it.
+   * Checks a published verdict, trusting nothing in it but that its query fits the run.
    *
    * @param withProofs whether its report was made with proofs, so that none may be missing
    */
@@ -94,12 +105,6 @@ public final class Verifier {
     } catch (QueryError | IOException e) {
       return Finding.refused(e.getMessage().lines().findFirst().orElse("unreadable"));
     }
-    Mentions mentions = new Mentions(query.predicate());
-    Optional<String> stranger = mentions.missingProcess(run);
-    if (stranger.isPresent()) {
-      return Finding.refused(
-          "the query is invalid: the run has no process " + Json.quote(stranger.get()));
-    }
     if (withProofs && proof.isEmpty() && needsProof(query, verdict.status())) {
       return Finding.refused("its proof is missing");
     }
@@ -108,15 +113,7 @@ public final class Verifier {
         && it.schedule().isEmpty()) {
       return Finding.refused("its schedule is missing");
     }
-    Finding finding = verify(query, verdict.outcome(), proof);
-    return mentions
-        .missingValue(run)
-        .filter(_ -> finding.level() == Finding.Level.IN_FULL)
-        .map(
-            name ->
-                Finding.inPart(
-                    "taken on trust that the suite declares " + Json.quote(name) + " unset"))
-        .orElse(finding);
+    return verify(query, verdict.outcome(), proof);
   }
 
   private Finding verify(Query query, Outcome outcome, Optional<Proof> given) {
@@ -130,7 +127,8 @@ public final class Verifier {
     } else if (given.isPresent()) {
       allowed = proof.gap() == null ? steps * MARGIN : steps;
     }
-    Finding finding = new Examination(run, order, query, proof, allowed).of(outcome);
+    Meter meter = Meter.of(allowed, SafePoint.ON_INTERRUPT);
+    Finding finding = new Examination(run, order, query, proof, meter).of(outcome);
     if (!finding.isOpen() || given.isEmpty() || !needsProof(query, outcome.status())) {
       return finding;
     }

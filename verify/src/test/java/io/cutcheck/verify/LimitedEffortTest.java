@@ -5,12 +5,16 @@ import static io.cutcheck.verify.Finding.Level.IN_PART;
 import static io.cutcheck.verify.Finding.Level.REFUSED;
 import static io.cutcheck.verify.Finding.Level.UNCONFIRMED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
+import io.cutcheck.query.Question;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Flow;
 import io.cutcheck.query.proof.Gate;
 import io.cutcheck.query.proof.Proof;
@@ -22,6 +26,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -96,7 +102,14 @@ class LimitedEffortTest {
   @Test
   void aGapExcusesItsOwnClaimAndNoOther(@TempDir Path folder) throws Exception {
     Query query = Queries.parse(ODD.text() + " and proc(\"a10\").s != \"z\"");
-    Proof admitted = verifier.certify(query, Verdicts.NEVER_HELD, Proof.UNAIDED).proof();
+    Proof admitted =
+        verifier
+            .certify(
+                Question.of("q", query),
+                Verdicts.NEVER_HELD,
+                Proof.UNAIDED,
+                Meter.of(STEPS, SafePoint.ON_INTERRUPT))
+            .proof();
     Verdict published = Verdict.parse(Verdicts.of(query, Verdicts.NEVER_HELD, admitted).toBytes());
 
     Verifier fromLogs = new Verifier(LogFiles.read(HANDOVERS.writeTo(folder)), STEPS);
@@ -144,14 +157,26 @@ class LimitedEffortTest {
   }
 
   @Test
-  void aTypoIsNeverConfirmedInFull() {
-    assertThat(neverHeld(Queries.parse("possibly any(p.y > 0 for p in procs)"), Proof.UNAIDED))
-        .isEqualTo(IN_PART);
-    assertThat(neverHeld(Queries.parse("possibly proc(\"c\").x > 1"), Proof.UNAIDED))
-        .isEqualTo(REFUSED);
+  void aSearchStopsAtItsBudgetAndAtTheSafePoint() {
+    Question question = Question.of("q", ODD);
+    Meter small = Meter.of(STEPS, SafePoint.ON_INTERRUPT);
     assertThat(
-            neverHeld(Queries.parse("possibly any(p.x > 1 for p in procs(\"c*\"))"), Proof.UNAIDED))
-        .isEqualTo(REFUSED);
+            verifier.certify(question, Verdicts.NEVER_HELD, Proof.UNAIDED, small).finding().level())
+        .isEqualTo(UNCONFIRMED);
+    assertThat(small.used()).isLessThan(2 * STEPS);
+
+    AtomicInteger reached = new AtomicInteger();
+    Meter cancelled =
+        Meter.of(
+            Long.MAX_VALUE,
+            () -> {
+              if (reached.incrementAndGet() == 10) {
+                throw new CancellationException();
+              }
+            });
+    assertThatThrownBy(
+            () -> verifier.certify(question, Verdicts.NEVER_HELD, Proof.UNAIDED, cancelled))
+        .isInstanceOf(CancellationException.class);
   }
 
   @Test

@@ -1,7 +1,7 @@
 package io.cutcheck.verify.rules;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Effort;
 import io.cutcheck.verify.term.Restriction;
 import io.cutcheck.verify.term.Term;
 import java.util.Optional;
@@ -17,24 +17,24 @@ record Box(Order order, int[] lower, int[] upper) {
   }
 
   /** The cuts that have these events, if there are any. */
-  Optional<Box> with(Effort effort, int... events) {
-    return new Closure(this, false, Slice.NONE, effort).close(events);
+  Optional<Box> with(Meter meter, int... events) {
+    return new Closure(this, false, Slice.NONE, meter).close(events);
   }
 
   /** The cuts that have none of these events, if there are any. */
-  Optional<Box> without(Effort effort, int... events) {
-    return new Closure(this, true, Slice.NONE, effort).close(events);
+  Optional<Box> without(Meter meter, int... events) {
+    return new Closure(this, true, Slice.NONE, meter).close(events);
   }
 
   /** The least box that holds all the cuts that the slice allows, if it allows any. */
-  Optional<Box> within(Slice slice, Effort effort) {
-    return new Closure(this, true, slice, effort)
+  Optional<Box> within(Slice slice, Meter meter) {
+    return new Closure(this, true, slice, meter)
         .close(slice.impossibleSends())
-        .flatMap(box -> new Closure(box, false, slice, effort).close());
+        .flatMap(box -> new Closure(box, false, slice, meter).close());
   }
 
-  Term restrict(Term term, Effort effort) {
-    return Restriction.of(term, run(), lower, upper, effort);
+  Term restrict(Term term, Meter meter) {
+    return Restriction.of(term, run(), lower, upper, meter);
   }
 
   /** How many events are in some of the cuts and not in all. */

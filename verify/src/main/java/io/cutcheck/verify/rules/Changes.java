@@ -1,7 +1,7 @@
 package io.cutcheck.verify.rules;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Effort;
 import io.cutcheck.verify.term.Term;
 import io.cutcheck.verify.term.Term.Local;
 import io.cutcheck.verify.term.Term.Traffic;
@@ -17,22 +17,22 @@ import java.util.Set;
 final class Changes {
   private final Box box;
   private final Run run;
-  private final Effort effort;
+  private final Meter meter;
   private final Set<Term> seen = Collections.newSetFromMap(new IdentityHashMap<>(4));
   private final IntArrayList events = new IntArrayList();
   private final Int2IntSortedMap mentions = new Int2IntAVLTreeMap();
 
-  Changes(Term term, Box box, Effort effort) {
+  Changes(Term term, Box box, Meter meter) {
     this.box = box;
     this.run = box.run();
-    this.effort = effort;
+    this.meter = meter;
     visit(term);
-    effort.spend(events.size());
+    meter.charge(events.size());
   }
 
   /** The processes that have such events, in order. */
-  static List<Integer> processes(Term term, Box box, Effort effort) {
-    return List.copyOf(new Changes(term, box, effort).mentions.keySet());
+  static List<Integer> processes(Term term, Box box, Meter meter) {
+    return List.copyOf(new Changes(term, box, meter).mentions.keySet());
   }
 
   /** In no order, and perhaps with repeats. */
@@ -46,7 +46,7 @@ final class Changes {
   }
 
   private void visit(Term term) {
-    effort.spend(10);
+    meter.charge(10);
     if (term instanceof Local local) {
       mentions.mergeInt(local.process(), 1, Integer::sum);
     }
@@ -60,7 +60,7 @@ final class Changes {
         }
       }
       case Traffic traffic -> {
-        effort.spend(10L * traffic.messages().length);
+        meter.charge(10L * traffic.messages().length);
         for (int message : traffic.messages()) {
           addIfOpen(run.send(message));
           addIfOpen(run.receive(message));

@@ -1,7 +1,7 @@
 package io.cutcheck.verify.rules;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Effort;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.Arrays;
 import java.util.Optional;
@@ -18,7 +18,7 @@ final class Closure {
   private final Run run;
   private final boolean mirrored;
   private final Slice slice;
-  private final Effort effort;
+  private final Meter meter;
   private final Arrows links;
   private final int[] start;
   private final int[] reached;
@@ -28,12 +28,12 @@ final class Closure {
   private final boolean[] queued;
   private final IntArrayFIFOQueue queue = new IntArrayFIFOQueue();
 
-  Closure(Box box, boolean mirrored, Slice slice, Effort effort) {
+  Closure(Box box, boolean mirrored, Slice slice, Meter meter) {
     this.box = box;
     this.run = box.run();
     this.mirrored = mirrored;
     this.slice = slice;
-    this.effort = effort;
+    this.meter = meter;
     this.links = box.order().links(mirrored);
     this.start = mirrored ? mirror(box.upper()) : box.lower();
     this.limit = mirrored ? mirror(box.lower()) : box.upper();
@@ -42,7 +42,7 @@ final class Closure {
     this.nextExtra = new int[start.length];
     this.queued = new boolean[start.length];
     Arrays.fill(nextLink, UNSEEN);
-    effort.spend(20 + start.length / 2);
+    meter.charge(20 + start.length / 2);
   }
 
   /** The box once these events are in, or when mirrored out; nothing if no cut is left. */
@@ -63,7 +63,7 @@ final class Closure {
       if (nextLink[process] == UNSEEN) {
         nextLink[process] = links.firstFrom(run.first(process) + start[process]);
         nextExtra[process] = slice.arrows(mirrored).firstFrom(run.first(process));
-        effort.spend(10);
+        meter.charge(10);
       }
       follow(links, nextLink, process);
       follow(slice.arrows(mirrored), nextExtra, process);
@@ -81,7 +81,7 @@ final class Closure {
         return true;
       }
       reached[process]++;
-      effort.spend(1);
+      meter.charge(1);
     }
     return false;
   }
@@ -94,7 +94,7 @@ final class Closure {
       int other = run.processOf(event);
       reach(other, event - run.first(other) + 1);
     }
-    effort.spend(1 + arrow - next[process]);
+    meter.charge(1 + arrow - next[process]);
     next[process] = arrow;
   }
 

@@ -1,7 +1,7 @@
 package io.cutcheck.verify.rules;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Effort;
 import io.cutcheck.verify.term.Logic;
 import io.cutcheck.verify.term.Term;
 import io.cutcheck.verify.term.Term.Local;
@@ -18,28 +18,28 @@ final class Crossing {
   private Crossing() {}
 
   /** A weaker term, such that the given one is true wherever a schedule first meets that. */
-  static Optional<Term> goal(Term term, Run run, Effort effort) {
+  static Optional<Term> goal(Term term, Run run, Meter meter) {
     List<Term> others = term.conjuncts().stream().filter(it -> !(it instanceof Local)).toList();
     if (term.conjuncts().size() == 2 && others.size() == 2) {
-      return ofSum(others.getFirst(), others.getLast(), run, effort)
-          .or(() -> ofSum(others.getLast(), others.getFirst(), run, effort));
+      return ofSum(others.getFirst(), others.getLast(), run, meter)
+          .or(() -> ofSum(others.getLast(), others.getFirst(), run, meter));
     }
     if (others.size() == 1
         && term.conjuncts().size() > 1
         && others.getFirst().disjuncts().stream().allMatch(Local.class::isInstance)) {
-      return ofExtreme(locals(term.conjuncts()), others.getFirst(), effort);
+      return ofExtreme(locals(term.conjuncts()), others.getFirst(), meter);
     }
     return Optional.empty();
   }
 
   /** The sum starts below the floor, and no event raises it by more than the band is wide. */
-  private static Optional<Term> ofSum(Term floor, Term ceiling, Run run, Effort effort) {
+  private static Optional<Term> ofSum(Term floor, Term ceiling, Run run, Meter meter) {
     if (!(floor instanceof Threshold a && Inequality.of(a).isLinear())
         || !(ceiling instanceof Threshold b && Inequality.of(b).isLinear())) {
       return Optional.empty();
     }
-    Inequality.Weights above = Inequality.of(a).weigh(run, effort);
-    Inequality.Weights below = Inequality.of(b).weigh(run, effort);
+    Inequality.Weights above = Inequality.of(a).weigh(run, meter);
+    Inequality.Weights below = Inequality.of(b).weigh(run, meter);
     long width = Math.incrementExact(Math.addExact(above.base(), below.base()));
     for (int event = 0; event < above.ofEvent().length; event++) {
       long step = above.ofEvent()[event];
@@ -55,11 +55,11 @@ final class Crossing {
    * is on the other side too. In small steps, a process enters and leaves the first side at that
    * value.
    */
-  private static Optional<Term> ofExtreme(List<Local> all, Term some, Effort effort) {
+  private static Optional<Term> ofExtreme(List<Local> all, Term some, Meter meter) {
     boolean startsInside = all.stream().allMatch(side -> side.isTrueAt(0));
     List<Local> otherSides = locals(some.disjuncts());
     for (Local side : all) {
-      effort.spend(otherSides.size() + 10L * (side.last() - side.first()));
+      meter.charge(otherSides.size() + 10L * (side.last() - side.first()));
       Optional<Local> other =
           otherSides.stream().filter(it -> it.process() == side.process()).findAny();
       for (int piece = side.first() + 1; piece <= side.last(); piece++) {
@@ -70,7 +70,7 @@ final class Crossing {
         }
       }
     }
-    return Optional.of(startsInside ? some : new Logic(effort).extreme(false, List.copyOf(all)));
+    return Optional.of(startsInside ? some : new Logic(meter).extreme(false, List.copyOf(all)));
   }
 
   private static List<Local> locals(List<Term> terms) {

@@ -1,8 +1,8 @@
 package io.cutcheck.verify.rules;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Flow;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Effort;
 import io.cutcheck.verify.term.Restriction;
 import io.cutcheck.verify.term.Term;
 import java.util.ArrayList;
@@ -25,15 +25,15 @@ final class FlowBound {
   private final Run run;
   private final Slice slice;
   private final List<Term> conjuncts;
-  private final Effort effort;
+  private final Meter meter;
   private Map<List<Integer>, List<Term>> conjunctsByProcesses;
 
-  FlowBound(Box box, Slice slice, List<Term> conjuncts, Effort effort) {
+  FlowBound(Box box, Slice slice, List<Term> conjuncts, Meter meter) {
     this.box = box;
     this.run = box.run();
     this.slice = slice;
     this.conjuncts = conjuncts;
-    this.effort = effort;
+    this.meter = meter;
   }
 
   /** Whether the flow shows that no cut of the case meets the inequality with these weights. */
@@ -49,7 +49,7 @@ final class FlowBound {
   }
 
   private boolean refutes(Inequality.Weights weights, Flow flow, long times, long over) {
-    effort.spend(run.events() / 2 + 10L * flow.arcs());
+    meter.charge(run.events() / 2 + 10L * flow.arcs());
     long[] moved = weights.ofEvent().clone();
     for (int arc = 0; arc < flow.arcs(); arc++) {
       long amount = flow.amounts()[arc] / over;
@@ -99,17 +99,17 @@ final class FlowBound {
     int[] upper = box.upper().clone();
     lower[p] = Math.max(lower[p], run.number(from));
     upper[q] = Math.min(upper[q], run.number(to) - 1);
-    effort.spend(run.processes() / 4);
+    meter.charge(run.processes() / 4);
     return lower[p] > upper[p]
         || lower[q] > upper[q]
-        || about.stream().anyMatch(it -> Restriction.of(it, run, lower, upper, effort).max() == 0);
+        || about.stream().anyMatch(it -> Restriction.of(it, run, lower, upper, meter).max() == 0);
   }
 
   private Map<List<Integer>, List<Term>> conjunctsByProcesses() {
     if (conjunctsByProcesses == null) {
       conjunctsByProcesses = new HashMap<>();
       for (Term conjunct : conjuncts) {
-        List<Integer> processes = Changes.processes(conjunct, box, effort);
+        List<Integer> processes = Changes.processes(conjunct, box, meter);
         conjunctsByProcesses.computeIfAbsent(processes, _ -> new ArrayList<>()).add(conjunct);
       }
     }

@@ -1,7 +1,7 @@
 package io.cutcheck.verify.rules;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Effort;
 import io.cutcheck.verify.term.Term;
 import io.cutcheck.verify.term.Term.Local;
 import io.cutcheck.verify.term.Term.Part;
@@ -47,8 +47,8 @@ record Inequality(long constant, List<Part> parts) {
    */
   record Weights(long base, long[] ofEvent) {}
 
-  Weights weigh(Run run, Effort effort) {
-    effort.spend(run.events() / 4);
+  Weights weigh(Run run, Meter meter) {
+    meter.charge(run.events() / 4);
     long[] weights = new long[run.events()];
     long base = constant;
     for (Part part : parts) {

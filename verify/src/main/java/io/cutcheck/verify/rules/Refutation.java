@@ -1,7 +1,7 @@
 package io.cutcheck.verify.rules;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Flow;
-import io.cutcheck.verify.term.Effort;
 import io.cutcheck.verify.term.Term;
 import io.cutcheck.verify.term.Term.Constant;
 import io.cutcheck.verify.term.Term.Threshold;
@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * Shows that a term is false at every cut of a box. A case is closed by its bounds, by elimination
- * or by a flow; otherwise it is split. Given effort enough, this always ends with no case open or
+ * or by a flow; otherwise it is split. Given steps enough, this always ends with no case open or
  * with a cut at which the term is true.
  */
 final class Refutation {
@@ -21,36 +21,27 @@ final class Refutation {
   private static final int MAX_ROUNDS = 16;
 
   private final List<Flow> flows;
-  private final Effort effort;
+  private final Meter meter;
   private final Splits splits;
   private final Deque<Case> open = new ArrayDeque<>();
   private int nextFlow;
 
-  Refutation(List<Flow> flows, Effort effort) {
+  Refutation(List<Flow> flows, Meter meter) {
     this.flows = flows;
-    this.effort = effort;
-    this.splits = new Splits(effort, flows.size());
+    this.meter = meter;
+    this.splits = new Splits(meter, flows.size());
   }
 
   /** A cut of the box at which the term is true, or nothing if there is none. */
   Optional<int[]> counterexample(Term term, Box box) {
     open.push(new Case(term, box, true));
-    long closed = 0;
-    try {
-      while (!open.isEmpty()) {
-        Case left = narrow(open.pop()).orElse(null);
-        if (left == null) {
-          closed++;
-        } else if (left.term() instanceof Constant) {
-          return Optional.of(left.box().lower());
-        } else {
-          splits.of(left).reversed().forEach(open::push);
-        }
+    while (!open.isEmpty()) {
+      Case left = narrow(open.pop()).orElse(null);
+      if (left != null && left.term() instanceof Constant) {
+        return Optional.of(left.box().lower());
+      } else if (left != null) {
+        splits.of(left).reversed().forEach(open::push);
       }
-    } catch (Effort.Spent spent) {
-      throw new Effort.Spent(
-          "%s, with %d cases closed and %d open"
-              .formatted(spent.getMessage(), closed, open.size() + 1));
     }
     return Optional.empty();
   }
@@ -58,15 +49,15 @@ final class Refutation {
   /** What is left of the case, if no rule closes it. */
   private Optional<Case> narrow(Case given) {
     Box box = given.box();
-    Term term = box.restrict(given.term(), effort);
+    Term term = box.restrict(given.term(), meter);
     for (int round = 1; !(term instanceof Constant); round++) {
-      Slice slice = new Slice(box.run(), term.conjuncts(), effort);
+      Slice slice = new Slice(box.run(), term.conjuncts(), meter);
       long width = box.width();
-      box = slice.isEmpty() ? box : box.within(slice, effort).orElse(null);
+      box = slice.isEmpty() ? box : box.within(slice, meter).orElse(null);
       if (box == null) {
         return Optional.empty();
       }
-      term = box.width() == width ? term : box.restrict(term, effort);
+      term = box.width() == width ? term : box.restrict(term, meter);
       if (box.width() == width || round == MAX_ROUNDS) {
         if (given.whole() && fallsShort(term.conjuncts(), box, slice)) {
           return Optional.empty();
@@ -81,10 +72,10 @@ final class Refutation {
    * Whether some conjunct is a sum that can't be met, as shown by no flow or by one of the flows.
    */
   private boolean fallsShort(List<Term> conjuncts, Box box, Slice slice) {
-    FlowBound bound = new FlowBound(box, slice, conjuncts, effort);
+    FlowBound bound = new FlowBound(box, slice, conjuncts, meter);
     for (Term conjunct : conjuncts.stream().flatMap(Refutation::inEveryDisjunct).toList()) {
       if (conjunct instanceof Threshold threshold && Inequality.of(threshold).isWide()) {
-        Inequality.Weights weights = Inequality.of(threshold).weigh(box.run(), effort);
+        Inequality.Weights weights = Inequality.of(threshold).weigh(box.run(), meter);
         if (bound.refutes(weights, FlowBound.NO_FLOW)) {
           return true;
         }

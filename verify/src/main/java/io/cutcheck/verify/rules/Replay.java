@@ -1,8 +1,8 @@
 package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.Schedule;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Effort;
 import io.cutcheck.verify.term.Restriction;
 import io.cutcheck.verify.term.Term;
 import java.util.Optional;
@@ -18,14 +18,14 @@ public final class Replay {
   private final int[] steps;
   private final int[] lower;
   private final int[] upper;
-  private final Effort effort;
+  private final Meter meter;
 
-  private Replay(Run run, int[] steps, Effort effort) {
+  private Replay(Run run, int[] steps, Meter meter) {
     this.run = run;
     this.steps = steps;
     this.lower = new int[run.processes()];
     this.upper = run.fullCut();
-    this.effort = effort;
+    this.meter = meter;
   }
 
   /** Why this is not a way from the empty cut to the full one through consistent cuts. */
@@ -62,14 +62,14 @@ public final class Replay {
   }
 
   /** The first cut of a faultless schedule at which the term is true, if there is one. */
-  public static Optional<int[]> firstTrueCut(Term term, Run run, Schedule schedule, Effort effort) {
+  public static Optional<int[]> firstTrueCut(Term term, Run run, Schedule schedule, Meter meter) {
     int[] steps = new int[run.events()];
     for (int turn = 0, step = 0; turn < schedule.turns(); turn++) {
       for (int i = 0; i < schedule.length(turn); i++) {
         steps[step++] = schedule.process(turn);
       }
     }
-    Replay replay = new Replay(run, steps, effort);
+    Replay replay = new Replay(run, steps, meter);
     return replay.avoids(term, 0, steps.length) ? Optional.empty() : Optional.of(replay.lower);
   }
 
@@ -78,7 +78,7 @@ public final class Replay {
    * false all the way, both end at the latter; otherwise the lower one is where it is true.
    */
   private boolean avoids(Term given, int first, int last) {
-    Term term = Restriction.of(given, run, lower, upper, effort);
+    Term term = Restriction.of(given, run, lower, upper, meter);
     if (term.min() != 0) {
       return false;
     }

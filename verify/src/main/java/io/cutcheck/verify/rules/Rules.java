@@ -1,9 +1,9 @@
 package io.cutcheck.verify.rules;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Flow;
 import io.cutcheck.query.proof.Gate;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Effort;
 import io.cutcheck.verify.term.Logic;
 import io.cutcheck.verify.term.Term;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -13,7 +13,7 @@ import java.util.Optional;
 
 /**
  * Settles claims about all cuts or all schedules. An answer never depends on the flows, only
- * whether there is one before the effort is spent. The events that flows and gates name must exist.
+ * whether there is one before the steps run out. The events that flows and gates name must exist.
  */
 public final class Rules {
   /** Each try costs a pass over the run. */
@@ -22,18 +22,18 @@ public final class Rules {
   private final Order order;
   private final Run run;
   private final List<Flow> flows;
-  private final Effort effort;
+  private final Meter meter;
 
-  public Rules(Order order, List<Flow> flows, Effort effort) {
+  public Rules(Order order, List<Flow> flows, Meter meter) {
     this.order = order;
     this.run = order.run();
     this.flows = flows;
-    this.effort = effort;
+    this.meter = meter;
   }
 
   /** A consistent cut at which the term is true, or nothing if there is none. */
   public Optional<int[]> trueCut(Term term) {
-    return new Refutation(flows, effort).counterexample(term, Box.whole(order));
+    return new Refutation(flows, meter).counterexample(term, Box.whole(order));
   }
 
   /** Whether every schedule passes a cut at which the term is true. The gates must be faultless. */
@@ -41,14 +41,14 @@ public final class Rules {
     List<Term> goals = new ArrayList<>();
     term.disjuncts().stream()
         .limit(MAX_BANDS)
-        .forEach(it -> Crossing.goal(it, run, effort).ifPresent(goals::add));
+        .forEach(it -> Crossing.goal(it, run, meter).ifPresent(goals::add));
     goals.add(term);
     List<Box> passed = new ArrayList<>();
     passed.add(new Box(order, run.fullCut(), run.fullCut()));
     gates.forEach(gate -> passed.add(inside(gate)));
     return passed.stream()
             .anyMatch(box -> goals.stream().anyMatch(goal -> isTrueThroughout(goal, box)))
-        || !ScheduleSearch.canAvoid(term, order, effort);
+        || !ScheduleSearch.canAvoid(term, order, meter);
   }
 
   /**
@@ -57,7 +57,7 @@ public final class Rules {
    */
   public Optional<String> gateFault(Gate gate) {
     for (int exit : gate.before()) {
-      int[] past = Box.whole(order).with(effort, exit).orElseThrow().lower();
+      int[] past = Box.whole(order).with(meter, exit).orElseThrow().lower();
       for (int entry : gate.after()) {
         if (entry == exit || !run.isIn(entry, past)) {
           return Optional.of(
@@ -71,13 +71,13 @@ public final class Rules {
 
   private Box inside(Gate gate) {
     return Box.whole(order)
-        .with(effort, new IntArrayList(gate.after()).toIntArray())
-        .flatMap(box -> box.without(effort, new IntArrayList(gate.before()).toIntArray()))
+        .with(meter, new IntArrayList(gate.after()).toIntArray())
+        .flatMap(box -> box.without(meter, new IntArrayList(gate.before()).toIntArray()))
         .orElseThrow();
   }
 
   private boolean isTrueThroughout(Term term, Box box) {
-    Term untrue = new Logic(effort).not(box.restrict(term, effort));
-    return new Refutation(flows, effort).counterexample(untrue, box).isEmpty();
+    Term untrue = new Logic(meter).not(box.restrict(term, meter));
+    return new Refutation(flows, meter).counterexample(untrue, box).isEmpty();
   }
 }

@@ -1,9 +1,10 @@
 package io.cutcheck.verify.rules;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Effort;
 import io.cutcheck.verify.term.Restriction;
 import io.cutcheck.verify.term.Term;
+import io.cutcheck.verify.term.TooLarge;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -23,9 +24,9 @@ final class ScheduleSearch {
 
   private ScheduleSearch() {}
 
-  static boolean canAvoid(Term term, Order order, Effort effort) {
+  static boolean canAvoid(Term term, Order order, Meter meter) {
     Run run = order.run();
-    Changes changes = new Changes(term, Box.whole(order), effort);
+    Changes changes = new Changes(term, Box.whole(order), meter);
     BitSet relevant = new BitSet();
     changes.events().forEach(relevant::set);
     Set<IntArrayList> seen = new HashSet<>();
@@ -33,7 +34,7 @@ final class ScheduleSearch {
     open.push(new int[run.processes()]);
     while (!open.isEmpty()) {
       int[] cut = open.pop();
-      if (Restriction.of(term, run, cut, cut, effort).min() != 0) {
+      if (Restriction.of(term, run, cut, cut, meter).min() != 0) {
         continue;
       }
       // As far as each process can go without an event that matters.
@@ -51,14 +52,14 @@ final class ScheduleSearch {
       }
       for (int event : steps) {
         limit[run.processOf(event)]++;
-        Optional<Box> next = new Box(order, cut, limit).with(effort, event);
+        Optional<Box> next = new Box(order, cut, limit).with(meter, event);
         limit[run.processOf(event)]--;
         if (next.isPresent() && seen.add(IntArrayList.wrap(next.get().lower()))) {
           open.push(next.get().lower());
         }
       }
       if (seen.size() * (run.processes() + 24L) > MAX_STORED) {
-        throw new Effort.Spent("there are too many schedules for the checker to try");
+        throw new TooLarge("there are too many schedules for the checker to try");
       }
     }
     return false;

@@ -1,7 +1,7 @@
 package io.cutcheck.verify.rules;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Effort;
 import io.cutcheck.verify.term.Logic;
 import io.cutcheck.verify.term.Term;
 import io.cutcheck.verify.term.Term.Local;
@@ -18,7 +18,7 @@ import java.util.List;
  * A message that can't be in flight gives an arrow from its send to its receive.
  */
 final class Slice {
-  static final Slice NONE = new Slice(null, List.of(), new Effort(Long.MAX_VALUE));
+  static final Slice NONE = new Slice(null, List.of(), Meter.unlimited());
 
   private final Int2ObjectOpenHashMap<Term> guards = new Int2ObjectOpenHashMap<>();
   private final IntArrayList sends = new IntArrayList();
@@ -27,22 +27,22 @@ final class Slice {
   private final Arrows forward;
   private final Arrows backward;
 
-  Slice(Run run, List<Term> conjuncts, Effort effort) {
-    Logic logic = new Logic(effort);
+  Slice(Run run, List<Term> conjuncts, Meter meter) {
+    Logic logic = new Logic(meter);
     for (Term conjunct : conjuncts) {
       if (conjunct instanceof Local local) {
         guards.merge(local.process(), local, logic::and);
       } else if (conjunct instanceof Threshold threshold) {
-        tighten(run, Inequality.of(threshold), logic, effort);
+        tighten(run, Inequality.of(threshold), logic, meter);
       }
     }
-    effort.spend(20L * sends.size());
+    meter.charge(20L * sends.size());
     forward = new Arrows(run, false, sends.size(), sends::getInt, receives::getInt);
     backward = new Arrows(run, true, sends.size(), sends::getInt, receives::getInt);
   }
 
-  private void tighten(Run run, Inequality inequality, Logic logic, Effort effort) {
-    effort.spend(10L * inequality.parts().size());
+  private void tighten(Run run, Inequality inequality, Logic logic, Meter meter) {
+    meter.charge(10L * inequality.parts().size());
     long slack = inequality.slack();
     for (Part part : inequality.parts()) {
       long needed = Math.subtractExact(part.max(), slack);
@@ -53,7 +53,7 @@ final class Slice {
         guards.merge(
             local.process(), logic.atLeast(logic.sum(0, List.of(part)), needed), logic::and);
       } else if (part.term() instanceof Traffic traffic) {
-        effort.spend(traffic.messages().length);
+        meter.charge(traffic.messages().length);
         for (int i = 0; i < traffic.messages().length; i++) {
           if (Math.multiplyExact(part.factor(), traffic.weights()[i]) < -slack) {
             bar(run, traffic.messages()[i]);

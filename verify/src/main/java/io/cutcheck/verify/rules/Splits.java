@@ -1,7 +1,7 @@
 package io.cutcheck.verify.rules;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Effort;
 import io.cutcheck.verify.term.Logic;
 import io.cutcheck.verify.term.Term;
 import io.cutcheck.verify.term.Term.Threshold;
@@ -25,12 +25,12 @@ final class Splits {
 
   private static final int SUM_CASES_A_FLOW = 8;
 
-  private final Effort effort;
+  private final Meter meter;
   private final boolean hasFlows;
   private long sumCasesLeft;
 
-  Splits(Effort effort, int flows) {
-    this.effort = effort;
+  Splits(Meter meter, int flows) {
+    this.meter = meter;
     this.hasFlows = flows > 0;
     this.sumCasesLeft = SUM_CASES + (long) SUM_CASES_A_FLOW * flows;
   }
@@ -49,7 +49,7 @@ final class Splits {
         return onDisjunction(open, disjunction, groups);
       }
     }
-    Changes changes = new Changes(open.term(), open.box(), effort);
+    Changes changes = new Changes(open.term(), open.box(), meter);
     // Where messages tie the processes together, one event divides all of them into earlier and
     // later.
     List<Case> halves = onEvent(open, mostCentral(changes.events(), open.box()));
@@ -67,14 +67,14 @@ final class Splits {
 
   private List<Case> onEvent(Case open, int event) {
     return Stream.concat(
-            open.box().without(effort, event).stream(), open.box().with(effort, event).stream())
+            open.box().without(meter, event).stream(), open.box().with(meter, event).stream())
         .map(box -> new Case(open.term(), box, false))
         .toList();
   }
 
   /** The groups hold all the disjuncts between them. */
   private List<Case> onDisjunction(Case open, Term disjunction, Collection<List<Term>> groups) {
-    Logic logic = new Logic(effort);
+    Logic logic = new Logic(meter);
     List<Case> cases = new ArrayList<>();
     for (List<Term> group : groups) {
       List<Term> conjuncts = new ArrayList<>(open.term().conjuncts());
@@ -104,7 +104,7 @@ final class Splits {
   }
 
   private boolean hasSum(Term term) {
-    effort.spend(10);
+    meter.charge(10);
     return term instanceof Threshold threshold
         ? Inequality.of(threshold).isWide()
         : term.operands().stream().anyMatch(this::hasSum);
@@ -113,7 +113,7 @@ final class Splits {
   private Collection<List<Term>> byKeyProcess(Term disjunction, Box box) {
     Map<Integer, List<Term>> groups = new TreeMap<>();
     for (Term disjunct : disjunction.disjuncts()) {
-      int key = keyOf(new Changes(disjunct, box, effort));
+      int key = keyOf(new Changes(disjunct, box, meter));
       groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(disjunct);
     }
     return groups.values();

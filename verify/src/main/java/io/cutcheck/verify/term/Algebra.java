@@ -1,5 +1,6 @@
 package io.cutcheck.verify.term;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.term.Operation.Basic;
 import io.cutcheck.verify.term.Operation.Weighted;
 import io.cutcheck.verify.term.Term.Binary;
@@ -28,22 +29,22 @@ public class Algebra {
   private static final int TERM_SIZE = 6;
   private static final int TERM_STEPS = 20;
 
-  private final Effort effort;
+  private final Meter meter;
   private final Map<Combination, Term> combined = new HashMap<>();
   private long size;
 
   private record Combination(Operation operation, Term a, Term b) {}
 
-  Algebra(Effort effort) {
-    this.effort = effort;
+  Algebra(Meter meter) {
+    this.meter = meter;
   }
 
   /** Accounts for a new term with so many operands or entries. */
   final void made(int entries) {
-    effort.spend(TERM_STEPS + entries);
+    meter.charge(TERM_STEPS + entries);
     size += TERM_SIZE + entries;
     if (size > MAX_SIZE) {
-      throw new Effort.Spent("the query is too large for the checker once it is expanded");
+      throw new TooLarge("the query is too large for the checker once it is expanded");
     }
   }
 
@@ -126,7 +127,7 @@ public class Algebra {
   public final Term extreme(boolean greatest, List<Term> given) {
     List<Term> operands = new ArrayList<>(given.size());
     given.forEach(term -> operands.addAll(greatest ? term.disjuncts() : term.conjuncts()));
-    effort.spend(operands.size());
+    meter.charge(operands.size());
     operands.sort(Comparator.comparingInt(Algebra::process));
     List<Term> merged = new ArrayList<>(operands.size());
     for (Term term : undominated(greatest, operands)) {
@@ -210,11 +211,11 @@ public class Algebra {
     if (a instanceof Constant && b instanceof Constant) {
       return new Constant(operation.apply(a.min(), b.min()));
     }
-    effort.spend(TERM_STEPS);
+    meter.charge(TERM_STEPS);
     return combined.computeIfAbsent(
         new Combination(operation, a, b),
         _ -> {
-          effort.spend(Pieces.count(a) + Pieces.count(b));
+          meter.charge(Pieces.count(a) + Pieces.count(b));
           Term result = Pieces.combine(operation, a, b);
           made(Pieces.count(result));
           return result;

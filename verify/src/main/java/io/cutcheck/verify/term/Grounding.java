@@ -3,6 +3,7 @@ package io.cutcheck.verify.term;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.StateRef;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.plain.Alike;
 import io.cutcheck.verify.plain.Reads;
 import io.cutcheck.verify.run.Run;
@@ -27,7 +28,7 @@ public final class Grounding {
   private static final int NODE_STEPS = 8;
 
   private final Run run;
-  private final Effort effort;
+  private final Meter meter;
   private final Logic logic;
   private final Map<Expr, Known> known = new IdentityHashMap<>();
   private final Map<Expr, IntToLongFunction> attributes = new IdentityHashMap<>();
@@ -44,18 +45,18 @@ public final class Grounding {
   /** An expression's free names and, if there is at most one, its term for each member. */
   private record Known(List<String> free, Int2ObjectOpenHashMap<Term> terms) {}
 
-  private Grounding(Run run, Effort effort) {
+  private Grounding(Run run, Meter meter) {
     this.run = run;
-    this.effort = effort;
-    this.logic = new Logic(effort);
+    this.meter = meter;
+    this.logic = new Logic(meter);
   }
 
-  public static Term of(Expr predicate, Run run, Effort effort) {
-    return new Grounding(run, effort).ground(predicate, null);
+  public static Term of(Expr predicate, Run run, Meter meter) {
+    return new Grounding(run, meter).ground(predicate, null);
   }
 
   private Term ground(Expr expr, Scope scope) {
-    effort.spend(NODE_STEPS);
+    meter.charge(NODE_STEPS);
     Known seen =
         known.computeIfAbsent(
             expr, _ -> new Known(Reads.freeNames(expr), new Int2ObjectOpenHashMap<>()));
@@ -187,7 +188,7 @@ public final class Grounding {
 
   /** For each group of messages that are alike, how many of them are in flight. */
   private List<Term> groups(Expr.Aggregate aggregate) {
-    effort.spend(10L * run.messages());
+    meter.charge(10L * run.messages());
     IntArrayList all = IntArrayList.toList(IntStream.range(0, run.messages()));
     List<Term> counts = new ArrayList<>();
     for (IntArrayList group : Alike.groups(run, aggregate, all)) {

@@ -1,5 +1,6 @@
 package io.cutcheck.verify.term;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.term.Operation.Basic;
 import io.cutcheck.verify.term.Operation.Weighted;
 import io.cutcheck.verify.term.Term.Binary;
@@ -26,8 +27,8 @@ public final class Logic extends Algebra {
 
   private final Map<Term, Term> negations = new IdentityHashMap<>(2);
 
-  public Logic(Effort effort) {
-    super(effort);
+  public Logic(Meter meter) {
+    super(meter);
   }
 
   public Term and(Term a, Term b) {

@@ -1,5 +1,6 @@
 package io.cutcheck.verify.term;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.Operation.Basic;
 import io.cutcheck.verify.term.Term.Binary;
@@ -28,24 +29,24 @@ public final class Restriction {
   private final Run run;
   private final int[] lower;
   private final int[] upper;
-  private final Effort effort;
+  private final Meter meter;
   private final Logic logic;
   private final Map<Term, Term> done = new IdentityHashMap<>(8);
 
-  private Restriction(Run run, int[] lower, int[] upper, Effort effort) {
+  private Restriction(Run run, int[] lower, int[] upper, Meter meter) {
     this.run = run;
     this.lower = lower;
     this.upper = upper;
-    this.effort = effort;
-    this.logic = new Logic(effort);
+    this.meter = meter;
+    this.logic = new Logic(meter);
   }
 
-  public static Term of(Term term, Run run, int[] lower, int[] upper, Effort effort) {
-    return new Restriction(run, lower, upper, effort).restrict(term);
+  public static Term of(Term term, Run run, int[] lower, int[] upper, Meter meter) {
+    return new Restriction(run, lower, upper, meter).restrict(term);
   }
 
   private Term restrict(Term term) {
-    effort.spend(VISIT_STEPS);
+    meter.charge(VISIT_STEPS);
     Term result = done.get(term);
     if (result == null) {
       result = rebuild(term);
@@ -91,12 +92,12 @@ public final class Restriction {
     if (first == local.first() && last == local.last()) {
       return local;
     }
-    effort.spend((last - first) / 4);
+    meter.charge((last - first) / 4);
     return Local.of(local.process(), local.states(), local.values(), first, last);
   }
 
   private Term traffic(Traffic traffic) {
-    effort.spend(2L * traffic.messages().length);
+    meter.charge(2L * traffic.messages().length);
     IntArrayList messages = new IntArrayList();
     LongArrayList weights = new LongArrayList();
     long certain = 0;

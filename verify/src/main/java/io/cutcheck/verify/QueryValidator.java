@@ -1,0 +1,75 @@
+package io.cutcheck.verify;
+
+import io.cutcheck.query.Json;
+import io.cutcheck.query.Queries;
+import io.cutcheck.query.Query;
+import io.cutcheck.query.QueryError;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Suite;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.query.fit.Fitter;
+import io.cutcheck.trace.Trace;
+import java.util.Optional;
+
+/**
+ * Finds out whether a verdict's query is valid for the run, with the very code that {@code check}
+ * uses, so that the two agree on every kind of invalid query. That code can only add objections: no
+ * verdict is confirmed on its word.
+ */
+final class QueryValidator {
+  private final Trace trace;
+  private final Fitter fitter;
+  private final Optional<Suite> suite;
+
+  QueryValidator(Trace trace, Optional<Suite> suite) {
+    this.trace = trace;
+    this.fitter = new Fitter(trace);
+    this.suite = suite;
+  }
+
+  /** The best that can be said of the verdict whatever its evidence, if that is less than full. */
+  Optional<Finding> objection(Verdict verdict) {
+    if (!verdict.status().isDecided()) {
+      return Optional.empty();
+    }
+    Query query;
+    try {
+      query = Queries.parse(verdict.query());
+    } catch (QueryError error) {
+      return Optional.of(invalid(error));
+    }
+    Optional<Question> asked =
+        suite.stream()
+            .flatMap(it -> it.questions().stream())
+            .filter(it -> it.name().equals(verdict.name()))
+            .findFirst();
+    if (suite.isPresent() && asked.filter(it -> it.query().text().equals(query.text())).isEmpty()) {
+      return Optional.of(Finding.refused("the suite does not ask this question"));
+    }
+    Question question = asked.orElse(Question.of(verdict.name(), query)).withSkew(verdict.skew());
+    return fitter
+        .fit(question.query(), question.unset())
+        .error()
+        .map(error -> excuse(query, error).orElse(invalid(error)));
+  }
+
+  /** A report does not show what its suite declares unset. */
+  private Optional<Finding> excuse(Query query, QueryError error) {
+    return new Mentions(query.predicate())
+        .absentFrom(trace).stream()
+            .map(Json::quote)
+            .filter(name -> suite.isEmpty() && error.getMessage().contains(name + " in this run"))
+            .findFirst()
+            .map(
+                name ->
+                    Finding.inPart(
+                        "the run has no %s; taken on trust that the suite declares it unset, and that"
+                                .formatted(name)
+                            + " the query is then valid (give --suite to check that)"));
+  }
+
+  private static Finding invalid(QueryError error) {
+    return Finding.refused(
+        "the query is invalid: " + error.getMessage().lines().findFirst().orElse(""));
+  }
+}
