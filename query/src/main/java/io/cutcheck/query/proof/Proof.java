@@ -12,15 +12,25 @@ import java.util.List;
  *
  * @param flows one for each sum that a flow bounded, in the order of the query's cases
  * @param gates for {@code definitely}; the two ends of the run need none
+ * @param derivation the steps that decided it; null where the engine left none
  * @param gap null, unless the proof is known not to be whole
  */
-public record Proof(List<Flow> flows, List<Gate> gates, Gap gap) implements Json {
+public record Proof(List<Flow> flows, List<Gate> gates, Derivation derivation, Gap gap)
+    implements Json {
   /** The proof of a verdict that the checker can confirm unaided. */
   public static final Proof UNAIDED = new Proof(List.of(), List.of(), null);
 
   public Proof {
     flows = List.copyOf(flows);
     gates = List.copyOf(gates);
+  }
+
+  public Proof(List<Flow> flows, List<Gate> gates, Gap gap) {
+    this(flows, gates, null, gap);
+  }
+
+  public static Proof of(Derivation derivation) {
+    return new Proof(List.of(), List.of(), derivation, null);
   }
 
   public static Proof byFlows(List<Flow> flows) {
@@ -32,7 +42,7 @@ public record Proof(List<Flow> flows, List<Gate> gates, Gap gap) implements Json
   }
 
   public Proof admitting(Gap gap) {
-    return new Proof(flows, gates, gap);
+    return new Proof(flows, gates, derivation, gap);
   }
 
   /** Reads the object at whose first token the parser stands. */

@@ -38,6 +38,10 @@ final class ProofJson {
       json.writeEndObject();
     }
     json.writeEndArray();
+    if (proof.derivation() != null) {
+      json.writeFieldName("derivation");
+      new DerivationWriter(json).write(proof.derivation());
+    }
     if (proof.gap() != null) {
       json.writeObjectFieldStart("gap");
       json.writeStringField("claim", proof.gap().claim());
@@ -55,11 +59,16 @@ final class ProofJson {
   static Proof read(JsonParser json) throws IOException {
     List<Flow> flows = new ArrayList<>();
     List<Gate> gates = new ArrayList<>();
+    Derivation derivation = null;
     Gap gap = null;
     require(json, json.currentToken() == JsonToken.START_OBJECT, "an object");
     try {
       for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
         JsonToken start = json.nextToken();
+        if (key.equals("derivation")) {
+          derivation = DerivationReader.read(json);
+          continue;
+        }
         if (key.equals("gap")) {
           Map<String, String> texts = object(json, ProofJson::text, "claim", "trusted");
           gap = new Gap(texts.get("claim"), texts.get("trusted"));
@@ -84,7 +93,7 @@ final class ProofJson {
     } catch (IllegalArgumentException | ArithmeticException e) {
       throw new JsonParseException(json, "not a proof: " + e.getMessage(), e);
     }
-    return new Proof(flows, gates, gap);
+    return new Proof(flows, gates, derivation, gap);
   }
 
   private interface Reader<T> {

@@ -1,0 +1,127 @@
+package io.cutcheck.query.proof;
+
+import io.cutcheck.query.Span;
+import java.util.List;
+
+/**
+ * The steps by which a verdict was decided, as a tree that the checker replays. Steps state facts
+ * about the run or point at the query's text. docs/proofs.md says what each one means.
+ *
+ * <p>Most steps are <em>refutations</em>: they show that a predicate is false at every cut of a
+ * set. Those under {@link Unavoidable} show that every schedule passes a true cut. Arrays are
+ * shared with the engine and never changed; compare derivations by their JSON.
+ */
+public sealed interface Derivation {
+  Derivation BOUNDS = new Bounds();
+  Derivation ELIMINATION = new Elimination();
+  Derivation PAIR_SWEEP = new PairSweep();
+  Derivation END_OF_RUN = new EndOfRun();
+
+  /** The predicate is written as an {@code or}, and each operand has its refutation, in order. */
+  record Alternatives(List<Derivation> operands) implements Derivation {}
+
+  /**
+   * The predicate is false even if the {@code assumed} conditions come out in its favour. The
+   * {@code dropped} quantifiers then no longer read their names, and are replaced by their bodies.
+   */
+  record Relaxation(List<Span> assumed, List<Span> dropped, Derivation rest)
+      implements Derivation {}
+
+  /** An existential predicate has no satisfying tuple. The checker joins the tuples again. */
+  record Join() implements Derivation {}
+
+  /** Interval arithmetic shows that the predicate is false. */
+  record Bounds() implements Derivation {}
+
+  /** Moving the least cut up and the greatest cut down, past forbidden states, leaves no cut. */
+  record Elimination() implements Derivation {}
+
+  /**
+   * The predicate needs two intervals at once, but each interval ends before the next one starts.
+   * These are the events that start them, in order.
+   */
+  record MutualExclusion(int[] starts) implements Derivation {}
+
+  /** Each disjunct needs two intervals at once, and no two that overlap satisfy it. */
+  record PairSweep() implements Derivation {}
+
+  /** The engine searched the cuts, in so many steps. The checker searches them again. */
+  record Searched(long steps) implements Derivation {}
+
+  /** A disjunction is refuted disjunct by disjunct. Those without a case go to {@code rest}. */
+  record Cases(List<Case> cases, Derivation rest) implements Derivation {}
+
+  /** The refutation of a disjunct that depends on these processes, which ascend. */
+  record Case(int[] processes, Derivation refutation) {}
+
+  /** Some conjuncts are false together even without the others. Each is named by its processes. */
+  record Conjuncts(List<int[]> kept, Derivation rest) implements Derivation {}
+
+  /** The rest needs only these processes, which ascend, and the messages between them. */
+  record Projected(int[] processes, Derivation rest) implements Derivation {}
+
+  /**
+   * A split by the state of one process. The states from {@code starts[i]} up to the next start
+   * belong to {@code cases.get(caseOfStretch[i])}, or with -1 are forbidden by a local conjunct.
+   */
+  record StateSplit(int process, int[] starts, int[] caseOfStretch, List<Derivation> cases)
+      implements Derivation {}
+
+  /** A split by time. Window {@code i} has the first {@code i} events of the chain, and no more. */
+  record TimeSplit(int[] chain, List<Derivation> windows) implements Derivation {}
+
+  /** A split by whether a sum, named by its {@link SumId}, weighs less than the threshold. */
+  record SumSplit(long sum, long threshold, Derivation below, Derivation atLeast)
+      implements Derivation {}
+
+  /** Upper bounds on linear sums, which the rest may take as known. */
+  record SumBounds(List<SumBound> bounds, Derivation rest) implements Derivation {}
+
+  /** Some non-linear parts of sums are replaced by linear ones that are never smaller. */
+  record Staircases(List<Staircase> staircases, Derivation rest) implements Derivation {}
+
+  /** Each inequality that counts conditions on several processes is replaced by a weaker one. */
+  record CountWeakening(Weakening weakening, Derivation rest) implements Derivation {}
+
+  /** The ways to weaken an inequality that has non-linear parts. */
+  enum Weakening {
+    /** Each counted conjunction is replaced by one conjunct about one process or about messages. */
+    LOCAL_PARTS,
+    /**
+     * The linear parts can't reach the bound alone, so some other part is above its least value.
+     */
+    SOME_PART
+  }
+
+  /** The steps that show that every schedule passes a cut at which the predicate is true. */
+  sealed interface Unavoidable extends Derivation {}
+
+  /** The predicate is true at the empty cut or at the full one. */
+  record EndOfRun() implements Unavoidable {}
+
+  /**
+   * Every {@code after} event happens before every {@code before} event, so every schedule passes a
+   * cut with all of the first and none of the second. {@code inside} refutes the negated predicate
+   * on those cuts.
+   */
+  record Bottleneck(int[] after, int[] before, Derivation inside) implements Unavoidable {}
+
+  /**
+   * The predicate equates a bound and a value that moves in steps of 1. {@code reached} shows that
+   * getting as far as the bound is unavoidable.
+   */
+  record IntermediateValue(Derivation reached) implements Unavoidable {}
+
+  /**
+   * In the disjunct about these processes, the conjuncts that are false at the start are
+   * unavoidable by {@code reached}. {@code missed} refutes that another conjunct is false when they
+   * first become true.
+   */
+  record FirstTime(int[] processes, Derivation reached, Derivation missed) implements Unavoidable {}
+
+  /**
+   * The engine searched all schedules, in so many steps, for the disjuncts that depend only on
+   * these processes. The checker searches them again.
+   */
+  record SchedulesSearched(int[] processes, long steps) implements Unavoidable {}
+}
