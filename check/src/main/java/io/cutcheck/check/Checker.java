@@ -59,7 +59,7 @@ public final class Checker {
    */
   public Verdict check(Question question, CheckOptions options) {
     long start = System.nanoTime();
-    Fit fit = fitter.fit(question.query(), question.unset());
+    Fit fit = fitter.fit(question);
     Verdict verdict;
     if (fit.error().isPresent()) {
       QueryError error = fit.error().get();
@@ -68,7 +68,7 @@ public final class Checker {
     } else {
       long budget = question.budget().orElse(options.budget());
       Decision decision =
-          detector.decide(question.query(), budget, options.workers().spillingTo(options.spill()));
+          detector.decide(fit.query(), budget, options.workers().spillingTo(options.spill()));
       verdict = publish(question, decision, fit.warnings(), options);
     }
     return verdict.withStats(Map.of("millis", millisSince(start)));
@@ -84,11 +84,11 @@ public final class Checker {
    * @throws QueryError if the query does not fit the run
    */
   public Explanation explain(Question question) {
-    Fit fit = fitter.fit(question.query(), question.unset());
+    Fit fit = fitter.fit(question);
     if (fit.error().isPresent()) {
       throw fit.error().get();
     }
-    return new Explanation(detector.explain(question.query()), fit.warnings());
+    return new Explanation(detector.explain(fit.query()), fit.warnings());
   }
 
   /** How a query would be decided, and the warnings that its verdict would carry. */

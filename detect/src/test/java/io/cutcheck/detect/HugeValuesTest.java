@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
+import io.cutcheck.query.Question;
 import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRun;
@@ -63,7 +64,7 @@ class HugeValuesTest {
       for (int i = 0; i < QUERIES_PER_RUN; i++) {
         Query query = Queries.parse(of("possibly ", "definitely ") + truth(dice.nextInt(1, 4), ""));
         try {
-          if (fitter.fit(query, Map.of()).error().isEmpty()) {
+          if (fitter.fit(Question.of("q", query)).error().isEmpty()) {
             DetectorTest.compare(detector, truth, query);
             decided++;
           }

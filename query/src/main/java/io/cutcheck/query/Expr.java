@@ -3,6 +3,7 @@ package io.cutcheck.query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * The syntax tree of a predicate, as it was written, but for long sums: those are regrouped. Every
@@ -35,6 +36,37 @@ public sealed interface Expr {
         aggregate.clauses().forEach(clause -> clause.filter().ifPresent(children::add));
         yield children;
       }
+    };
+  }
+
+  /** This expression with each of its children replaced. */
+  default Expr mapChildren(UnaryOperator<Expr> change) {
+    return switch (this) {
+      case MapEntry it -> new MapEntry(it.map(), change.apply(it.key()), it.span());
+      case HasKey it -> new HasKey(it.map(), change.apply(it.key()), it.negated(), it.span());
+      case Not it -> new Not(change.apply(it.operand()), it.span());
+      case And it -> new And(it.operands().stream().map(change).toList(), it.span());
+      case Or it -> new Or(it.operands().stream().map(change).toList(), it.span());
+      case Conditional(Expr condition, Expr then, Expr otherwise, Span span) ->
+          new Conditional(
+              change.apply(condition), change.apply(then), change.apply(otherwise), span);
+      case Comparison(Relation relation, Expr left, Expr right, Span span) ->
+          new Comparison(relation, change.apply(left), change.apply(right), span);
+      case InList it ->
+          new InList(change.apply(it.value()), it.literals(), it.negated(), it.span());
+      case Arithmetic(Operator operator, Expr left, Expr right, Span span) ->
+          new Arithmetic(operator, change.apply(left), change.apply(right), span);
+      case Negate it -> new Negate(change.apply(it.operand()), it.span());
+      case Abs it -> new Abs(change.apply(it.operand()), it.span());
+      case Extreme it ->
+          new Extreme(it.greatest(), it.operands().stream().map(change).toList(), it.span());
+      case Aggregate(Fold fold, Expr body, List<Clause> clauses, Span span) ->
+          new Aggregate(
+              fold,
+              change.apply(body),
+              clauses.stream().map(it -> new Clause(it.domain(), it.filter().map(change))).toList(),
+              span);
+      default -> this;
     };
   }
 

@@ -56,7 +56,8 @@ class FitTest {
   }
 
   private static Fit fit(String predicate) {
-    return new Fitter(TRACE).fit(Queries.parse("possibly " + predicate), UNSET);
+    return new Fitter(TRACE)
+        .fit(Queries.parse("possibly " + predicate), UNSET, ClockSkew.UNBOUNDED);
   }
 
   @ParameterizedTest
@@ -171,7 +172,7 @@ class FitTest {
   @Test
   void whatIsNotDeclaredUnsetMustExist() {
     Query query = Queries.parse("possibly any(p.crashed for p in procs)");
-    assertThat(new Fitter(TRACE).fit(query, Map.of()).error()).isPresent();
+    assertThat(new Fitter(TRACE).fit(Question.of("q", query)).error()).isPresent();
   }
 
   @Test

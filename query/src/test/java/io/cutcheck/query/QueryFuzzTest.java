@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.DictionaryEntries;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.cutcheck.query.fit.Fitter;
+import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -14,6 +16,13 @@ import java.util.Map;
  * search for new ones: {@code JAZZER_FUZZ=1 mvn -pl query -am test -Dtest=QueryFuzzTest#queries}.
  */
 class QueryFuzzTest {
+  private static final Map<String, UnsetType> UNSET =
+      Map.of(
+          "unset",
+          UnsetType.plain(ValueType.STRING),
+          "none",
+          new UnsetType(ValueType.INTEGER, ValueType.INTEGER));
+
   @DictionaryEntries({
     "any(", "all(", "sum(", "count(", "min(", "max(", "abs(", " for p in procs",
         " for m in inflight",
@@ -21,15 +30,42 @@ class QueryFuzzTest {
         "q.role",
     "p.committed", "m.kind", "m.credits", "p.unset", "name(p)", "dst(m)", "lost(m)", " == ", " // "
   })
+  @DictionaryEntries({
+    " for k in p.txn",
+    " for i in keys(\"log\")",
+    " for s in history(p)",
+    " for e in events",
+    " for m in sent",
+    " for n in received",
+    "p.txn[k]",
+    "p.log[i]",
+    "p.none",
+    "len(",
+    "prev(",
+    "sender(m)",
+    "receiver(n)",
+    "seq(",
+    "ts(",
+    "label(",
+    "before(",
+    "deliveries(m)",
+    "ended",
+    " not in ",
+    "e.term",
+    "s.up",
+    " != "
+  })
   @FuzzTest(maxDuration = "3m")
   void queries(byte[] input) {
     String text = new String(input, UTF_8);
     try {
       Query query = Queries.parse(text);
-      new Fitter(FitTest.TRACE)
-          .fit(query, Map.of("unset", UnsetType.plain(ValueType.STRING)))
-          .error()
-          .ifPresent(error -> assertPointsInto(text, error));
+      for (Trace trace : List.of(FitTest.TRACE, FitStatesAndMapsTest.TRACE)) {
+        new Fitter(trace)
+            .fit(query, UNSET, ClockSkew.UNBOUNDED)
+            .error()
+            .ifPresent(error -> assertPointsInto(text, error));
+      }
     } catch (QueryError error) {
       assertPointsInto(text, error);
     }

@@ -47,10 +47,7 @@ final class QueryValidator {
       return Optional.of(Finding.refused("the suite does not ask this question"));
     }
     Question question = asked.orElse(Question.of(verdict.name(), query)).withSkew(verdict.skew());
-    return fitter
-        .fit(question.query(), question.unset())
-        .error()
-        .map(error -> excuse(query, error).orElse(invalid(error)));
+    return fitter.fit(question).error().map(error -> excuse(query, error).orElse(invalid(error)));
   }
 
   /** A report does not show what its suite declares unset. */

@@ -1,34 +1,100 @@
 package io.cutcheck.query.fit;
 
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Fit;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
+import io.cutcheck.query.Question;
 import io.cutcheck.query.UnsetType;
+import io.cutcheck.trace.Timestamps;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Fits queries to one run, scanning each of its columns once. Safe to share between threads. */
+/**
+ * Checks queries against one run: names, types, overflow and skew, and then the signs of a typo
+ * that earn a warning. What it learns of the run's columns is kept for later queries. Safe to share
+ * between threads.
+ */
 public final class Fitter {
   private final Trace trace;
-  private final Ranges ranges;
+  private final ColumnIntervals columns;
+  private final OccurringStrings strings;
+  private LeastSkew leastSkew;
 
   public Fitter(Trace trace) {
     this.trace = trace;
-    this.ranges = new Ranges(trace);
+    this.columns = new ColumnIntervals(trace);
+    this.strings = new OccurringStrings(trace);
   }
 
-  /** {@code unset} has the types of the variables and fields that the run is allowed to lack. */
-  public Fit fit(Query query, Map<String, UnsetType> unset) {
-    Names names = new Names(trace, unset);
+  public Fit fit(Question question) {
+    return fit(question.query(), question.unset(), question.skew());
+  }
+
+  /** {@code unset} has the types of the names that the run is allowed to lack. */
+  public Fit fit(Query query, Map<String, UnsetType> unset, ClockSkew skew) {
+    RunSchema schema = new RunSchema(trace, unset);
     try {
-      new Types(names, query.text()).require(query.predicate(), ValueType.BOOLEAN);
-      Magnitudes.requireExact(query.predicate(), names, ranges);
+      new TypeChecker(schema, query.text()).require(query.predicate(), ValueType.BOOLEAN, null);
+      OverflowCheck.requireExact(query.predicate(), schema, columns);
+      requireAllowed(skew, query);
     } catch (QueryError e) {
-      return new Fit(Optional.of(e), List.of());
+      return new Fit(query, Optional.of(e), List.of());
     }
-    return new Fit(Optional.empty(), Warnings.about(query, names, ranges));
+    List<String> warnings = new ArrayList<>(QueryWarnings.about(query, schema, columns, strings));
+    if (skew.isBounded() && !trace.timestamps().any()) {
+      warnings.add("skew = " + skew + " orders nothing, because no event of this run has a ts");
+    }
+    Expr resolved = withZeros(query.predicate(), schema);
+    return new Fit(
+        new Query(query.text(), query.modality(), resolved),
+        Optional.empty(),
+        List.copyOf(warnings));
+  }
+
+  /** Found once. The run's timestamps must all be comparable. */
+  public synchronized LeastSkew leastSkew() {
+    if (leastSkew == null) {
+      leastSkew = LeastSkew.of(trace);
+    }
+    return leastSkew;
+  }
+
+  private void requireAllowed(ClockSkew skew, Query query) {
+    if (!skew.isBounded() || !trace.timestamps().any()) {
+      return;
+    }
+    int huge = trace.timestamps().firstIncomparable();
+    if (huge >= 0) {
+      throw new QueryError(
+          "the ts at %s has more than %d digits, too many to compare; correct it, or leave skew out"
+              .formatted(LeastSkew.placeOf(huge, trace), Timestamps.MOST_DIGITS),
+          query.predicate().span());
+    }
+    LeastSkew least = leastSkew();
+    if (skew.bound().orElseThrow().compareTo(least.skew()) < 0) {
+      throw new QueryError(
+          "skew = %s contradicts the logs, in which %s; the least skew that this run allows is %s"
+              .formatted(skew, least.describe(trace), least.text()),
+          query.predicate().span());
+    }
+  }
+
+  /** Replaces each read of something that the run lacks by its value. */
+  private static Expr withZeros(Expr expr, RunSchema schema) {
+    if (!schema.isAbsent(expr)) {
+      return expr.mapChildren(child -> withZeros(child, schema));
+    }
+    return switch (schema.typeIn(null, expr)) {
+      case INTEGER -> new Expr.IntegerLiteral(0, expr.span());
+      case STRING -> new Expr.StringLiteral("", expr.span());
+      case BOOLEAN ->
+          new Expr.BooleanLiteral(expr instanceof Expr.HasKey has && has.negated(), expr.span());
+    };
   }
 }

@@ -2,14 +2,13 @@ package io.cutcheck.query.fit;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.StateRef;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** A condition that must have this truth value for some part of a query to matter. */
-record Guard(Expr condition, boolean truth, Binding scope) {
+record Guard(Expr condition, boolean truth, BoundName scope) {
   /** The same demand, as guards that are as small as they can be. */
   List<Guard> parts() {
     if (condition instanceof Expr.Not not) {
@@ -23,26 +22,38 @@ record Guard(Expr condition, boolean truth, Binding scope) {
     return List.of(this);
   }
 
-  /** The names that it reads outside any aggregate, each with the variables read through it. */
-  Map<Binding, Set<String>> reads() {
-    Map<Binding, Set<String>> reads = new LinkedHashMap<>();
+  /**
+   * The names that it depends on outside any aggregate, each with the expressions that read a state
+   * through it. A name comes after the one that its domain is drawn from.
+   */
+  Map<BoundName, List<Expr>> reads() {
+    Map<BoundName, List<Expr>> reads = new LinkedHashMap<>();
     collect(condition, reads);
     return reads;
   }
 
-  private void collect(Expr expr, Map<Binding, Set<String>> reads) {
+  private void collect(Expr expr, Map<BoundName, List<Expr>> reads) {
+    for (StateRef state : expr.states()) {
+      state.boundName().ifPresent(name -> through(scope.find(name), reads).add(expr));
+    }
     switch (expr) {
-      case Expr.VariableOf(StateRef.Bound(String name), String variable, _) ->
-          through(name, reads).add(variable);
-      case Expr.NameOf(StateRef.Bound(String name), _) -> through(name, reads);
-      case Expr.FieldOf read -> through(read.message(), reads);
-      case Expr.EnvelopeOf read -> through(read.message(), reads);
+      case Expr.FieldOf read -> through(scope.find(read.message()), reads);
+      case Expr.EnvelopeOf read -> through(scope.find(read.message()), reads);
+      case Expr.KeyName key -> through(scope.find(key.name()), reads);
+      case Expr.SameMessage same -> {
+        through(scope.find(same.left()), reads);
+        through(scope.find(same.right()), reads);
+      }
       case Expr.Aggregate _ -> {}
       default -> expr.children().forEach(child -> collect(child, reads));
     }
   }
 
-  private Set<String> through(String name, Map<Binding, Set<String>> reads) {
-    return reads.computeIfAbsent(scope.find(name), _ -> new LinkedHashSet<>());
+  private static List<Expr> through(BoundName name, Map<BoundName, List<Expr>> reads) {
+    name.domain
+        .source()
+        .flatMap(StateRef::boundName)
+        .ifPresent(source -> through(name.outer.find(source), reads));
+    return reads.computeIfAbsent(name, _ -> new ArrayList<>());
   }
 }

@@ -1,108 +1,184 @@
 package io.cutcheck.query.fit;
 
+import static io.cutcheck.query.fit.BoundName.OPEN;
+
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
+import io.cutcheck.query.Expr.StateRef;
+import io.cutcheck.trace.MapVariable;
+import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /**
- * Looks for processes, states and messages that satisfy some guards, by backtracking, and drops a
- * choice as soon as ranges rule it out. It ignores causality, so it errs only towards "maybe". For
- * guards on one process or one message it is exact: every state, and every message in flight,
- * occurs in some consistent cut.
+ * Looks for processes, states, messages and keys that satisfy some guards, by backtracking, and
+ * drops a choice as soon as intervals rule it out. It ignores causality, so it errs only towards
+ * "maybe". For guards on one state or one message it is exact, since each occurs in some cut.
  */
 final class GuardSolver {
-  private final Names names;
-  private final Estimator estimator;
-  private final long lastTerm;
-  private final List<Guard> guards;
-  private final Map<Binding, Set<String>> reads = new LinkedHashMap<>();
-  private final List<Binding> open = new ArrayList<>();
+  /** A prime above any count. Stepping by it visits all messages, and spreads over the senders. */
+  private static final long STRIDE = 2_654_435_761L;
 
-  /** It gives up, and says "maybe", once the estimator has evaluated {@code lastTerm} terms. */
-  GuardSolver(List<Guard> guards, Names names, Estimator estimator, long lastTerm) {
-    this.names = names;
-    this.estimator = estimator;
-    this.lastTerm = lastTerm;
-    this.guards = guards;
-    for (Guard guard : guards) {
-      guard
-          .reads()
-          .forEach(
-              (name, read) -> reads.computeIfAbsent(name, _ -> new LinkedHashSet<>()).addAll(read));
+  private final RunSchema schema;
+  private final Trace trace;
+  private final IntervalEvaluator evaluator;
+  private final List<Guard> guards;
+  private final Map<BoundName, List<Expr>> reads = new LinkedHashMap<>();
+  private final List<BoundName> open;
+
+  /** It says "maybe" once the evaluator has used up its allowance. */
+  GuardSolver(List<Guard> given, RunSchema schema, IntervalEvaluator evaluator) {
+    this.schema = schema;
+    this.trace = schema.trace();
+    this.evaluator = evaluator;
+    this.guards = new ArrayList<>(given);
+    given.forEach(this::addReads);
+    for (BoundName key : List.copyOf(reads.keySet())) {
+      if (key.domain instanceof Domain.PresentKeys(String name, Expr.MapRef map, var span)
+          && !name.equals(map.state().boundName().orElse(null))) {
+        guards.add(
+            new Guard(new Expr.HasKey(map, new Expr.KeyName(name, span), false, span), true, key));
+        addReads(guards.getLast());
+      }
     }
+    this.open = List.copyOf(reads.keySet());
+  }
+
+  private void addReads(Guard guard) {
+    guard
+        .reads()
+        .forEach((name, read) -> reads.computeIfAbsent(name, _ -> new ArrayList<>()).addAll(read));
   }
 
   /** Whether the guards may all hold, with the subjects that are already chosen. */
   boolean maySatisfy() {
-    open.clear();
-    open.addAll(reads.keySet());
     return choose(0);
   }
 
-  /** Chooses every name's subject first, and then every process's state. */
+  /** Chooses every name's subject first, and then the states. */
   private boolean choose(int step) {
     boolean certain = true;
     for (Guard guard : guards) {
-      Range value = estimator.of(guard.condition(), guard.scope());
-      if (value.equals(guard.truth() ? Range.FALSE : Range.TRUE)) {
-        return false;
+      ValueInterval value = evaluator.of(guard.condition(), guard.scope());
+      if (value.equals(ValueInterval.of(!guard.truth()))) {
+        return evaluator.isExhausted();
       }
       certain &= value.isExact();
     }
-    if ((certain && step >= open.size())
-        || step == 2 * open.size()
-        || estimator.terms() > lastTerm) {
+    if ((certain && step >= open.size()) || step == 2 * open.size() || evaluator.isExhausted()) {
       return true;
     }
-    Binding binding = open.get(step % open.size());
-    BooleanSupplier rest = () -> choose(step + 1);
-    return step < open.size() ? chooseSubject(binding, rest) : chooseState(binding, rest);
+    BoundName name = open.get(step % open.size());
+    return step < open.size() ? chooseSubject(name, step + 1) : chooseState(name, step + 1);
   }
 
-  private boolean chooseSubject(Binding binding, BooleanSupplier rest) {
-    if (binding.subject != Binding.OPEN) {
-      return rest.getAsBoolean();
+  private boolean chooseSubject(BoundName name, int next) {
+    if (name.subject != OPEN || name.domain instanceof Domain.StateHistory) {
+      return choose(next);
     }
-    boolean message = binding.domain instanceof Domain.MessageSet;
-    int[] processes = names.processes(binding.domain);
-    int count = message ? names.trace().messages().count() : processes.length;
-    boolean found = false;
-    for (int index = 0; index < count && !found; index++) {
-      binding.subject = message ? index : processes[index];
-      found = !equalsItsPartner(binding) && (rest.getAsBoolean() || estimator.terms() > lastTerm);
-    }
-    binding.subject = Binding.OPEN;
+    boolean found =
+        anySubject(
+            name,
+            subject -> {
+              name.subject = subject;
+              return !equalsItsPartner(name) && choose(next);
+            });
+    name.subject = OPEN;
     return found;
   }
 
-  private boolean equalsItsPartner(Binding binding) {
-    for (Binding other : open) {
-      if (other != binding && other.domain == binding.domain && other.subject == binding.subject) {
+  /** Whether a process, message or key that the name may stand for passes the test. */
+  boolean anySubject(BoundName name, IntPredicate test) {
+    return switch (name.domain) {
+      case Domain.MessageSet set -> {
+        Messages messages = trace.messages();
+        boolean lostToo = set.stage() != Expr.MessageStage.RECEIVED;
+        yield anyBetween(
+            0,
+            messages.count(),
+            turn -> {
+              int message = (int) (turn * STRIDE % messages.count());
+              return (lostToo || messages.receiveEvent(message) != Messages.LOST)
+                  && test.test(message);
+            });
+      }
+      case Domain.PresentKeys _, Domain.AllKeys _ -> {
+        MapVariable map = trace.maps().get(name.map());
+        int process =
+            name.domain.source().map(at -> BoundName.process(at, name.outer, trace)).orElse(OPEN);
+        yield map != null
+            && (process == OPEN
+                ? anyBetween(0, map.keyCount(), test)
+                : anyBetween(
+                    map.first(process), map.first(process + 1), at -> test.test(map.key(at))));
+      }
+      default -> {
+        int[] processes = schema.processes(name.domain);
+        yield anyBetween(0, processes.length, at -> test.test(processes[at]));
+      }
+    };
+  }
+
+  private boolean equalsItsPartner(BoundName name) {
+    for (BoundName other : open) {
+      if (other != name && other.domain == name.domain && other.subject == name.subject) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean chooseState(Binding binding, BooleanSupplier rest) {
-    binding.state = 0;
-    boolean found = rest.getAsBoolean();
-    for (String name : reads.get(binding)) {
-      Variable variable = names.trace().variables().get(name);
-      int first = variable == null ? 0 : variable.first(binding.subject);
-      int end = variable == null ? 0 : variable.first(binding.subject + 1);
-      for (int assignment = first; assignment < end && !found; assignment++) {
-        binding.state = variable.state(assignment);
-        found = rest.getAsBoolean() || estimator.terms() > lastTerm;
+  private boolean chooseState(BoundName name, int next) {
+    if (reads.get(name).isEmpty() || name.domain instanceof Domain.MessageSet) {
+      return choose(next);
+    }
+    int process = BoundName.process(new StateRef.Bound(name.name), name, trace);
+    int first = name.domain instanceof Domain.EventStates ? 1 : 0;
+    int last = trace.events().countOf(process);
+    IntPredicate test =
+        state -> {
+          name.state = state;
+          return state >= first && state <= last && choose(next);
+        };
+    boolean found =
+        reads.get(name).stream().allMatch(GuardSolver::changesOnlyByAssignment)
+            ? test.test(first) || anyAssignment(reads.get(name), process, test)
+            : anyBetween(first, last + 1, test);
+    name.state = OPEN;
+    return found;
+  }
+
+  private static boolean changesOnlyByAssignment(Expr read) {
+    return read instanceof Expr.NameOf
+        || (read instanceof Expr.VariableOf it && it.state() instanceof StateRef.Bound);
+  }
+
+  private boolean anyAssignment(List<Expr> reads, int process, IntPredicate test) {
+    return reads.stream()
+        .map(
+            read ->
+                read instanceof Expr.VariableOf it ? trace.variables().get(it.variable()) : null)
+        .distinct()
+        .anyMatch(
+            (Variable variable) ->
+                variable != null
+                    && anyBetween(
+                        variable.first(process),
+                        variable.first(process + 1),
+                        assignment -> test.test(variable.state(assignment))));
+  }
+
+  private static boolean anyBetween(int from, int to, IntPredicate test) {
+    for (int at = from; at < to; at++) {
+      if (test.test(at)) {
+        return true;
       }
     }
-    binding.state = Binding.OPEN;
-    return found;
+    return false;
   }
 }

@@ -1,0 +1,164 @@
+package io.cutcheck.query.fit;
+
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Expr.Fold;
+import io.cutcheck.trace.MapVariable;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.ValueType;
+import java.util.List;
+import java.util.function.LongBinaryOperator;
+
+/**
+ * Evaluates an expression while some of its names are still open, to an interval that holds every
+ * value that it could have. With nothing open and no aggregate inside, that is mostly one value.
+ */
+final class IntervalEvaluator {
+  /** Enough for a filter of some size over every message or event, so fitting takes linear time. */
+  private static final long TERMS_PER_ITEM = 8;
+
+  private static final long TERMS_FOR_ANY_RUN = 4_000_000;
+
+  private final RunSchema schema;
+  private final ReadIntervals reads;
+  private long termsLeft;
+
+  IntervalEvaluator(RunSchema schema, ColumnIntervals columns) {
+    Trace trace = schema.trace();
+    this.schema = schema;
+    this.reads = new ReadIntervals(trace, columns);
+    long items = (long) trace.events().count() + trace.messages().count();
+    this.termsLeft = TERMS_FOR_ANY_RUN + TERMS_PER_ITEM * items;
+  }
+
+  /** Whether it has evaluated as many terms as one query may. Searches then give up. */
+  boolean isExhausted() {
+    return termsLeft < 0;
+  }
+
+  ValueInterval of(Expr expr, BoundName scope) {
+    termsLeft--;
+    return switch (expr) {
+      case Expr.IntegerLiteral literal -> ValueInterval.of(literal.value());
+      case Expr.BooleanLiteral literal -> ValueInterval.of(literal.value());
+      case Expr.StringLiteral literal -> reads.string(literal.value());
+      case Expr.VariableOf read -> reads.variable(read, scope);
+      case Expr.NameOf name -> reads.name(reads.process(name.state(), scope));
+      case Expr.StateProperty read -> reads.property(read, scope);
+      case Expr.FieldOf read -> reads.field(read, scope);
+      case Expr.EnvelopeOf read -> reads.envelope(read, scope);
+      case Expr.KeyName key -> reads.key(scope.find(key.name()), isText(key, scope));
+      case Expr.MapEntry(Expr.MapRef map, Expr key, _) ->
+          reads.entry(map, key(map, key, scope), scope);
+      case Expr.HasKey(Expr.MapRef map, Expr key, boolean negated, _) ->
+          reads.presence(map, key(map, key, scope), scope).negatedIf(negated);
+      case Expr.MapSize size -> reads.size(size.map(), scope);
+      case Expr.Before before -> reads.before(before, scope);
+      case Expr.SameState same -> reads.sameState(same, scope).negatedIf(same.negated());
+      case Expr.SameMessage(String left, String right, boolean negated, _) ->
+          ReadIntervals.same(scope.find(left).subject, scope.find(right).subject)
+              .negatedIf(negated);
+      case Expr.Ended _ -> ValueInterval.MAYBE;
+      case Expr.Not not -> of(not.operand(), scope).not();
+      case Expr.And and -> combine(and.operands(), scope, Math::min);
+      case Expr.Or or -> combine(or.operands(), scope, Math::max);
+      case Expr.Extreme extreme ->
+          combine(extreme.operands(), scope, extreme.greatest() ? Math::max : Math::min);
+      case Expr.Conditional choice -> choose(choice, scope);
+      case Expr.Comparison comparison -> compare(comparison, scope);
+      case Expr.InList membership -> member(membership, scope);
+      case Expr.Arithmetic term -> arithmetic(term, scope);
+      case Expr.Negate negate ->
+          exact(of(negate.operand(), scope), ValueInterval.of(-1), (a, b) -> a * b);
+      case Expr.Abs abs ->
+          exact(of(abs.operand(), scope), ValueInterval.of(0), (a, _) -> Math.abs(a));
+      case Expr.Aggregate aggregate ->
+          aggregate.fold() == Fold.ALL || aggregate.fold() == Fold.ANY
+              ? ValueInterval.MAYBE
+              : ValueInterval.ANY;
+    };
+  }
+
+  private boolean isText(Expr expr, BoundName scope) {
+    return schema.typeIn(scope, expr) == ValueType.STRING;
+  }
+
+  /** The operand's value as the other operand sees it: a key that meets a string is its text. */
+  private ValueInterval against(Expr other, Expr operand, BoundName scope) {
+    return operand instanceof Expr.KeyName key && isText(other, scope)
+        ? reads.key(scope.find(key.name()), true)
+        : of(operand, scope);
+  }
+
+  private int key(Expr.MapRef read, Expr key, BoundName scope) {
+    MapVariable map = schema.trace().maps().get(read.map());
+    ValueInterval value = of(key, scope);
+    if (map == null || !value.isExact()) {
+      return ReadIntervals.ANY_KEY;
+    }
+    return isText(key, scope) ? map.keyOfCode(value.low()) : map.keyOfInteger(value.low());
+  }
+
+  /** For an operator that is monotone in both operands. */
+  private ValueInterval combine(List<Expr> operands, BoundName scope, LongBinaryOperator operator) {
+    ValueInterval result = of(operands.getFirst(), scope);
+    for (int index = 1; index < operands.size(); index++) {
+      ValueInterval next = of(operands.get(index), scope);
+      result =
+          new ValueInterval(
+              operator.applyAsLong(result.low(), next.low()),
+              operator.applyAsLong(result.high(), next.high()));
+    }
+    return result;
+  }
+
+  private ValueInterval choose(Expr.Conditional choice, BoundName scope) {
+    ValueInterval condition = of(choice.condition(), scope);
+    return condition.isExact()
+        ? of(condition.low() == 1 ? choice.then() : choice.otherwise(), scope)
+        : of(choice.then(), scope).union(of(choice.otherwise(), scope));
+  }
+
+  private ValueInterval compare(Expr.Comparison comparison, BoundName scope) {
+    ValueInterval left = against(comparison.right(), comparison.left(), scope);
+    ValueInterval right = against(comparison.left(), comparison.right(), scope);
+    return switch (comparison.relation()) {
+      case EQUAL -> left.equalTo(right);
+      case NOT_EQUAL -> left.equalTo(right).not();
+      case LESS -> left.lessThan(right);
+      case AT_LEAST -> left.lessThan(right).not();
+      case GREATER -> right.lessThan(left);
+      case AT_MOST -> right.lessThan(left).not();
+    };
+  }
+
+  private ValueInterval member(Expr.InList membership, BoundName scope) {
+    ValueInterval value = of(membership.value(), scope);
+    ValueInterval found = ValueInterval.FALSE;
+    for (Expr literal : membership.literals()) {
+      ValueInterval left =
+          membership.value() instanceof Expr.KeyName key ? against(literal, key, scope) : value;
+      ValueInterval equal = left.equalTo(of(literal, scope));
+      found = equal.low() + equal.high() > found.low() + found.high() ? equal : found;
+    }
+    return found.negatedIf(membership.negated());
+  }
+
+  private ValueInterval arithmetic(Expr.Arithmetic term, BoundName scope) {
+    LongBinaryOperator operator =
+        switch (term.operator()) {
+          case ADD -> Long::sum;
+          case SUBTRACT -> (a, b) -> a - b;
+          case MULTIPLY -> (a, b) -> a * b;
+          case DIVIDE -> Math::floorDiv;
+          case REMAINDER -> Math::floorMod;
+        };
+    return exact(of(term.left(), scope), of(term.right(), scope), operator);
+  }
+
+  private static ValueInterval exact(
+      ValueInterval left, ValueInterval right, LongBinaryOperator operator) {
+    return left.isExact() && right.isExact()
+        ? ValueInterval.of(operator.applyAsLong(left.low(), right.low()))
+        : ValueInterval.ANY;
+  }
+}

@@ -1,0 +1,251 @@
+package io.cutcheck.query.fit;
+
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Expr.Domain;
+import io.cutcheck.query.Expr.Fold;
+import io.cutcheck.query.Json;
+import io.cutcheck.query.Near;
+import io.cutcheck.query.Query;
+import io.cutcheck.query.Relation;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.ValueType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Finds the signs that a valid query does not say what was meant: a string, key or label that never
+ * occurs, a filter that never selects, a variable that is read where it has no value, and
+ * timestamps that lose their fractions.
+ */
+final class QueryWarnings {
+  private static final int MOST_WARNINGS = 20;
+  private static final int LONGEST_QUOTE = 80;
+
+  private final String text;
+  private final RunSchema schema;
+  private final Trace trace;
+  private final boolean imported;
+  private final IntervalEvaluator evaluator;
+  private final OccurringStrings strings;
+  private final UnsetReads unsetReads;
+  private final Set<String> found = new LinkedHashSet<>();
+
+  /** A place in the query. {@code compared}: a comparison, min or max takes the value from here. */
+  private record Position(BoundName scope, Position outer, List<Guard> guards, boolean compared) {
+    Position within(List<Guard> more, boolean nowCompared) {
+      return new Position(scope, this, more, nowCompared);
+    }
+
+    List<Guard> allGuards() {
+      List<Guard> all = new ArrayList<>();
+      for (Position at = this; at != null; at = at.outer) {
+        all.addAll(at.guards);
+      }
+      return all;
+    }
+  }
+
+  private QueryWarnings(
+      String text, RunSchema schema, ColumnIntervals columns, OccurringStrings strings) {
+    this.text = text;
+    this.schema = schema;
+    this.trace = schema.trace();
+    this.imported = trace.variables().containsKey(Trace.INFERRED_MESSAGES);
+    this.evaluator = new IntervalEvaluator(schema, columns);
+    this.strings = strings;
+    this.unsetReads = new UnsetReads(schema, evaluator);
+  }
+
+  static List<String> about(
+      Query query, RunSchema schema, ColumnIntervals columns, OccurringStrings strings) {
+    QueryWarnings warnings = new QueryWarnings(query.text(), schema, columns, strings);
+    warnings.visit(query.predicate(), new Position(null, null, List.of(), false));
+    return warnings.found.stream().limit(MOST_WARNINGS).toList();
+  }
+
+  private void visit(Expr expr, Position place) {
+    if (found.size() >= MOST_WARNINGS) {
+      return;
+    }
+    switch (expr) {
+      case Expr.VariableOf read when !schema.isAbsent(read) -> checkIsSet(read, place);
+      case Expr.StateProperty read when read.property() == Expr.Property.TS -> checkRounding();
+      case Expr.MapEntry entry -> visitKey(entry.map().map(), entry.key(), place);
+      case Expr.HasKey has -> visitKey(has.map().map(), has.key(), place);
+      case Expr.And _, Expr.Or _ -> visitOperands(expr.children(), expr instanceof Expr.And, place);
+      case Expr.Conditional(Expr condition, Expr then, Expr otherwise, _) -> {
+        Guard taken = new Guard(condition, true, place.scope());
+        Guard passed = new Guard(condition, false, place.scope());
+        visit(then, place.within(List.of(taken), place.compared()));
+        visit(condition, place);
+        visit(otherwise, place.within(List.of(passed), place.compared()));
+      }
+      case Expr.Aggregate aggregate -> visitAggregate(aggregate, place);
+      case Expr.Comparison(Relation relation, Expr left, Expr right, _) -> {
+        if (relation == Relation.EQUAL || relation == Relation.NOT_EQUAL) {
+          checkLiterals(left, RunSchema.branches(right), place.scope());
+          checkLiterals(right, RunSchema.branches(left), place.scope());
+        }
+        visitChildren(expr, place.within(List.of(), true));
+      }
+      case Expr.InList membership -> {
+        checkLiterals(membership.value(), membership.literals(), place.scope());
+        visitChildren(expr, place.within(List.of(), true));
+      }
+      case Expr.Extreme _ -> visitChildren(expr, place.within(List.of(), true));
+      default -> visitChildren(expr, place);
+    }
+  }
+
+  private void visitChildren(Expr expr, Position place) {
+    expr.children().forEach(child -> visit(child, place));
+  }
+
+  /**
+   * An operand matters only where the others have not settled the result. Later operands count too,
+   * unless they read integers: two doubtful reads must not excuse each other.
+   */
+  private void visitOperands(List<Expr> operands, boolean truth, Position place) {
+    List<Guard> all = operands.stream().map(one -> new Guard(one, truth, place.scope())).toList();
+    List<Guard> plain = all.stream().filter(guard -> !readsInteger(guard.condition())).toList();
+    Position guarded = place.within(plain, false);
+    for (int index = 0; index < operands.size(); index++) {
+      visit(operands.get(index), guarded.within(all.subList(0, index), false));
+    }
+  }
+
+  private boolean readsInteger(Expr expr) {
+    return expr instanceof Expr.VariableOf read
+        ? schema.variableType(read.variable()) == ValueType.INTEGER
+        : expr.children().stream().anyMatch(this::readsInteger);
+  }
+
+  private void visitAggregate(Expr.Aggregate aggregate, Position outer) {
+    Position place = outer;
+    boolean absent = false;
+    for (Expr.Clause clause : aggregate.clauses()) {
+      if (imported && clause.domain() instanceof Domain.MessageSet messages) {
+        found.add(
+            "this run was imported, and its messages only stand for known order: real ones may be"
+                + " missing, so an answer about "
+                + messages.span().in(text)
+                + " can't be trusted");
+      }
+      absent |= schema.isAbsent(clause.domain());
+      BoundName scope = BoundName.enter(clause.domain(), place.scope());
+      place = new Position(scope, place, List.of(), false);
+      if (clause.filter().orElse(null) instanceof Expr condition) {
+        Guard filter = new Guard(condition, true, scope);
+        visit(condition, place);
+        if (!absent && !readsAbsent(filter) && !maySelect(filter)) {
+          found.add("the filter " + quote(condition) + " never selects anything in this run");
+        }
+        place = place.within(List.of(filter), false);
+      }
+    }
+    // In a sum, a process that never sets the variable adds nothing, which is what was meant.
+    boolean extreme = aggregate.fold() == Fold.MIN || aggregate.fold() == Fold.MAX;
+    visit(aggregate.body(), place.within(List.of(), extreme));
+  }
+
+  private boolean readsAbsent(Guard filter) {
+    return schema.readsAbsent(filter.condition())
+        || filter.reads().keySet().stream().anyMatch(name -> schema.isAbsent(name.domain));
+  }
+
+  private boolean maySelect(Guard filter) {
+    Domain domain = filter.scope().domain;
+    boolean empty =
+        domain instanceof Domain.ProcessPairs
+            ? schema.processes(domain).length < 2
+            : !solver(List.of()).anySubject(filter.scope(), _ -> true);
+    List<Guard> parts = filter.parts();
+    // Each part alone first: one that fails spares the search through the combinations.
+    return !empty
+        && parts.stream().allMatch(part -> solver(List.of(part)).maySatisfy())
+        && (parts.size() == 1 || solver(parts).maySatisfy());
+  }
+
+  private void visitKey(String map, Expr key, Position place) {
+    RunSchema.branches(key).forEach(branch -> checkKey(map, branch));
+    visit(key, place.within(List.of(), false));
+  }
+
+  private void checkKey(String map, Expr key) {
+    String literal =
+        switch (key) {
+          case Expr.StringLiteral string -> string.value();
+          case Expr.IntegerLiteral integer -> Long.toString(integer.value());
+          default -> null;
+        };
+    if (literal != null && !strings.hasKey(trace.maps().get(map), literal)) {
+      found.add(Json.quote(map) + " never has the key " + Json.quote(literal) + " in this run");
+    }
+  }
+
+  private void checkLiterals(Expr subject, List<Expr> others, BoundName scope) {
+    for (Expr other : others) {
+      if (found.size() >= MOST_WARNINGS) {
+        return;
+      }
+      if (subject instanceof Expr.KeyName key) {
+        checkKey(scope.find(key.name()).map(), other);
+      } else if (other instanceof Expr.StringLiteral(String value, _)
+          && !(subject instanceof Expr.StringLiteral)
+          && !strings.mayBe(subject, value, schema, scope)) {
+        String hint = Near.hint(value, strings.sample(subject, schema, scope));
+        found.add(quote(subject) + " is never " + Json.quote(value) + " in this run" + hint);
+      }
+    }
+  }
+
+  private void checkRounding() {
+    int event = trace.timestamps().firstFractional();
+    if (event >= 0) {
+      found.add(
+          "ts() rounds down, and the ts at %s has a fraction; log time in a smaller unit"
+              .formatted(LeastSkew.placeOf(event, trace)));
+    }
+  }
+
+  private void checkIsSet(Expr.VariableOf read, Position place) {
+    String name = read.variable();
+    ValueType type = schema.variableType(name);
+    if (place.compared() && type == ValueType.INTEGER) {
+      BitSet never = unsetReads.neverSet(read, place.scope(), place.allGuards());
+      if (!never.isEmpty()) {
+        found.add(
+            "%s reads as 0 for %s, where %s is never set; leave such processes out, or log it in init"
+                .formatted(quote(read), some(never), Json.quote(name)));
+      }
+    }
+    // A log of our own format says what init leaves out: the type's zero. An import can't know.
+    if (imported) {
+      BitSet late = unsetReads.setLate(read, place.scope(), place.allGuards());
+      String zero = type == ValueType.STRING ? "\"\"" : type == ValueType.INTEGER ? "0" : "false";
+      if (!late.isEmpty()) {
+        found.add(
+            "%s has no value on %s until an event sets it, and reads as %s; give one with \"import ... --init %s=VALUE\""
+                .formatted(Json.quote(name), some(late), zero, name));
+      }
+    }
+  }
+
+  private String some(BitSet processes) {
+    int others = processes.cardinality() - 1;
+    return trace.processNames().get(processes.nextSetBit(0))
+        + (others == 0 ? "" : " and " + others + " more");
+  }
+
+  private GuardSolver solver(List<Guard> guards) {
+    return new GuardSolver(guards, schema, evaluator);
+  }
+
+  private String quote(Expr expr) {
+    String source = expr.span().in(text).replaceAll("\\s+", " ");
+    return source.length() > LONGEST_QUOTE ? source.substring(0, LONGEST_QUOTE) + "..." : source;
+  }
+}
