@@ -4,15 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutcheck.importer.ImportException;
 import io.cutcheck.importer.ImportResult;
+import io.cutcheck.importer.InitialValue;
 import io.cutcheck.importer.OtlpImporter;
 import io.cutcheck.importer.ShiVizImporter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
     description = "Turn another tool's logs into a run.",
     subcommands = {ImportCommand.FromShiViz.class, ImportCommand.FromOtlp.class})
 final class ImportCommand {
-  private abstract static class Importer implements Callable<Integer> {
+  private abstract static class ImportSubcommand implements Callable<Integer> {
     @Spec private CommandSpec spec;
 
     @Option(
@@ -35,19 +35,32 @@ final class ImportCommand {
         description = "A new folder. Several executions get a folder each inside it.")
     private Path out;
 
-    abstract ImportResult read() throws ImportException, IOException;
+    @Option(
+        names = "--init",
+        paramLabel = "[PROCESS:]NAME=VALUE",
+        description =
+            "A variable's value before the first event, on every process or on one. Repeatable.")
+    private List<String> init = List.of();
+
+    abstract ImportResult read(List<InitialValue> initialValues)
+        throws ImportException, IOException;
 
     @Override
     public Integer call() throws IOException {
       OutputFolder.requireEmpty(out);
       ImportResult imported;
       try {
-        imported = read();
+        List<InitialValue> initialValues = new ArrayList<>();
+        for (String text : init) {
+          initialValues.add(InitialValue.parse(text));
+        }
+        imported = read(initialValues);
       } catch (ImportException e) {
         throw new UsageError(TextFormat.printable(e.getMessage()));
       }
       PrintWriter err = spec.commandLine().getErr();
       imported.notes().forEach(note -> err.println("note: " + TextFormat.printable(note)));
+      imported.warnings().forEach(text -> err.println("warning: " + TextFormat.printable(text)));
       for (ImportResult.ImportedRun run : imported.runs()) {
         Path folder = imported.runs().size() == 1 ? out : out.resolve(run.name());
         run.writeTo(folder);
@@ -74,7 +87,7 @@ final class ImportCommand {
       footer =
           "  cutcheck import shiviz app.log --out run \\%n    --pattern '(?<event>.*)\\n"
               + "(?<host>\\S*) (?<clock>{.*})'")
-  static final class FromShiViz extends Importer {
+  static final class FromShiViz extends ImportSubcommand {
     @Parameters(paramLabel = "FILE")
     private Path file;
 
@@ -89,12 +102,13 @@ final class ImportCommand {
     @Option(
         names = "--delimiter",
         paramLabel = "REGEX",
-        description = "Parts executions; its group trace names the next. Default: ${DEFAULT-VALUE}")
+        description =
+            "Separates executions; its group trace names the next. Default: ${DEFAULT-VALUE}")
     private String delimiter = ShiVizImporter.USUAL_DELIMITER;
 
     @Override
-    ImportResult read() throws ImportException, IOException {
-      return ShiVizImporter.read(file.toString(), text(file), pattern, delimiter);
+    ImportResult read(List<InitialValue> initialValues) throws ImportException, IOException {
+      return ShiVizImporter.read(file.toString(), text(file), pattern, delimiter, initialValues);
     }
   }
 
@@ -103,17 +117,17 @@ final class ImportCommand {
       description = "Import OpenTelemetry traces in OTLP's JSON encoding, as one run.",
       footerHeading = "%nExample:%n",
       footer = "  cutcheck import otlp traces.json --out run")
-  static final class FromOtlp extends Importer {
+  static final class FromOtlp extends ImportSubcommand {
     @Parameters(paramLabel = "FILE", arity = "1..*")
     private List<Path> files;
 
     @Override
-    ImportResult read() throws ImportException, IOException {
-      Map<String, String> texts = new LinkedHashMap<>();
+    ImportResult read(List<InitialValue> initialValues) throws ImportException, IOException {
+      OtlpImporter importer = new OtlpImporter();
       for (Path file : files) {
-        texts.put(file.toString(), text(file));
+        importer.add(file.toString(), text(file).getBytes(UTF_8));
       }
-      return OtlpImporter.read(texts);
+      return importer.finish(initialValues);
     }
   }
 }

@@ -54,6 +54,17 @@ class ImportCommandTest {
   }
 
   @Test
+  void whatIsTrueOnlyAtTheStartHoldsOnceInitialValuesAreGiven() throws Exception {
+    Path log =
+        Files.writeString(scratch.resolve("tla.log"), "a {\"a\":1} FALSE\nb {\"b\":1} FALSE");
+    String pattern = "(?<host>\\S+) (?<clock>{.*}) (?<active>\\w+)";
+    Path run = scratch.resolve("run");
+    cutcheck("import", "shiviz", log, "--pattern", pattern, "--init", "active=TRUE", "--out", run);
+    Ran ran = cutcheck("check", run, "--json", "--query", "possibly all(p.active for p in procs)");
+    assertThat(ran.out()).contains("\"status\":\"held\"");
+  }
+
+  @Test
   void severalExecutionsGetAFolderEach() throws Exception {
     importLog("=== one ===\n" + LOG + "=== two ===\n" + LOG, PATTERN, scratch.resolve("runs"));
     assertThat(scratch.resolve("runs/one/a.jsonl")).exists();

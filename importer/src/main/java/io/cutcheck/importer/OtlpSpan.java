@@ -1,76 +1,75 @@
 package io.cutcheck.importer;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
-/** One span in OTLP's JSON encoding, where a number may be a string and an enum may be a name. */
-record OtlpSpan(JsonNode json, String process, String service) {
-  String id() {
-    return id(json, "spanId");
+/**
+ * One OpenTelemetry span, from either encoding. An id is the trace's id and the span's, in hex.
+ * Times are in nanoseconds. Attributes that are lists or maps are left out.
+ *
+ * @param parent null for a root
+ */
+record OtlpSpan(
+    SpanOrigin origin,
+    String id,
+    String parent,
+    List<String> links,
+    String name,
+    SpanRole role,
+    long start,
+    long end,
+    boolean failed,
+    Map<String, Object> attributes,
+    List<SpanEvent> events) {
+
+  /** OpenTelemetry's span kind, as far as it decides order. */
+  enum SpanRole {
+    CLIENT,
+    SERVER,
+    OTHER
   }
 
-  /** Null for a root. */
-  String parent() {
-    return json.path("parentSpanId").asText().isEmpty() ? null : id(json, "parentSpanId");
+  record SpanEvent(long time, String name, Map<String, Object> attributes) {}
+
+  /** The service instance that recorded a span, and the instrumentation library within it. */
+  record SpanOrigin(String process, String service, String scope) {
+    static SpanOrigin of(Map<String, Object> resource, String scope) {
+      String service = resource.getOrDefault("service.name", "unknown_service").toString();
+      Stream<String> keys =
+          resource.containsKey("service.instance.id")
+              ? Stream.of("service.instance.id")
+              : Stream.of("host.name", "process.pid");
+      String process =
+          keys.map(resource::get)
+              .filter(Objects::nonNull)
+              .map(part -> "@" + part)
+              .reduce(service, String::concat);
+      return new SpanOrigin(process, service, scope);
+    }
   }
 
-  List<String> links() {
-    return json.path("links").valueStream().map(link -> id(link, "spanId")).toList();
+  /** Null if there is no span id. */
+  static String id(String traceId, String spanId) {
+    return spanId.isEmpty() ? null : traceId + "/" + spanId;
   }
 
-  String name() {
-    return json.path("name").asText();
+  String process() {
+    return origin.process();
   }
 
-  long start() {
-    return json.path("startTimeUnixNano").asLong();
-  }
-
-  long end() {
-    return json.path("endTimeUnixNano").asLong();
-  }
-
-  boolean failed() {
-    return is(json.path("status").path("code"), 2, "STATUS_CODE_ERROR");
+  /** The ids of the spans that started before this one: its parent, and those it links to. */
+  List<String> causes() {
+    return Stream.concat(Stream.ofNullable(parent), links.stream()).distinct().toList();
   }
 
   /** Whether this is a call that evidently lasted until the other span had served it. */
   boolean waitedFor(OtlpSpan served) {
-    return is(json.path("kind"), 3, "SPAN_KIND_CLIENT")
-        && is(served.json.path("kind"), 2, "SPAN_KIND_SERVER")
-        && !failed()
-        && end() - start() >= served.end() - served.start();
-  }
-
-  /** The attributes of a resource, span or span event, without those that are lists or maps. */
-  static Map<String, Object> attributes(JsonNode owner) {
-    Map<String, Object> attributes = new LinkedHashMap<>();
-    for (JsonNode attribute : owner.path("attributes")) {
-      String key = attribute.path("key").asText();
-      attribute
-          .path("value")
-          .forEachEntry(
-              (type, value) -> {
-                switch (type) {
-                  case "intValue" -> attributes.put(key, value.asLong());
-                  case "boolValue" -> attributes.put(key, value.asBoolean());
-                  case "stringValue", "doubleValue" -> attributes.put(key, value.asText());
-                  default -> {}
-                }
-              });
-    }
-    return attributes;
-  }
-
-  private static String id(JsonNode owner, String key) {
-    return (owner.path("traceId").asText() + "/" + owner.path(key).asText())
-        .toLowerCase(Locale.ROOT);
-  }
-
-  private static boolean is(JsonNode value, int number, String name) {
-    return value.asInt() == number || value.asText().equals(name);
+    return id.equals(served.parent)
+        && role == SpanRole.CLIENT
+        && served.role == SpanRole.SERVER
+        && !failed
+        && end - start >= served.end - served.start;
   }
 }

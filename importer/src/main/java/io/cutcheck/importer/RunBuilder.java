@@ -9,6 +9,7 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,20 +19,20 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Builds the logs of an imported run. A value is a {@link Long}, {@link Boolean} or {@link String}; a
- * variable that is given values of several types becomes a string.
+ * Builds the logs of an imported run. A value is a {@link Long}, {@link Boolean}, {@link String} or
+ * {@link CapturedText}; a variable that is given values of several types becomes a string.
  */
 final class RunBuilder {
-  static final class EventBuilder {
-    private final LogBuilder process;
+  static final class ImportedEvent {
+    private final ImportedLog log;
     private final ObjectNode line = JsonNodeFactory.instance.objectNode();
     private final Map<String, Object> changes = new LinkedHashMap<>();
 
-    private EventBuilder(LogBuilder process) {
-      this.process = process;
+    private ImportedEvent(ImportedLog log) {
+      this.log = log;
     }
 
-    EventBuilder set(String variable, Object value) {
+    ImportedEvent set(String variable, Object value) {
       changes.put(variable, value);
       return this;
     }
@@ -42,74 +43,89 @@ final class RunBuilder {
     }
   }
 
-  static final class LogBuilder {
-    private final EventBuilder init = new EventBuilder(this);
-    private final List<EventBuilder> events = new ArrayList<>();
+  static final class ImportedLog {
+    private final ImportedEvent init = new ImportedEvent(this);
+    private final List<ImportedEvent> events = new ArrayList<>();
     private String name;
 
-    EventBuilder init() {
+    ImportedEvent init() {
       return init;
     }
 
-    EventBuilder addEvent() {
-      events.add(new EventBuilder(this));
+    ImportedEvent addEvent() {
+      events.add(new ImportedEvent(this));
       return events.getLast();
     }
   }
 
-  private record OrderEdge(EventBuilder from, EventBuilder to) {}
+  private record InferredMessage(ImportedEvent from, ImportedEvent to) {}
 
-  private final Map<String, LogBuilder> processes = new TreeMap<>();
-  private final List<OrderEdge> links = new ArrayList<>();
+  private final Map<String, ImportedLog> logs = new TreeMap<>();
+  private final List<InferredMessage> messages = new ArrayList<>();
+  private final Map<String, Class<?>> types = new HashMap<>();
 
-  LogBuilder process(String name) {
-    return processes.computeIfAbsent(name, _ -> new LogBuilder());
+  ImportedLog process(String name) {
+    return logs.computeIfAbsent(name, _ -> new ImportedLog());
   }
 
   /** Orders two events by a message. */
-  void link(EventBuilder from, EventBuilder to) {
-    links.add(new OrderEdge(from, to));
+  void link(ImportedEvent from, ImportedEvent to) {
+    messages.add(new InferredMessage(from, to));
   }
 
   /** Writes the logs as text, and checks them with the ordinary reader. */
-  ImportResult.ImportedRun finish(String name, List<String> notes) throws ImportException, IOException {
+  ImportResult.ImportedRun finish(
+      String name, List<InitialValue> initialValues, Collection<String> notes)
+      throws ImportException, IOException {
     nameProcesses(notes);
     int sent = 0;
-    for (OrderEdge link : links) {
+    for (InferredMessage message : messages) {
       String id = "m" + ++sent;
-      link.from()
-          .line
-          .withArrayProperty("send")
-          .addObject()
-          .put("id", id)
-          .put("to", link.to().process.name);
-      link.to().line.withArrayProperty("recv").add(id);
+      ObjectNode send = message.from().line.withArrayProperty("send").addObject();
+      send.put("id", id).put("to", message.to().log.name);
+      message.to().line.withArrayProperty("recv").add(id);
     }
-    Map<String, Class<?>> types = types();
-    SortedMap<String, String> logs = new TreeMap<>();
-    processes.values().forEach(process -> logs.put(process.name + ".jsonl", text(process, types)));
+    for (ImportedLog log : logs.values()) {
+      inferTypes(log.init);
+      log.events.forEach(this::inferTypes);
+    }
+    initialise(initialValues, notes);
+    SortedMap<String, String> files = new TreeMap<>();
+    logs.values().forEach(log -> files.put(log.name + ".jsonl", text(log)));
     try {
       return new ImportResult.ImportedRun(
-          name, logs, Traces.read(RunSource.ofLogs(name, logs)).events().count());
+          name, files, Traces.read(RunSource.ofLogs(name, files)).events().count());
     } catch (RejectedRun rejected) {
       throw new ImportException(
           "the imported run would be rejected: " + rejected.problems().getFirst());
     }
   }
 
+  /** Whether a finished run has a process of this name, as in the input or as in the run. */
+  boolean hasProcess(String name) {
+    return !logsNamed(name).isEmpty();
+  }
+
+  private Collection<ImportedLog> logsNamed(String name) {
+    return logs.containsKey(name)
+        ? List.of(logs.get(name))
+        : logs.values().stream().filter(log -> log.name.equals(name)).toList();
+  }
+
   /** Names that are legal as they stand go first, so that they keep them. */
-  private void nameProcesses(List<String> notes) {
+  private void nameProcesses(Collection<String> notes) {
     NameSanitizer names = new NameSanitizer();
     List<String> changed = new ArrayList<>();
-    processes.keySet().stream()
-        .sorted(Comparator.comparing(original -> !new NameSanitizer().claim(original).equals(original)))
+    logs.keySet().stream()
+        .sorted(
+            Comparator.comparing(original -> !new NameSanitizer().claim(original).equals(original)))
         .forEach(
             original -> {
-              LogBuilder process = processes.get(original);
-              process.name = names.claim(original);
-              process.init.set(Trace.INFERRED_MESSAGES, true);
-              if (!process.name.equals(original)) {
-                changed.add("\"" + original + "\" is " + process.name);
+              ImportedLog log = logs.get(original);
+              log.name = names.claim(original);
+              log.init.set(Trace.INFERRED_MESSAGES, true);
+              if (!log.name.equals(original)) {
+                changed.add("\"" + original + "\" is " + log.name);
               }
             });
     if (!changed.isEmpty()) {
@@ -119,42 +135,59 @@ final class RunBuilder {
     }
   }
 
-  private Map<String, Class<?>> types() {
-    Map<String, Class<?>> types = new HashMap<>();
-    for (LogBuilder process : processes.values()) {
-      List<EventBuilder> all = new ArrayList<>(process.events);
-      all.add(process.init);
-      all.forEach(
-          event ->
-              event.changes.forEach(
-                  (variable, value) ->
-                      types.merge(
-                          variable,
-                          value.getClass(),
-                          (one, other) -> one == other ? one : String.class)));
+  /** A value for one process wins over a value for all, in whichever order they were given. */
+  private void initialise(List<InitialValue> values, Collection<String> notes)
+      throws ImportException {
+    Map<String, Class<?>> typesInInput = Map.copyOf(types);
+    for (InitialValue initial :
+        values.stream().sorted(Comparator.comparing(one -> one.process().isPresent())).toList()) {
+      CapturedText value = new CapturedText(initial.value());
+      Class<?> type = typesInInput.get(initial.variable());
+      if (type == null) {
+        notes.add("no event sets \"" + initial.variable() + "\", so it keeps its initial value");
+      } else if (type != String.class && type != parsed(value).getClass()) {
+        throw new ImportException(
+            "\"%s\" is %s in the input, so its initial value can't be \"%s\""
+                .formatted(
+                    initial.variable(), type == Long.class ? "an integer" : "a boolean", value));
+      }
+      for (ImportedLog log : initial.process().map(this::logsNamed).orElse(logs.values())) {
+        inferTypes(log.init.set(initial.variable(), value));
+      }
     }
-    return types;
   }
 
-  private static String text(LogBuilder process, Map<String, Class<?>> types) {
-    StringBuilder log =
-        new StringBuilder("{\"init\":").append(values(process.init, types)).append("}\n");
-    for (EventBuilder event : process.events) {
-      log.append(event.line.<JsonNode>set("set", values(event, types))).append('\n');
-    }
-    return log.append("{\"end\":").append(process.events.size()).append("}\n").toString();
+  private void inferTypes(ImportedEvent event) {
+    event.changes.forEach(
+        (variable, value) ->
+            types.merge(
+                variable,
+                parsed(value).getClass(),
+                (one, other) -> one == other ? one : String.class));
   }
 
-  private static ObjectNode values(EventBuilder event, Map<String, Class<?>> types) {
+  private String text(ImportedLog log) {
+    StringBuilder text = new StringBuilder("{\"init\":").append(values(log.init)).append("}\n");
+    for (ImportedEvent event : log.events) {
+      text.append(event.line.<JsonNode>set("set", values(event))).append('\n');
+    }
+    return text.append("{\"end\":").append(log.events.size()).append("}\n").toString();
+  }
+
+  private ObjectNode values(ImportedEvent event) {
     ObjectNode values = JsonNodeFactory.instance.objectNode();
     event.changes.forEach(
         (variable, value) -> {
-          switch (types.get(variable) == String.class ? value.toString() : value) {
+          switch (types.get(variable) == String.class ? value.toString() : parsed(value)) {
             case Long number -> values.put(variable, number);
             case Boolean truth -> values.put(variable, truth);
             default -> values.put(variable, value.toString());
           }
         });
     return values;
+  }
+
+  private static Object parsed(Object value) {
+    return value instanceof CapturedText captured ? captured.parsed() : value;
   }
 }

@@ -5,12 +5,13 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,7 +27,6 @@ public final class ShiVizImporter {
   private static final Pattern LIKE_A_CLOCK =
       Pattern.compile("\\{\\s*\"[^\"\\n]+\"\\s*:\\s*\\d+\\s*(,[\"\\w\\s:,.@-]*)?}");
   private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]");
-  private static final Pattern INTEGER = Pattern.compile("0|-?[1-9]\\d{0,18}");
 
   private final String file;
   private final String text;
@@ -39,19 +39,22 @@ public final class ShiVizImporter {
    *
    * @param file the text's name in messages
    * @param pattern matches one event, with the groups {@code host} and {@code clock}
-   * @param delimiter matches what parts executions; its group {@code trace} names the next
+   * @param delimiter matches what separates executions; its group {@code trace} names the next
    */
-  public static ImportResult read(String file, String text, String pattern, String delimiter)
+  public static ImportResult read(
+      String file, String text, String pattern, String delimiter, List<InitialValue> initialValues)
       throws ImportException, IOException {
     try {
-      return new ShiVizImporter(file, text, new JavaScriptPattern(pattern)).executions(new JavaScriptPattern(delimiter));
+      return new ShiVizImporter(file, text, new JavaScriptPattern(pattern))
+          .executions(new JavaScriptPattern(delimiter), initialValues);
     } catch (StackOverflowError e) {
       throw new ImportException(
           file + ": the pattern repeats a group too often for this text; write [^]* for (.|\\n)*");
     }
   }
 
-  private ShiVizImporter(String file, String text, JavaScriptPattern pattern) throws ImportException {
+  private ShiVizImporter(String file, String text, JavaScriptPattern pattern)
+      throws ImportException {
     if (!pattern.groupNames().containsAll(List.of("host", "clock"))) {
       throw new ImportException("the pattern needs the groups (?<host>...) and (?<clock>...)");
     }
@@ -62,11 +65,13 @@ public final class ShiVizImporter {
         IntStream.range(0, this.text.length()).filter(at -> this.text.charAt(at) == '\n').toArray();
   }
 
-  private ImportResult executions(JavaScriptPattern delimiter) throws ImportException, IOException {
+  private ImportResult executions(JavaScriptPattern delimiter, List<InitialValue> initialValues)
+      throws ImportException, IOException {
     List<MatchResult> delimiters =
         delimiter.matcher(text).results().filter(found -> found.end() > found.start()).toList();
     List<ImportResult.ImportedRun> runs = new ArrayList<>();
-    List<String> notes = new ArrayList<>();
+    List<RunBuilder> builders = new ArrayList<>();
+    Set<String> notes = new LinkedHashSet<>();
     NameSanitizer names = new NameSanitizer();
     for (int index = 0; index <= delimiters.size(); index++) {
       MatchResult before = index == 0 ? null : delimiters.get(index - 1);
@@ -76,12 +81,14 @@ public final class ShiVizImporter {
         String title = before == null ? null : delimiter.group(before, "trace");
         String name =
             title == null || title.isBlank() ? "execution-" + (runs.size() + 1) : title.strip();
-        runs.add(events.toRun().finish(names.claim(name), notes));
+        builders.add(events.toRun());
+        runs.add(builders.getLast().finish(names.claim(name), initialValues, notes));
       }
     }
     if (runs.isEmpty()) {
       throw new ImportException(file + ": the pattern matches nothing");
     }
+    InitialValue.requireProcesses(initialValues, builders);
     if (!skippedLines.isEmpty()) {
       notes.add(
           "%s:%d: skipped text that the pattern does not match (%d in all)"
@@ -90,7 +97,7 @@ public final class ShiVizImporter {
     notes.add(
         "clocks hide any message that tells its receiver nothing new, so this can't answer"
             + " questions about inflight");
-    return new ImportResult(runs, notes);
+    return new ImportResult(runs, List.copyOf(notes), List.of());
   }
 
   private VectorClockLog events(int start, int end) throws ImportException {
@@ -127,7 +134,7 @@ public final class ShiVizImporter {
     for (String name : pattern.groupNames()) {
       String value = pattern.group(match, name);
       if (value != null && !name.equals("host") && !name.equals("clock")) {
-        variables.put(name, typed(value));
+        variables.put(name, new CapturedText(value));
       }
     }
     String host = pattern.group(match, "host");
@@ -155,14 +162,6 @@ public final class ShiVizImporter {
           file, line, "the clock " + source + " is not JSON: " + e.getOriginalMessage());
     }
     throw new ImportException(file, line, "the clock " + source + " is not an object of counts");
-  }
-
-  /** Only text that the value spells back exactly, so that a mixed variable loses nothing. */
-  private static Object typed(String value) {
-    if (INTEGER.matcher(value).matches() && new BigInteger(value).bitLength() < Long.SIZE) {
-      return Long.valueOf(value);
-    }
-    return value.equals("true") || value.equals("false") ? Boolean.valueOf(value) : value;
   }
 
   private int lineAt(int offset) {

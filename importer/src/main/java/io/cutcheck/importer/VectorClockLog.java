@@ -25,13 +25,17 @@ final class VectorClockLog {
 
   private final String file;
   private final Map<String, List<ClockedEvent>> byHost = new TreeMap<>();
+  private final List<ClockedEvent> initialStates = new ArrayList<>();
 
   VectorClockLog(String file) {
     this.file = file;
   }
 
+  /** An entry whose clock counts nothing is not an event: it is its host's initial state. */
   void add(ClockedEvent entry) {
-    byHost.computeIfAbsent(entry.host(), _ -> new ArrayList<>()).add(entry);
+    List<ClockedEvent> own = byHost.computeIfAbsent(entry.host(), _ -> new ArrayList<>());
+    boolean initial = entry.clock().values().stream().allMatch(count -> count == 0);
+    (initial ? initialStates : own).add(entry);
   }
 
   boolean isEmpty() {
@@ -40,14 +44,17 @@ final class VectorClockLog {
 
   RunBuilder toRun() throws ImportException {
     RunBuilder builder = new RunBuilder();
-    Map<String, List<RunBuilder.EventBuilder>> events = new TreeMap<>();
+    Map<String, List<RunBuilder.ImportedEvent>> events = new TreeMap<>();
     for (String host : byHost.keySet()) {
       sortByOwnClock(byHost.get(host));
-      RunBuilder.LogBuilder process = builder.process(host);
+      RunBuilder.ImportedLog process = builder.process(host);
       process.init().set("host", host);
       events.put(
           host,
           byHost.get(host).stream().map(entry -> describe(entry, process.addEvent())).toList());
+    }
+    for (ClockedEvent initial : initialStates) {
+      initial.variables().forEach(builder.process(initial.host()).init()::set);
     }
     for (List<ClockedEvent> entries : byHost.values()) {
       for (int index = 0; index < entries.size(); index++) {
@@ -62,7 +69,8 @@ final class VectorClockLog {
     return builder;
   }
 
-  private static RunBuilder.EventBuilder describe(ClockedEvent entry, RunBuilder.EventBuilder event) {
+  private static RunBuilder.ImportedEvent describe(
+      ClockedEvent entry, RunBuilder.ImportedEvent event) {
     if (entry.label() != null) {
       event.line().put("label", entry.label());
     }
@@ -99,7 +107,8 @@ final class VectorClockLog {
     }
   }
 
-  private List<ClockedEvent> senders(ClockedEvent entry, ClockedEvent previous) throws ImportException {
+  private List<ClockedEvent> senders(ClockedEvent entry, ClockedEvent previous)
+      throws ImportException {
     if (previous != null) {
       requireCovers(entry, previous);
     }

@@ -1,12 +1,14 @@
 package io.cutcheck.importer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.List;
-import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +63,64 @@ class OtlpImporterTest {
   }
 
   @Test
+  void consecutiveStepsStayInOrderWhenStartsAreRoundedDown() throws Exception {
+    ImportResult imported =
+        read(
+            export(
+                "pay",
+                String.join(
+                    ",",
+                    rounded("acquire", "request", "3", 11, 15.6),
+                    rounded("charge", "request", "1", 15, 20.3),
+                    rounded("release", "request", "3", 20, 22.9),
+                    rounded("request", "", "1", 10, 22.4))));
+    assertThat(spanIds(imported, "pay"))
+        .containsExactly(
+            "request", "acquire", "acquire", "charge", "charge", "release", "release", "request");
+    assertThat(imported.warnings())
+        .singleElement(STRING)
+        .contains("pay@1: the order of 3 of its 8 events is a guess", "1 ms", "event 4");
+  }
+
+  @Test
+  void spansThatOverlapByMoreThanTheClockCouldErrStillOverlap() throws Exception {
+    ImportResult imported =
+        read(
+            export("pay", rounded("a", "", "1", 11, 16.1) + "," + rounded("b", "", "1", 15, 20.3)));
+    assertThat(spanIds(imported, "pay")).containsExactly("a", "b", "a", "b");
+    assertThat(imported.warnings()).isEmpty();
+  }
+
+  @Test
+  void theOrderOfExportSaysWhichSpanEndedFirst() throws Exception {
+    String spans = rounded("release", "x", "2", 7, 7.3) + "," + rounded("grant", "y", "2", 1, 6.7);
+    assertThat(spanIds(read(export("lock", spans)), "lock"))
+        .containsExactly("grant", "release", "release", "grant");
+  }
+
+  @Test
+  void aGuessGivesWayToACallBack() throws Exception {
+    // By timestamps and by export, "out" ends before "back", which it is known to have waited for.
+    String web = rounded("out", "", "3", 1, 5.2) + "," + rounded("back", "ask", "2", 5, 5.5);
+    String db = rounded("ask", "serve", "3", 3, 3.9) + "," + rounded("serve", "out", "2", 2, 5.1);
+    assertThat(spanIds(read(export("web", web) + export("db", db)), "web"))
+        .containsExactly("out", "back", "back", "out");
+  }
+
+  /** A span as the JavaScript SDK reports it. The times are in milliseconds. */
+  private static String rounded(String id, String parent, String kind, long start, double end) {
+    return span(id, parent, kind, start * 1_000_000, Math.round(end * 1_000_000), "");
+  }
+
+  private static List<String> spanIds(ImportResult imported, String service) {
+    return Pattern.compile("\"span\":\"ab/(\\w+)")
+        .matcher(imported.runs().getFirst().logs().get(service + "@1.jsonl"))
+        .results()
+        .map(found -> found.group(1))
+        .toList();
+  }
+
+  @Test
   void refusesWhatIsNoTrace() {
     assertThatThrownBy(() -> read("{}\n{")).hasMessageStartingWith("t.json:2: not JSON");
     assertThatThrownBy(() -> read("{\"data\":[]}")).hasMessageContaining("no spans");
@@ -110,6 +170,8 @@ class OtlpImporterTest {
   }
 
   private static ImportResult read(String text) throws Exception {
-    return OtlpImporter.read(Map.of("t.json", text));
+    OtlpImporter importer = new OtlpImporter();
+    importer.add("t.json", text.getBytes(UTF_8));
+    return importer.finish(List.of());
   }
 }

@@ -67,6 +67,27 @@ class ShiVizImporterTest {
   }
 
   @Test
+  void initialValuesComeFromTheCommandLineOrFromAnEmptyClock() throws Exception {
+    String log =
+        """
+        a {"a":1} FALSE True
+        b {"b":1} False maybe
+        c {"c":0} false TRUE
+        """;
+    String pattern = ONE_LINE + " (?<active>\\w+) (?<vote>\\w+)";
+    ImportResult imported = read(log, pattern, "b:active=false", "active=TRUE", "a:vote=0");
+    assertThat(imported.runs().getFirst().logs().values())
+        .satisfiesExactly(
+            a -> assertThat(a).contains("\"active\":true,\"vote\":\"0\"}}", "\"vote\":\"True\""),
+            b -> assertThat(b.lines().findFirst().orElseThrow()).contains("\"active\":false"),
+            c -> assertThat(c).contains("\"vote\":\"TRUE\"", "{\"end\":0}"));
+    assertThatThrownBy(() -> read(log, pattern, "active=yes")).hasMessageContaining("a boolean");
+    assertThatThrownBy(() -> read(log, pattern, "d:vote=x"))
+        .hasMessageContaining("no such process");
+    assertThatThrownBy(() -> read(log, pattern, "active")).hasMessageContaining("NAME=VALUE");
+  }
+
+  @Test
   void eachExecutionIsARun() throws Exception {
     ImportResult imported =
         read(
@@ -153,8 +174,12 @@ class ShiVizImporterTest {
         .collect(joining(",", "h" + host + " {", "}"));
   }
 
-  private static ImportResult read(String text, String pattern) throws Exception {
-    return ShiVizImporter.read("app.log", text, pattern, ShiVizImporter.USUAL_DELIMITER);
+  private static ImportResult read(String text, String pattern, String... init) throws Exception {
+    List<InitialValue> values = new ArrayList<>();
+    for (String value : init) {
+      values.add(InitialValue.parse(value));
+    }
+    return ShiVizImporter.read("app.log", text, pattern, ShiVizImporter.USUAL_DELIMITER, values);
   }
 
   static Trace trace(ImportResult imported) throws Exception {

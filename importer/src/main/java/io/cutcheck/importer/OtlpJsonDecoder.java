@@ -1,0 +1,115 @@
+package io.cutcheck.importer;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.cutcheck.importer.OtlpSpan.SpanEvent;
+import io.cutcheck.importer.OtlpSpan.SpanOrigin;
+import io.cutcheck.importer.OtlpSpan.SpanRole;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Decodes OTLP's JSON encoding: one export request, or several in a row. Protobuf's own JSON parser
+ * can't be used, because OTLP writes ids in hex where that parser expects base64.
+ */
+final class OtlpJsonDecoder {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private OtlpJsonDecoder() {}
+
+  static List<OtlpSpan> decode(String source, String text) throws ImportException, IOException {
+    List<OtlpSpan> spans = new ArrayList<>();
+    try (JsonParser parser = JSON.createParser(text)) {
+      while (parser.nextToken() != null) {
+        JsonNode request = JSON.readTree(parser);
+        if (request != null) {
+          request.path("resourceSpans").forEach(resource -> addSpans(resource, spans));
+        }
+      }
+    } catch (JsonProcessingException e) {
+      throw new ImportException(
+          source,
+          e.getLocation() == null ? 1 : e.getLocation().getLineNr(),
+          "not JSON: " + e.getOriginalMessage());
+    }
+    return spans;
+  }
+
+  private static void addSpans(JsonNode resource, List<OtlpSpan> spans) {
+    Map<String, Object> about = attributes(resource.path("resource"));
+    for (JsonNode scope :
+        resource.path(resource.has("scopeSpans") ? "scopeSpans" : "instrumentationLibrarySpans")) {
+      SpanOrigin origin = SpanOrigin.of(about, scope.path("scope").path("name").asText());
+      scope.path("spans").forEach(span -> spans.add(span(origin, span)));
+    }
+  }
+
+  private static OtlpSpan span(SpanOrigin origin, JsonNode json) {
+    return new OtlpSpan(
+        origin,
+        id(json, "spanId"),
+        id(json, "parentSpanId"),
+        json.path("links")
+            .valueStream()
+            .map(link -> id(link, "spanId"))
+            .filter(Objects::nonNull)
+            .toList(),
+        json.path("name").asText(),
+        role(json.path("kind")),
+        json.path("startTimeUnixNano").asLong(),
+        json.path("endTimeUnixNano").asLong(),
+        isEnum(json.path("status").path("code"), 2, "STATUS_CODE_ERROR"),
+        attributes(json),
+        json.path("events").valueStream().map(OtlpJsonDecoder::event).toList());
+  }
+
+  private static SpanEvent event(JsonNode json) {
+    return new SpanEvent(
+        json.path("timeUnixNano").asLong(), json.path("name").asText(), attributes(json));
+  }
+
+  private static SpanRole role(JsonNode kind) {
+    if (isEnum(kind, 2, "SPAN_KIND_SERVER")) {
+      return SpanRole.SERVER;
+    }
+    return isEnum(kind, 3, "SPAN_KIND_CLIENT") ? SpanRole.CLIENT : SpanRole.OTHER;
+  }
+
+  private static Map<String, Object> attributes(JsonNode owner) {
+    Map<String, Object> attributes = new LinkedHashMap<>();
+    for (JsonNode attribute : owner.path("attributes")) {
+      String key = attribute.path("key").asText();
+      attribute
+          .path("value")
+          .forEachEntry(
+              (type, value) -> {
+                switch (type) {
+                  case "intValue" -> attributes.put(key, value.asLong());
+                  case "boolValue" -> attributes.put(key, value.asBoolean());
+                  case "stringValue" -> attributes.put(key, value.asText());
+                  case "doubleValue" -> attributes.put(key, Double.toString(value.asDouble()));
+                  default -> {}
+                }
+              });
+    }
+    return attributes;
+  }
+
+  private static String id(JsonNode owner, String key) {
+    return OtlpSpan.id(
+        owner.path("traceId").asText("").toLowerCase(Locale.ROOT),
+        owner.path(key).asText("").toLowerCase(Locale.ROOT));
+  }
+
+  /** Exporters write an enum as its number or as its name. */
+  private static boolean isEnum(JsonNode value, int number, String name) {
+    return value.asInt() == number || value.asText().equals(name);
+  }
+}

@@ -1,0 +1,140 @@
+package io.cutcheck.importer;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import io.cutcheck.importer.OtlpSpan.SpanEvent;
+import io.cutcheck.importer.SpanPoint.PointKind;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Splits spans into points, and records which points the spans put before which.
+ *
+ * <p>Timestamps alone are not enough. The JavaScript SDK takes a span's start from a clock that
+ * counts whole milliseconds, and adds an exact duration to get the end. So each span is reported up
+ * to one tick early, and two times that are less than a tick apart may be in either order.
+ */
+final class SpanConstraints {
+  /** Millisecond and microsecond clocks, in nanoseconds. */
+  private static final long[] COARSE_TICKS = {1_000_000, 1_000};
+
+  /** Bounds the work where thousands of siblings start within one tick. */
+  private static final int MOST_EARLIER_SIBLINGS = 32;
+
+  private final Map<String, OtlpSpan> spans;
+  private final Map<String, SpanPoint> starts = new HashMap<>();
+  private final Map<String, SpanPoint> ends = new HashMap<>();
+
+  private SpanConstraints(Map<String, OtlpSpan> spans) {
+    this.spans = spans;
+  }
+
+  /** Returns a timeline for each process, by name. The spans are in the order of their export. */
+  static List<ProcessTimeline> timelines(Map<String, OtlpSpan> spansById) {
+    SpanConstraints constraints = new SpanConstraints(spansById);
+    List<ProcessTimeline> timelines = new ArrayList<>();
+    spansById.values().stream()
+        .collect(groupingBy(OtlpSpan::process, TreeMap::new, toList()))
+        .forEach((process, own) -> timelines.add(constraints.timeline(process, own)));
+    spansById.values().forEach(constraints::orderAfterCauses);
+    return timelines;
+  }
+
+  private ProcessTimeline timeline(String process, List<OtlpSpan> own) {
+    List<SpanPoint> points = new ArrayList<>();
+    own.forEach(span -> split(span, points));
+    long tick = tick(own);
+    own.forEach(span -> endBeforeParent(span, tick));
+    groups(own, span -> span.origin().scope()).forEach(scope -> endInExportOrder(scope, tick));
+    groups(own, span -> Objects.toString(span.parent())).forEach(group -> takeTurns(group, tick));
+    return new ProcessTimeline(process, tick, points);
+  }
+
+  private void split(OtlpSpan span, List<SpanPoint> points) {
+    points.add(new SpanPoint(span, PointKind.START, span.start(), null));
+    starts.put(span.id(), points.getLast());
+    for (SpanEvent event : span.events().stream().sorted(comparingLong(SpanEvent::time)).toList()) {
+      long time = Math.clamp(event.time(), span.start(), span.end());
+      append(new SpanPoint(span, PointKind.EVENT, time, event), points);
+    }
+    append(new SpanPoint(span, PointKind.END, span.end(), null), points);
+    ends.put(span.id(), points.getLast());
+  }
+
+  private static void append(SpanPoint point, List<SpanPoint> points) {
+    point.certainlyAfter.add(points.getLast());
+    points.add(point);
+  }
+
+  /** The clock's resolution: the coarsest unit in which most starts are whole numbers. */
+  private static long tick(List<OtlpSpan> own) {
+    for (long tick : COARSE_TICKS) {
+      if (2 * own.stream().filter(span -> span.start() % tick == 0).count() > own.size()) {
+        return tick;
+      }
+    }
+    return 1;
+  }
+
+  private void orderAfterCauses(OtlpSpan span) {
+    for (String id : span.causes()) {
+      OtlpSpan cause = spans.get(id);
+      if (cause != null) {
+        starts.get(span.id()).certainlyAfter.add(starts.get(id));
+        if (cause.waitedFor(span)) {
+          ends.get(id).certainlyAfter.add(ends.get(span.id()));
+        }
+      }
+    }
+  }
+
+  /** A child usually ends before its parent. */
+  private void endBeforeParent(OtlpSpan span, long tick) {
+    OtlpSpan parent = spans.get(span.parent());
+    if (parent != null && parent.process().equals(span.process())) {
+      prefer(ends.get(span.id()), ends.get(parent.id()), tick);
+    }
+  }
+
+  /** An SDK exports the spans of one scope in the order in which they ended. */
+  private void endInExportOrder(List<OtlpSpan> exported, long tick) {
+    for (int index = 1; index < exported.size(); index++) {
+      OtlpSpan earlier = exported.get(index - 1);
+      OtlpSpan later = exported.get(index);
+      if (!earlier.id().equals(later.parent())) {
+        prefer(ends.get(earlier.id()), ends.get(later.id()), tick);
+      }
+    }
+  }
+
+  /** Siblings that overlap by less than a tick were probably consecutive steps. */
+  private void takeTurns(List<OtlpSpan> siblings, long tick) {
+    siblings.sort(comparingLong(OtlpSpan::start).thenComparingLong(OtlpSpan::end));
+    for (int index = 1; index < siblings.size(); index++) {
+      OtlpSpan later = siblings.get(index);
+      for (OtlpSpan earlier : siblings.subList(Math.max(0, index - MOST_EARLIER_SIBLINGS), index)) {
+        prefer(ends.get(earlier.id()), starts.get(later.id()), tick);
+      }
+    }
+  }
+
+  private static void prefer(SpanPoint first, SpanPoint second, long tick) {
+    if (Math.abs(first.time - second.time) < tick) {
+      second.probablyAfter.add(first);
+    }
+  }
+
+  private static Collection<List<OtlpSpan>> groups(
+      List<OtlpSpan> spans, Function<OtlpSpan, String> key) {
+    return spans.stream().collect(groupingBy(key, LinkedHashMap::new, toList())).values();
+  }
+}

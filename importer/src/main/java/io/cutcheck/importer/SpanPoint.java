@@ -1,0 +1,49 @@
+package io.cutcheck.importer;
+
+import io.cutcheck.importer.OtlpSpan.SpanEvent;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A span's start, one of its span events, or its end. Each becomes one event of the run. */
+final class SpanPoint {
+  enum PointKind {
+    START,
+    EVENT,
+    END
+  }
+
+  final OtlpSpan span;
+  final PointKind kind;
+  final long time;
+
+  /** Null unless the kind is {@code EVENT}. */
+  final SpanEvent event;
+
+  /** The points, of any process, that the spans' structure puts before this one. */
+  final List<SpanPoint> certainlyAfter = new ArrayList<>();
+
+  /** The points of the same process that come before this one unless something rules it out. */
+  final List<SpanPoint> probablyAfter = new ArrayList<>();
+
+  /** Whether the point has its place in the order. */
+  boolean placed;
+
+  SpanPoint(OtlpSpan span, PointKind kind, long time, SpanEvent event) {
+    this.span = span;
+    this.kind = kind;
+    this.time = time;
+    this.event = event;
+  }
+
+  String process() {
+    return span.process();
+  }
+
+  String label() {
+    return switch (kind) {
+      case START -> "start " + span.name();
+      case EVENT -> event.name();
+      case END -> "end " + span.name();
+    };
+  }
+}
