@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cutcheck.importer.ImportException;
 import io.cutcheck.importer.ImportResult;
 import io.cutcheck.importer.InitialValue;
-import io.cutcheck.importer.OtlpImporter;
 import io.cutcheck.importer.ShiVizImporter;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -23,9 +22,9 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "import",
     description = "Turn another tool's logs into a run.",
-    subcommands = {ImportCommand.FromShiViz.class, ImportCommand.FromOtlp.class})
+    subcommands = {ImportCommand.ImportShiVizCommand.class, ImportOtlpCommand.class})
 final class ImportCommand {
-  private abstract static class ImportSubcommand implements Callable<Integer> {
+  abstract static class ImportSubcommand implements Callable<Integer> {
     @Spec private CommandSpec spec;
 
     @Option(
@@ -58,9 +57,8 @@ final class ImportCommand {
       } catch (ImportException e) {
         throw new UsageError(TextFormat.printable(e.getMessage()));
       }
-      PrintWriter err = spec.commandLine().getErr();
-      imported.notes().forEach(note -> err.println("note: " + TextFormat.printable(note)));
-      imported.warnings().forEach(text -> err.println("warning: " + TextFormat.printable(text)));
+      imported.notes().forEach(note -> err().println("note: " + TextFormat.printable(note)));
+      imported.warnings().forEach(text -> err().println("warning: " + TextFormat.printable(text)));
       for (ImportResult.ImportedRun run : imported.runs()) {
         Path folder = imported.runs().size() == 1 ? out : out.resolve(run.name());
         run.writeTo(folder);
@@ -69,6 +67,10 @@ final class ImportCommand {
             .printf("%s: %d processes, %d events%n", folder, run.logs().size(), run.events());
       }
       return ExitCode.OK.number();
+    }
+
+    PrintWriter err() {
+      return spec.commandLine().getErr();
     }
 
     /** Bytes that are not UTF-8 are replaced: other tools' logs often have a few. */
@@ -87,7 +89,7 @@ final class ImportCommand {
       footer =
           "  cutcheck import shiviz app.log --out run \\%n    --pattern '(?<event>.*)\\n"
               + "(?<host>\\S*) (?<clock>{.*})'")
-  static final class FromShiViz extends ImportSubcommand {
+  static final class ImportShiVizCommand extends ImportSubcommand {
     @Parameters(paramLabel = "FILE")
     private Path file;
 
@@ -109,25 +111,6 @@ final class ImportCommand {
     @Override
     ImportResult read(List<InitialValue> initialValues) throws ImportException, IOException {
       return ShiVizImporter.read(file.toString(), text(file), pattern, delimiter, initialValues);
-    }
-  }
-
-  @Command(
-      name = "otlp",
-      description = "Import OpenTelemetry traces in OTLP's JSON encoding, as one run.",
-      footerHeading = "%nExample:%n",
-      footer = "  cutcheck import otlp traces.json --out run")
-  static final class FromOtlp extends ImportSubcommand {
-    @Parameters(paramLabel = "FILE", arity = "1..*")
-    private List<Path> files;
-
-    @Override
-    ImportResult read(List<InitialValue> initialValues) throws ImportException, IOException {
-      OtlpImporter importer = new OtlpImporter();
-      for (Path file : files) {
-        importer.add(file.toString(), text(file).getBytes(UTF_8));
-      }
-      return importer.finish(initialValues);
     }
   }
 }

@@ -1,10 +1,13 @@
 package io.cutcheck.cli;
 
 import static io.cutcheck.cli.Ran.cutcheck;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,6 +22,12 @@ class ImportCommandTest {
       b {"a":1, "b":1}
       """;
   private static final String PATTERN = "(?<event>.*)\\n(?<host>\\S*) (?<clock>{.*})";
+
+  private static final String EXPORT =
+      """
+      curl -sf --json '{"resourceSpans":[{"scopeSpans":[{"spans":[
+        {"spanId":"2","endTimeUnixNano":"2"}]}]}]}' "$OTEL_EXPORTER_OTLP_ENDPOINT/v1/traces"\
+      """;
 
   @TempDir private Path scratch;
 
@@ -102,6 +111,28 @@ class ImportCommandTest {
                     "definitely any(p[\"open.charge card\"] > 0 for p in procs)")
                 .exit())
         .isZero();
+  }
+
+  @Test
+  void listensWhileACommandRuns() throws Exception {
+    Path run = scratch.resolve("run");
+    Ran ran = cutcheck("import", "otlp", "--listen", "0", "--out", run, "--exec", EXPORT);
+    assertThat(ran.exit()).as(ran.err()).isZero();
+    assertThat(ran.out()).contains("1 processes, 2 events");
+  }
+
+  @Test
+  void aSignalEndsListeningAndTheRunIsSaved() throws Exception {
+    Path run = scratch.resolve("run");
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    List<String> command =
+        new ArrayList<>(List.of(java, "-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of(Main.class.getName(), "import", "otlp", "--listen", "0"));
+    command.addAll(List.of("--out", run.toString(), "--exec", EXPORT + "; kill $PPID; sleep 60"));
+    Process listener = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(listener.getInputStream().readAllBytes(), UTF_8);
+    assertThat(listener.waitFor()).as(output).isZero();
+    assertThat(cutcheck("cuts", run).out()).isEqualToIgnoringNewLines("3");
   }
 
   private Ran importLog(String log, String pattern, Path out) throws Exception {

@@ -21,19 +21,28 @@ public final class OtlpImporter {
           + " ends before its client span does, unless the client failed or was the shorter."
           + " Timestamps of different instances are never compared";
   private static final long NANOS_PER_MILLI = 1_000_000;
+  private static final int MAX_FILE_BYTES = 1 << 30;
+
+  /** A span is at least two events, and the reader admits four million by default. */
+  private static final int MAX_SPANS = 2_000_000;
 
   private final Map<String, OtlpSpan> spans = new LinkedHashMap<>();
+  private int refusals;
+  private String firstRefusal;
 
   /**
    * Adds the spans of one export request, or of several in a row. If it fails, none is added.
    *
    * @param source the input's name in messages
    */
-  public synchronized void add(String source, byte[] export) throws ImportException, IOException {
+  public void add(String source, byte[] export) throws ImportException, IOException {
+    add(source, export, MAX_FILE_BYTES);
+  }
+
+  synchronized void add(String source, byte[] export, int maxBytes)
+      throws ImportException, IOException {
     Map<String, OtlpSpan> added = new LinkedHashMap<>();
-    for (OtlpSpan span :
-        OtlpJsonDecoder.decode(
-            source, new String(export, java.nio.charset.StandardCharsets.UTF_8))) {
+    for (OtlpSpan span : OtlpDecoder.decode(source, export, maxBytes)) {
       if (span.id() == null || span.end() < span.start()) {
         throw new ImportException(
             "%s: the span \"%s\" (%s) has no id, has no end, or ends before it starts"
@@ -45,20 +54,37 @@ public final class OtlpImporter {
       }
       added.put(span.id(), span);
     }
+    if (spans.size() + added.size() > MAX_SPANS) {
+      throw new ImportException(source + ": over " + MAX_SPANS + " spans; import a shorter run");
+    }
     spans.putAll(added);
+  }
+
+  /** Remembers that an export was lost, since the run then lacks spans. */
+  synchronized void recordRefusal(ImportException reason) {
+    if (refusals++ == 0) {
+      firstRefusal = reason.getMessage();
+    }
   }
 
   /** Makes a run of the spans that have been added. */
   public synchronized ImportResult finish(List<InitialValue> initialValues)
       throws ImportException, IOException {
     if (spans.isEmpty()) {
-      throw new ImportException("no spans in the input; expected OTLP's \"resourceSpans\"");
+      throw new ImportException(
+          refusals > 0
+              ? "no spans; an export was refused: " + firstRefusal
+              : "no spans in the input; expected OTLP traces, which have \"resourceSpans\"");
     }
     List<ProcessTimeline> timelines = SpanConstraints.timelines(spans);
     ProcessTimeline.orderAll(timelines);
     RunBuilder run = new RunBuilder();
     Map<SpanPoint, ImportedEvent> events = new LinkedHashMap<>();
     List<String> warnings = new ArrayList<>();
+    if (refusals > 0) {
+      warnings.add(
+          refusals + " exports were refused, so spans are missing; first: " + firstRefusal);
+    }
     List<String> names = spans.values().stream().map(OtlpSpan::name).distinct().sorted().toList();
     for (ProcessTimeline timeline : timelines) {
       names.forEach(name -> run.process(timeline.process()).init().set("open." + name, 0L));

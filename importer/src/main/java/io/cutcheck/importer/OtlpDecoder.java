@@ -1,0 +1,64 @@
+package io.cutcheck.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.ZstdInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+
+/** Decodes OTLP in any of its forms, told apart by content: JSON or protobuf, compressed or not. */
+final class OtlpDecoder {
+  private static final byte[] GZIP_MAGIC = {0x1F, (byte) 0x8B};
+  private static final byte[] ZSTD_MAGIC = {0x28, (byte) 0xB5, 0x2F, (byte) 0xFD};
+  private static final Pattern JSON_START =
+      Pattern.compile("\\s*(\\{\\s*[\"}].*)?", Pattern.DOTALL);
+  private static final int SNIFFED_BYTES = 256;
+
+  private OtlpDecoder() {}
+
+  static List<OtlpSpan> decode(String source, byte[] input, int maxBytes)
+      throws ImportException, IOException {
+    byte[] bytes = decompress(source, input, maxBytes);
+    // A protobuf request starts with the byte of a line feed, so JSON may start as it does.
+    if (bytes.length > 0 && bytes[0] <= OtlpProtobufDecoder.FIRST_BYTE && bytes[0] >= 0) {
+      try {
+        return OtlpProtobufDecoder.decode(bytes);
+      } catch (InvalidProtocolBufferException e) {
+        String start = new String(bytes, 0, Math.min(bytes.length, SNIFFED_BYTES), UTF_8);
+        if (!JSON_START.matcher(start).matches()) {
+          throw new ImportException(source + ": not OTLP traces in protobuf: " + e.getMessage());
+        }
+      }
+    }
+    return OtlpJsonDecoder.decode(source, new String(bytes, UTF_8).replaceFirst("\\A\uFEFF", ""));
+  }
+
+  private static byte[] decompress(String source, byte[] input, int maxBytes)
+      throws ImportException {
+    boolean gzip = startsWith(input, GZIP_MAGIC);
+    if (!gzip && !startsWith(input, ZSTD_MAGIC)) {
+      return input;
+    }
+    InputStream raw = new ByteArrayInputStream(input);
+    try (InputStream in = gzip ? new GZIPInputStream(raw) : new ZstdInputStream(raw)) {
+      byte[] bytes = in.readNBytes(maxBytes);
+      if (in.read() >= 0) {
+        throw new ImportException(source + ": over " + maxBytes + " bytes when decompressed");
+      }
+      return bytes;
+    } catch (IOException e) {
+      throw new ImportException(source + ": can't be decompressed: " + e.getMessage());
+    }
+  }
+
+  private static boolean startsWith(byte[] bytes, byte[] prefix) {
+    return bytes.length >= prefix.length
+        && Arrays.equals(bytes, 0, prefix.length, prefix, 0, prefix.length);
+  }
+}

@@ -1,0 +1,76 @@
+package io.cutcheck.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.Zstd;
+import com.google.protobuf.ByteString;
+import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceRequest;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+
+class OtlpDecoderTest {
+  private static final int LIMIT = 1_000;
+
+  /** The lengths include the one at which a protobuf request starts as JSON might, with "\n{". */
+  @Test
+  void everyFormOfARequestGivesTheSameSpans() throws Exception {
+    for (int length = 1; length < 150; length++) {
+      String name = "x".repeat(length);
+      byte[] json =
+          """
+
+          {"resourceSpans":[{"scopeSpans":[{"spans":[
+            {"traceId":"AB","spanId":"0C","name":"%s","endTimeUnixNano":"7"}]}]}]}
+          """
+              .formatted(name)
+              .getBytes(UTF_8);
+      List<OtlpSpan> expected = OtlpDecoder.decode("in", json, LIMIT);
+      assertThat(expected).extracting(OtlpSpan::id).containsExactly("ab/0c");
+      byte[] proto = protobuf(name);
+      byte[] framed = ByteBuffer.allocate(4 + proto.length).putInt(proto.length).put(proto).array();
+      for (byte[] form : List.of(proto, framed, gzip(proto), gzip(json), Zstd.compress(framed))) {
+        assertThat(OtlpDecoder.decode("in", form, LIMIT)).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void damagedAndOversizedInputIsRefused() throws Exception {
+    byte[] proto = protobuf("work");
+    assertThatThrownBy(() -> OtlpDecoder.decode("in", Arrays.copyOf(proto, 12), LIMIT))
+        .hasMessageStartingWith("in: not OTLP traces in protobuf");
+    assertThatThrownBy(() -> OtlpDecoder.decode("in", Arrays.copyOf(gzip(proto), 20), LIMIT))
+        .hasMessageStartingWith("in: can't be decompressed");
+    assertThatThrownBy(() -> OtlpDecoder.decode("in", gzip(new byte[LIMIT + 1]), LIMIT))
+        .hasMessageContaining("over 1000 bytes");
+  }
+
+  private static byte[] protobuf(String name) {
+    ExportTraceServiceRequest.Builder request = ExportTraceServiceRequest.newBuilder();
+    request
+        .addResourceSpansBuilder()
+        .addScopeSpansBuilder()
+        .addSpansBuilder()
+        .setTraceId(ByteString.fromHex("ab"))
+        .setSpanId(ByteString.fromHex("0c"))
+        .setName(name)
+        .setEndTimeUnixNano(7);
+    return request.build().toByteArray();
+  }
+
+  private static byte[] gzip(byte[] bytes) throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    try (OutputStream gzip = new GZIPOutputStream(out)) {
+      gzip.write(bytes);
+    }
+    return out.toByteArray();
+  }
+}
