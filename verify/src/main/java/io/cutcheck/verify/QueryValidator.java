@@ -52,7 +52,7 @@ final class QueryValidator {
 
   /** A report does not show what its suite declares unset. */
   private Optional<Finding> excuse(Query query, QueryError error) {
-    return new Mentions(query.predicate())
+    return new NamesRead(query.predicate())
         .absentFrom(trace).stream()
             .map(Json::quote)
             .filter(name -> suite.isEmpty() && error.getMessage().contains(name + " in this run"))

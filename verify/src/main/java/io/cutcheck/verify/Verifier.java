@@ -16,7 +16,7 @@ import io.cutcheck.query.proof.Gap;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.plain.Witness;
-import io.cutcheck.verify.rules.Order;
+import io.cutcheck.verify.rules.HappenedBefore;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.TraceRun;
 import java.io.IOException;
@@ -45,7 +45,7 @@ public final class Verifier {
   private static final long FREE_STEPS_AN_EVENT = 150;
 
   private final Run run;
-  private final Order order;
+  private final HappenedBefore order;
   private final long steps;
 
   /** What the checker found before publishing, and the proof with any gap written into it. */
@@ -57,7 +57,7 @@ public final class Verifier {
 
   Verifier(Run run, long steps) {
     this.run = run;
-    this.order = new Order(run);
+    this.order = new HappenedBefore(run);
     this.steps = Math.min(steps, Long.MAX_VALUE / REPLAY_FACTOR);
   }
 
@@ -80,10 +80,10 @@ public final class Verifier {
   /** Checks an outcome that is about to be published. The query must fit the run. */
   public Certificate certify(Question question, Outcome outcome, Proof proof, Meter meter) {
     Query query = question.query();
-    Finding finding = new Examination(run, order, query, proof, meter).of(outcome);
+    Finding finding = new VerdictCheck(run, order, query, proof, meter).of(outcome);
     return finding.isOpen() && needsProof(query, outcome.status())
         ? new Certificate(
-            finding, proof.admitting(new Gap(Claims.digest(run, query), finding.note())))
+            finding, proof.admitting(new Gap(ClaimDigest.digest(run, query), finding.note())))
         : new Certificate(finding, proof);
   }
 
@@ -118,7 +118,7 @@ public final class Verifier {
 
   private Finding verify(Query query, Outcome outcome, Optional<Proof> given) {
     Proof proof = given.orElse(Proof.UNAIDED);
-    if (proof.gap() != null && !proof.gap().claim().equals(Claims.digest(run, query))) {
+    if (proof.gap() != null && !proof.gap().claim().equals(ClaimDigest.digest(run, query))) {
       return Finding.refused("its proof was made for another query or another run");
     }
     long allowed = steps / UNAIDED_SHARE;
@@ -128,7 +128,7 @@ public final class Verifier {
       allowed = proof.gap() == null ? steps * MARGIN : steps;
     }
     Meter meter = Meter.of(allowed, SafePoint.ON_INTERRUPT);
-    Finding finding = new Examination(run, order, query, proof, meter).of(outcome);
+    Finding finding = new VerdictCheck(run, order, query, proof, meter).of(outcome);
     if (!finding.isOpen() || given.isEmpty() || !needsProof(query, outcome.status())) {
       return finding;
     }

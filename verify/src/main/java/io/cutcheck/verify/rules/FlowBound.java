@@ -21,14 +21,14 @@ import java.util.Map;
 final class FlowBound {
   static final Flow NO_FLOW = new Flow(new int[0], new int[0], new long[0]);
 
-  private final Box box;
+  private final CutInterval box;
   private final Run run;
-  private final Slice slice;
+  private final ForbiddenStates slice;
   private final List<Term> conjuncts;
   private final Meter meter;
   private Map<List<Integer>, List<Term>> conjunctsByProcesses;
 
-  FlowBound(Box box, Slice slice, List<Term> conjuncts, Meter meter) {
+  FlowBound(CutInterval box, ForbiddenStates slice, List<Term> conjuncts, Meter meter) {
     this.box = box;
     this.run = box.run();
     this.slice = slice;
@@ -109,7 +109,7 @@ final class FlowBound {
     if (conjunctsByProcesses == null) {
       conjunctsByProcesses = new HashMap<>();
       for (Term conjunct : conjuncts) {
-        List<Integer> processes = Changes.processes(conjunct, box, meter);
+        List<Integer> processes = RelevantEvents.processes(conjunct, box, meter);
         conjunctsByProcesses.computeIfAbsent(processes, _ -> new ArrayList<>()).add(conjunct);
       }
     }

@@ -7,7 +7,7 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.plain.Alike;
 import io.cutcheck.verify.plain.Reads;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Folding.Member;
+import io.cutcheck.verify.term.AggregateTerms.Member;
 import io.cutcheck.verify.term.Operation.Basic;
 import io.cutcheck.verify.term.Term.Constant;
 import io.cutcheck.verify.term.Term.Part;
@@ -29,7 +29,7 @@ public final class Grounding {
 
   private final Run run;
   private final Meter meter;
-  private final Logic logic;
+  private final TermBuilder logic;
   private final Map<Expr, Known> known = new IdentityHashMap<>();
   private final Map<Expr, IntToLongFunction> attributes = new IdentityHashMap<>();
   private final Map<Expr, List<Term>> messageGroups = new IdentityHashMap<>();
@@ -48,7 +48,7 @@ public final class Grounding {
   private Grounding(Run run, Meter meter) {
     this.run = run;
     this.meter = meter;
-    this.logic = new Logic(meter);
+    this.logic = new TermBuilder(meter);
   }
 
   public static Term of(Expr predicate, Run run, Meter meter) {
@@ -106,7 +106,7 @@ public final class Grounding {
       }
       case Expr.Extreme it ->
           logic.extreme(it.greatest(), it.operands().stream().map(e -> ground(e, scope)).toList());
-      case Expr.Aggregate it -> Folding.of(it.fold(), members(it, scope), logic);
+      case Expr.Aggregate it -> AggregateTerms.of(it.fold(), members(it, scope), logic);
       default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
@@ -204,7 +204,7 @@ public final class Grounding {
     Term[] terms = variables.computeIfAbsent(name, _ -> new Term[run.processes()]);
     if (terms[process] == null) {
       Run.Assignments assignments = run.assignments(name, process);
-      Pieces pieces = new Pieces();
+      StepFunctions pieces = new StepFunctions();
       if (assignments.size() == 0 || assignments.state(0) > 0) {
         pieces.add(0, 0);
       }

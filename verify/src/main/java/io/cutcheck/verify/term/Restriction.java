@@ -30,7 +30,7 @@ public final class Restriction {
   private final int[] lower;
   private final int[] upper;
   private final Meter meter;
-  private final Logic logic;
+  private final TermBuilder logic;
   private final Map<Term, Term> done = new IdentityHashMap<>(8);
 
   private Restriction(Run run, int[] lower, int[] upper, Meter meter) {
@@ -38,7 +38,7 @@ public final class Restriction {
     this.lower = lower;
     this.upper = upper;
     this.meter = meter;
-    this.logic = new Logic(meter);
+    this.logic = new TermBuilder(meter);
   }
 
   public static Term of(Term term, Run run, int[] lower, int[] upper, Meter meter) {

@@ -21,13 +21,13 @@ import java.util.function.UnaryOperator;
  * Builds boolean terms. Negations are pushed in, and a comparison with a minimum, maximum or
  * conditional becomes "and" and "or" of simpler ones, unless there would be too many.
  */
-public final class Logic extends Algebra {
+public final class TermBuilder extends ArithmeticBuilder {
   private static final int MAX_LIFTED_PARTS = 3;
   private static final long MAX_LIFTED_SIZE = 1 << 20;
 
   private final Map<Term, Term> negations = new IdentityHashMap<>(2);
 
-  public Logic(Meter meter) {
+  public TermBuilder(Meter meter) {
     super(meter);
   }
 
@@ -63,7 +63,8 @@ public final class Logic extends Algebra {
     if (min == max) {
       return then;
     }
-    if (Pieces.canCombine(condition, then) && Pieces.canCombine(condition, otherwise)) {
+    if (StepFunctions.canCombine(condition, then)
+        && StepFunctions.canCombine(condition, otherwise)) {
       return combine(
           new Weighted(1, 1),
           combine(Basic.MULTIPLY, condition, then),
@@ -85,7 +86,7 @@ public final class Logic extends Algebra {
     if (a.min() >= b.max() || a.max() < b.min()) {
       return a.min() >= b.max() ? Term.ONE : Term.ZERO;
     }
-    if (Pieces.canCombine(a, b)) {
+    if (StepFunctions.canCombine(a, b)) {
       return combine(Basic.AT_LEAST, a, b);
     }
     try {

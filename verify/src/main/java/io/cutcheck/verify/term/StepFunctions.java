@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Builds a function of one process's state, piece by piece in order of state. */
-final class Pieces {
+final class StepFunctions {
   private final IntArrayList states = new IntArrayList();
   private final LongArrayList values = new LongArrayList();
 
@@ -33,7 +33,7 @@ final class Pieces {
   static Term combine(Operation operation, Term a, Term b) {
     Local left = asLocal(a);
     Local right = asLocal(b);
-    Pieces pieces = new Pieces();
+    StepFunctions pieces = new StepFunctions();
     int i = left.first();
     int j = right.first();
     for (int state = 0; state != Integer.MAX_VALUE; ) {

@@ -12,9 +12,9 @@ import io.cutcheck.query.proof.Gate;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.verify.plain.Evaluator;
 import io.cutcheck.verify.plain.Witness;
-import io.cutcheck.verify.rules.Order;
-import io.cutcheck.verify.rules.Replay;
-import io.cutcheck.verify.rules.Rules;
+import io.cutcheck.verify.rules.GroundChecker;
+import io.cutcheck.verify.rules.HappenedBefore;
+import io.cutcheck.verify.rules.ScheduleCheck;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.Grounding;
 import io.cutcheck.verify.term.Term;
@@ -26,21 +26,21 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One attempt to confirm one outcome: which rule applies, and what its answer means. */
-final class Examination {
+final class VerdictCheck {
   private final Run run;
   private final Query query;
   private final Expr predicate;
   private final Proof proof;
   private final Meter meter;
-  private final Rules rules;
+  private final GroundChecker rules;
 
-  Examination(Run run, Order order, Query query, Proof proof, Meter meter) {
+  VerdictCheck(Run run, HappenedBefore order, Query query, Proof proof, Meter meter) {
     this.run = run;
     this.query = query;
     this.predicate = query.predicate();
     this.proof = proof;
     this.meter = meter;
-    this.rules = new Rules(order, proof.flows(), meter);
+    this.rules = new GroundChecker(order, proof.flows(), meter);
   }
 
   Finding of(Outcome outcome) {
@@ -130,11 +130,11 @@ final class Examination {
       turns.run(processes[named.turns().process(turn)], named.turns().length(turn));
     }
     Schedule schedule = turns.build();
-    return Replay.fault(run, schedule)
+    return ScheduleCheck.fault(run, schedule)
         .map(Finding::refused)
         .or(
             () ->
-                Replay.firstTrueCut(term(), run, schedule, meter)
+                ScheduleCheck.firstTrueCut(term(), run, schedule, meter)
                     .map(cut -> disproved("the schedule passes a true cut, ", cut)))
         .orElse(Finding.inFull("its schedule avoids the predicate"));
   }

@@ -14,15 +14,15 @@ import java.util.List;
 import java.util.Set;
 
 /** The events that can change a term within the box to which it has been restricted. */
-final class Changes {
-  private final Box box;
+final class RelevantEvents {
+  private final CutInterval box;
   private final Run run;
   private final Meter meter;
   private final Set<Term> seen = Collections.newSetFromMap(new IdentityHashMap<>(4));
   private final IntArrayList events = new IntArrayList();
   private final Int2IntSortedMap mentions = new Int2IntAVLTreeMap();
 
-  Changes(Term term, Box box, Meter meter) {
+  RelevantEvents(Term term, CutInterval box, Meter meter) {
     this.box = box;
     this.run = box.run();
     this.meter = meter;
@@ -31,8 +31,8 @@ final class Changes {
   }
 
   /** The processes that have such events, in order. */
-  static List<Integer> processes(Term term, Box box, Meter meter) {
-    return List.copyOf(new Changes(term, box, meter).mentions.keySet());
+  static List<Integer> processes(Term term, CutInterval box, Meter meter) {
+    return List.copyOf(new RelevantEvents(term, box, meter).mentions.keySet());
   }
 
   /** In no order, and perhaps with repeats. */

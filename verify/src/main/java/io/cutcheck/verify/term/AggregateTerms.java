@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The term of an aggregate, from the terms of its members. */
-final class Folding {
-  private Folding() {}
+final class AggregateTerms {
+  private AggregateTerms() {}
 
   /**
    * @param count 1 for a process or a pair; for messages that are alike, how many are in flight
@@ -17,7 +17,7 @@ final class Folding {
    */
   record Member(Term count, Term selected, Term body) {}
 
-  static Term of(Fold fold, List<Member> members, Logic logic) {
+  static Term of(Fold fold, List<Member> members, TermBuilder logic) {
     return switch (fold) {
       case SUM, COUNT -> sum(members, logic);
       case ANY -> any(members, false, logic);
@@ -26,7 +26,7 @@ final class Folding {
     };
   }
 
-  private static Term sum(List<Member> members, Logic logic) {
+  private static Term sum(List<Member> members, TermBuilder logic) {
     List<Part> parts = new ArrayList<>();
     for (Member member : members) {
       Term each = logic.choice(member.selected(), member.body(), Term.ZERO);
@@ -39,7 +39,7 @@ final class Folding {
   }
 
   /** The messages that match whatever the cut share one count. */
-  private static Term any(List<Member> members, boolean negated, Logic logic) {
+  private static Term any(List<Member> members, boolean negated, TermBuilder logic) {
     List<Part> certain = new ArrayList<>();
     List<Term> cases = new ArrayList<>();
     for (Member member : members) {
@@ -56,7 +56,7 @@ final class Folding {
   }
 
   /** An absent member takes a value that no present one could lose to. */
-  private static Term extreme(boolean greatest, List<Member> members, Logic logic) {
+  private static Term extreme(boolean greatest, List<Member> members, TermBuilder logic) {
     Term absent =
         new Constant(
             greatest
@@ -71,7 +71,7 @@ final class Folding {
     return logic.choice(logic.extreme(true, present), logic.extreme(greatest, values), Term.ZERO);
   }
 
-  private static Term both(Term usuallyTrue, Term other, Logic logic) {
+  private static Term both(Term usuallyTrue, Term other, TermBuilder logic) {
     return usuallyTrue.min() == 1 ? other : logic.and(usuallyTrue, other);
   }
 }

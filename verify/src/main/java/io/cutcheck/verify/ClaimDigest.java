@@ -16,11 +16,11 @@ import java.util.Optional;
 import java.util.function.IntToLongFunction;
 
 /** The digest that ties a proof's gap to one query, and to all of a run that the query can see. */
-final class Claims {
+final class ClaimDigest {
   private final Run run;
   private final DataOutputStream out;
 
-  private Claims(Run run, DataOutputStream out) {
+  private ClaimDigest(Run run, DataOutputStream out) {
     this.run = run;
     this.out = out;
   }
@@ -30,7 +30,7 @@ final class Claims {
       MessageDigest sha = MessageDigest.getInstance("SHA-256");
       OutputStream sink = new DigestOutputStream(OutputStream.nullOutputStream(), sha);
       try (var out = new DataOutputStream(new BufferedOutputStream(sink))) {
-        new Claims(run, out).write(query);
+        new ClaimDigest(run, out).write(query);
       }
       return HexFormat.of().formatHex(sha.digest());
     } catch (IOException e) {
@@ -44,7 +44,7 @@ final class Claims {
     write(query.text());
     out.writeInt(run.processes());
     out.writeInt(run.messages());
-    Mentions mentions = new Mentions(query.predicate());
+    NamesRead mentions = new NamesRead(query.predicate());
     for (int process = 0; process < run.processes(); process++) {
       write(run.names().get(process));
       out.writeInt(run.length(process));

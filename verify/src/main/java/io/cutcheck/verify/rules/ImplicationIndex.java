@@ -9,12 +9,13 @@ import java.util.function.IntUnaryOperator;
  * from its end: each process's events are numbered backwards, and every arrow is turned round, as
  * "without the second there is no first".
  */
-final class Arrows {
+final class ImplicationIndex {
   /** Each has the event that it starts from in its high half, and the other in its low half. */
   private final long[] arrows;
 
   /** Arrow {@code i} says that a cut with {@code from(i)} has {@code to(i)}. */
-  Arrows(Run run, boolean mirrored, int count, IntUnaryOperator from, IntUnaryOperator to) {
+  ImplicationIndex(
+      Run run, boolean mirrored, int count, IntUnaryOperator from, IntUnaryOperator to) {
     arrows = new long[count];
     for (int i = 0; i < count; i++) {
       arrows[i] =

@@ -18,15 +18,15 @@ import java.util.Set;
  * the events that can change the term matters, so a step is one of those, with whatever others it
  * needs, and a set of them stands for its least cut.
  */
-final class ScheduleSearch {
+final class AvoidanceSearch {
   /** In array entries; a cut counts as its processes and some overhead. */
   private static final long MAX_STORED = 32_000_000;
 
-  private ScheduleSearch() {}
+  private AvoidanceSearch() {}
 
-  static boolean canAvoid(Term term, Order order, Meter meter) {
+  static boolean canAvoid(Term term, HappenedBefore order, Meter meter) {
     Run run = order.run();
-    Changes changes = new Changes(term, Box.whole(order), meter);
+    RelevantEvents changes = new RelevantEvents(term, CutInterval.whole(order), meter);
     BitSet relevant = new BitSet();
     changes.events().forEach(relevant::set);
     Set<IntArrayList> seen = new HashSet<>();
@@ -52,7 +52,7 @@ final class ScheduleSearch {
       }
       for (int event : steps) {
         limit[run.processOf(event)]++;
-        Optional<Box> next = new Box(order, cut, limit).with(meter, event);
+        Optional<CutInterval> next = new CutInterval(order, cut, limit).with(meter, event);
         limit[run.processOf(event)]--;
         if (next.isPresent() && seen.add(IntArrayList.wrap(next.get().lower()))) {
           open.push(next.get().lower());

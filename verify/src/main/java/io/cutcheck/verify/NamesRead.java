@@ -9,12 +9,12 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /** The variables, maps and fields that a predicate names. */
-final class Mentions {
+final class NamesRead {
   final SortedSet<String> variables = new TreeSet<>();
   final SortedSet<String> maps = new TreeSet<>();
   final SortedSet<String> fields = new TreeSet<>();
 
-  Mentions(Expr predicate) {
+  NamesRead(Expr predicate) {
     visit(predicate);
   }
 

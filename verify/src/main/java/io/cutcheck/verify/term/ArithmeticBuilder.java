@@ -22,7 +22,7 @@ import java.util.Map;
  * Builds arithmetic terms, folding what it can. A value or a bound that does not fit 64 bits throws
  * {@link ArithmeticException}. One instance serves one pass over a term, and limits its memory.
  */
-public class Algebra {
+public class ArithmeticBuilder {
   /** In array entries of about 12 bytes; a term counts as {@link #TERM_SIZE} of them. */
   private static final long MAX_SIZE = 24_000_000;
 
@@ -35,7 +35,7 @@ public class Algebra {
 
   private record Combination(Operation operation, Term a, Term b) {}
 
-  Algebra(Meter meter) {
+  ArithmeticBuilder(Meter meter) {
     this.meter = meter;
   }
 
@@ -58,7 +58,7 @@ public class Algebra {
     parts.sort(Comparator.comparingInt(part -> process(part.term())));
     List<Part> merged = new ArrayList<>(parts.size());
     for (Part part : parts) {
-      if (!merged.isEmpty() && Pieces.canCombine(merged.getLast().term(), part.term())) {
+      if (!merged.isEmpty() && StepFunctions.canCombine(merged.getLast().term(), part.term())) {
         Part last = merged.removeLast();
         part =
             new Part(
@@ -128,10 +128,10 @@ public class Algebra {
     List<Term> operands = new ArrayList<>(given.size());
     given.forEach(term -> operands.addAll(greatest ? term.disjuncts() : term.conjuncts()));
     meter.charge(operands.size());
-    operands.sort(Comparator.comparingInt(Algebra::process));
+    operands.sort(Comparator.comparingInt(ArithmeticBuilder::process));
     List<Term> merged = new ArrayList<>(operands.size());
     for (Term term : undominated(greatest, operands)) {
-      boolean joins = !merged.isEmpty() && Pieces.canCombine(merged.getLast(), term);
+      boolean joins = !merged.isEmpty() && StepFunctions.canCombine(merged.getLast(), term);
       merged.add(
           joins ? combine(greatest ? Basic.MAX : Basic.MIN, merged.removeLast(), term) : term);
     }
@@ -182,7 +182,7 @@ public class Algebra {
 
   /** A product, a comparison, or a quotient or remainder by a positive constant. */
   final Term binary(Basic operation, Term a, Term b) {
-    if (Pieces.canCombine(a, b)) {
+    if (StepFunctions.canCombine(a, b)) {
       return combine(operation, a, b);
     }
     if (operation == Basic.MULTIPLY && (a instanceof Constant || b instanceof Constant)) {
@@ -215,9 +215,9 @@ public class Algebra {
     return combined.computeIfAbsent(
         new Combination(operation, a, b),
         _ -> {
-          meter.charge(Pieces.count(a) + Pieces.count(b));
-          Term result = Pieces.combine(operation, a, b);
-          made(Pieces.count(result));
+          meter.charge(StepFunctions.count(a) + StepFunctions.count(b));
+          Term result = StepFunctions.combine(operation, a, b);
+          made(StepFunctions.count(result));
           return result;
         });
   }

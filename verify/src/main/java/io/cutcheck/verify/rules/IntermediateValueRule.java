@@ -2,10 +2,10 @@ package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Logic;
 import io.cutcheck.verify.term.Term;
 import io.cutcheck.verify.term.Term.Local;
 import io.cutcheck.verify.term.Term.Threshold;
+import io.cutcheck.verify.term.TermBuilder;
 import java.util.List;
 import java.util.Optional;
 
@@ -14,8 +14,8 @@ import java.util.Optional;
  * get as far as a band without entering it, so "in the band" may be weakened to "as far as the
  * band".
  */
-final class Crossing {
-  private Crossing() {}
+final class IntermediateValueRule {
+  private IntermediateValueRule() {}
 
   /** A weaker term, such that the given one is true wherever a schedule first meets that. */
   static Optional<Term> goal(Term term, Run run, Meter meter) {
@@ -70,7 +70,8 @@ final class Crossing {
         }
       }
     }
-    return Optional.of(startsInside ? some : new Logic(meter).extreme(false, List.copyOf(all)));
+    return Optional.of(
+        startsInside ? some : new TermBuilder(meter).extreme(false, List.copyOf(all)));
   }
 
   private static List<Local> locals(List<Term> terms) {

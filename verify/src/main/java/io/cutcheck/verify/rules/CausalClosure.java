@@ -11,15 +11,15 @@ import java.util.Optional;
  * allowed cuts must have. Mirrored, the same steps move the greatest cut down. Each event and arrow
  * is passed at most once.
  */
-final class Closure {
+final class CausalClosure {
   private static final int UNSEEN = -1;
 
-  private final Box box;
+  private final CutInterval box;
   private final Run run;
   private final boolean mirrored;
-  private final Slice slice;
+  private final ForbiddenStates slice;
   private final Meter meter;
-  private final Arrows links;
+  private final ImplicationIndex links;
   private final int[] start;
   private final int[] reached;
   private final int[] limit;
@@ -28,7 +28,7 @@ final class Closure {
   private final boolean[] queued;
   private final IntArrayFIFOQueue queue = new IntArrayFIFOQueue();
 
-  Closure(Box box, boolean mirrored, Slice slice, Meter meter) {
+  CausalClosure(CutInterval box, boolean mirrored, ForbiddenStates slice, Meter meter) {
     this.box = box;
     this.run = box.run();
     this.mirrored = mirrored;
@@ -46,12 +46,12 @@ final class Closure {
   }
 
   /** The box once these events are in, or when mirrored out; nothing if no cut is left. */
-  Optional<Box> close(int... events) {
+  Optional<CutInterval> close(int... events) {
     for (int event : events) {
       int process = run.processOf(event);
       reach(process, mirrored ? run.length(process) - run.number(event) + 1 : run.number(event));
     }
-    for (int process = 0; slice != Slice.NONE && process < start.length; process++) {
+    for (int process = 0; slice != ForbiddenStates.NONE && process < start.length; process++) {
       enqueue(process);
     }
     while (!queue.isEmpty()) {
@@ -70,8 +70,8 @@ final class Closure {
     }
     return Optional.of(
         mirrored
-            ? new Box(box.order(), box.lower(), mirror(reached))
-            : new Box(box.order(), reached, box.upper()));
+            ? new CutInterval(box.order(), box.lower(), mirror(reached))
+            : new CutInterval(box.order(), reached, box.upper()));
   }
 
   private boolean skipForbidden(int process) {
@@ -86,7 +86,7 @@ final class Closure {
     return false;
   }
 
-  private void follow(Arrows arrows, int[] next, int process) {
+  private void follow(ImplicationIndex arrows, int[] next, int process) {
     int end = run.first(process) + reached[process];
     int arrow = next[process];
     for (; arrows.startsBefore(arrow, end); arrow++) {

@@ -13,14 +13,14 @@ import java.util.Optional;
  * gets the term without what can't change in it, so the cost is at most the steps times their
  * logarithm.
  */
-public final class Replay {
+public final class ScheduleCheck {
   private final Run run;
   private final int[] steps;
   private final int[] lower;
   private final int[] upper;
   private final Meter meter;
 
-  private Replay(Run run, int[] steps, Meter meter) {
+  private ScheduleCheck(Run run, int[] steps, Meter meter) {
     this.run = run;
     this.steps = steps;
     this.lower = new int[run.processes()];
@@ -69,7 +69,7 @@ public final class Replay {
         steps[step++] = schedule.process(turn);
       }
     }
-    Replay replay = new Replay(run, steps, meter);
+    ScheduleCheck replay = new ScheduleCheck(run, steps, meter);
     return replay.avoids(term, 0, steps.length) ? Optional.empty() : Optional.of(replay.lower);
   }
 

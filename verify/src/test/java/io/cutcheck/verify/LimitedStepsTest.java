@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What happens where the checker can't find the answer by itself, as on a large run. */
-class LimitedEffortTest {
+class LimitedStepsTest {
   private static final int PAIRS = 40;
   private static final long STEPS = 200_000;
 

@@ -2,9 +2,9 @@ package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Logic;
 import io.cutcheck.verify.term.Term;
 import io.cutcheck.verify.term.Term.Threshold;
+import io.cutcheck.verify.term.TermBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * parts of an "or". Soundness rests on {@link #onEvent} and {@link #onDisjunction} alone. The rest
  * only chooses, so that a chain costs a bisection and a relation between two processes a sweep.
  */
-final class Splits {
+final class CaseSplitter {
   /** A case split off for the sake of its sum costs passes over the run, so there are few. */
   private static final int SUM_CASES = 32;
 
@@ -29,14 +29,14 @@ final class Splits {
   private final boolean hasFlows;
   private long sumCasesLeft;
 
-  Splits(Meter meter, int flows) {
+  CaseSplitter(Meter meter, int flows) {
     this.meter = meter;
     this.hasFlows = flows > 0;
     this.sumCasesLeft = SUM_CASES + (long) SUM_CASES_A_FLOW * flows;
   }
 
   /** The case's term is restricted to its box, and is not a constant. */
-  List<Case> of(Case open) {
+  List<OpenCase> of(OpenCase open) {
     Term disjunction =
         open.term().conjuncts().stream()
             .filter(conjunct -> conjunct.disjuncts().size() > 1)
@@ -49,10 +49,10 @@ final class Splits {
         return onDisjunction(open, disjunction, groups);
       }
     }
-    Changes changes = new Changes(open.term(), open.box(), meter);
+    RelevantEvents changes = new RelevantEvents(open.term(), open.box(), meter);
     // Where messages tie the processes together, one event divides all of them into earlier and
     // later.
-    List<Case> halves = onEvent(open, mostCentral(changes.events(), open.box()));
+    List<OpenCase> halves = onEvent(open, mostCentral(changes.events(), open.box()));
     if (3 * halves.stream().mapToLong(half -> half.box().width()).sum() <= 4 * open.box().width()) {
       return halves;
     }
@@ -65,21 +65,22 @@ final class Splits {
     return onEvent(open, medianOfKeyProcess(changes, open.box().run()));
   }
 
-  private List<Case> onEvent(Case open, int event) {
+  private List<OpenCase> onEvent(OpenCase open, int event) {
     return Stream.concat(
             open.box().without(meter, event).stream(), open.box().with(meter, event).stream())
-        .map(box -> new Case(open.term(), box, false))
+        .map(box -> new OpenCase(open.term(), box, false))
         .toList();
   }
 
   /** The groups hold all the disjuncts between them. */
-  private List<Case> onDisjunction(Case open, Term disjunction, Collection<List<Term>> groups) {
-    Logic logic = new Logic(meter);
-    List<Case> cases = new ArrayList<>();
+  private List<OpenCase> onDisjunction(
+      OpenCase open, Term disjunction, Collection<List<Term>> groups) {
+    TermBuilder logic = new TermBuilder(meter);
+    List<OpenCase> cases = new ArrayList<>();
     for (List<Term> group : groups) {
       List<Term> conjuncts = new ArrayList<>(open.term().conjuncts());
       conjuncts.replaceAll(it -> it == disjunction ? logic.extreme(true, group) : it);
-      cases.add(new Case(logic.extreme(false, conjuncts), open.box(), open.whole()));
+      cases.add(new OpenCase(logic.extreme(false, conjuncts), open.box(), open.whole()));
     }
     return cases;
   }
@@ -110,16 +111,16 @@ final class Splits {
         : term.operands().stream().anyMatch(this::hasSum);
   }
 
-  private Collection<List<Term>> byKeyProcess(Term disjunction, Box box) {
+  private Collection<List<Term>> byKeyProcess(Term disjunction, CutInterval box) {
     Map<Integer, List<Term>> groups = new TreeMap<>();
     for (Term disjunct : disjunction.disjuncts()) {
-      int key = keyOf(new Changes(disjunct, box, meter));
+      int key = keyOf(new RelevantEvents(disjunct, box, meter));
       groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(disjunct);
     }
     return groups.values();
   }
 
-  private static int mostCentral(IntArrayList events, Box box) {
+  private static int mostCentral(IntArrayList events, CutInterval box) {
     int central = events.getInt(0);
     double least = Double.MAX_VALUE;
     for (int i = 0; i < events.size(); i++) {
@@ -137,14 +138,14 @@ final class Splits {
   }
 
   /** Once the process that is mentioned most is pinned, what is left tends to be local. */
-  private static int medianOfKeyProcess(Changes changes, Run run) {
+  private static int medianOfKeyProcess(RelevantEvents changes, Run run) {
     int key = keyOf(changes);
     int[] events =
         changes.events().intStream().filter(e -> run.processOf(e) == key).sorted().toArray();
     return events[events.length / 2];
   }
 
-  private static int keyOf(Changes changes) {
+  private static int keyOf(RelevantEvents changes) {
     return changes.mentions().int2IntEntrySet().stream()
         .reduce((a, b) -> b.getIntValue() > a.getIntValue() ? b : a)
         .orElseThrow()

@@ -4,11 +4,11 @@ import io.cutcheck.verify.run.Run;
 import java.util.stream.IntStream;
 
 /** A run's message links, each from a receive to its send, indexed when they are first needed. */
-public final class Order {
+public final class HappenedBefore {
   private final Run run;
-  private final Arrows[] links = new Arrows[2];
+  private final ImplicationIndex[] links = new ImplicationIndex[2];
 
-  public Order(Run run) {
+  public HappenedBefore(Run run) {
     this.run = run;
   }
 
@@ -16,13 +16,13 @@ public final class Order {
     return run;
   }
 
-  synchronized Arrows links(boolean mirrored) {
+  synchronized ImplicationIndex links(boolean mirrored) {
     int side = mirrored ? 1 : 0;
     if (links[side] == null) {
       int[] received =
           IntStream.range(0, run.messages()).filter(m -> run.receive(m) != Run.LOST).toArray();
       links[side] =
-          new Arrows(
+          new ImplicationIndex(
               run,
               mirrored,
               received.length,

@@ -16,27 +16,27 @@ import java.util.stream.Stream;
  * or by a flow; otherwise it is split. Given steps enough, this always ends with no case open or
  * with a cut at which the term is true.
  */
-final class Refutation {
+final class Refuter {
   /** Elimination can feed the bounds and they it, a little each time; splitting is then quicker. */
   private static final int MAX_ROUNDS = 16;
 
   private final List<Flow> flows;
   private final Meter meter;
-  private final Splits splits;
-  private final Deque<Case> open = new ArrayDeque<>();
+  private final CaseSplitter splits;
+  private final Deque<OpenCase> open = new ArrayDeque<>();
   private int nextFlow;
 
-  Refutation(List<Flow> flows, Meter meter) {
+  Refuter(List<Flow> flows, Meter meter) {
     this.flows = flows;
     this.meter = meter;
-    this.splits = new Splits(meter, flows.size());
+    this.splits = new CaseSplitter(meter, flows.size());
   }
 
   /** A cut of the box at which the term is true, or nothing if there is none. */
-  Optional<int[]> counterexample(Term term, Box box) {
-    open.push(new Case(term, box, true));
+  Optional<int[]> counterexample(Term term, CutInterval box) {
+    open.push(new OpenCase(term, box, true));
     while (!open.isEmpty()) {
-      Case left = narrow(open.pop()).orElse(null);
+      OpenCase left = narrow(open.pop()).orElse(null);
       if (left != null && left.term() instanceof Constant) {
         return Optional.of(left.box().lower());
       } else if (left != null) {
@@ -47,11 +47,11 @@ final class Refutation {
   }
 
   /** What is left of the case, if no rule closes it. */
-  private Optional<Case> narrow(Case given) {
-    Box box = given.box();
+  private Optional<OpenCase> narrow(OpenCase given) {
+    CutInterval box = given.box();
     Term term = box.restrict(given.term(), meter);
     for (int round = 1; !(term instanceof Constant); round++) {
-      Slice slice = new Slice(box.run(), term.conjuncts(), meter);
+      ForbiddenStates slice = new ForbiddenStates(box.run(), term.conjuncts(), meter);
       long width = box.width();
       box = slice.isEmpty() ? box : box.within(slice, meter).orElse(null);
       if (box == null) {
@@ -65,15 +65,15 @@ final class Refutation {
         break;
       }
     }
-    return term.max() == 0 ? Optional.empty() : Optional.of(new Case(term, box, given.whole()));
+    return term.max() == 0 ? Optional.empty() : Optional.of(new OpenCase(term, box, given.whole()));
   }
 
   /**
    * Whether some conjunct is a sum that can't be met, as shown by no flow or by one of the flows.
    */
-  private boolean fallsShort(List<Term> conjuncts, Box box, Slice slice) {
+  private boolean fallsShort(List<Term> conjuncts, CutInterval box, ForbiddenStates slice) {
     FlowBound bound = new FlowBound(box, slice, conjuncts, meter);
-    for (Term conjunct : conjuncts.stream().flatMap(Refutation::inEveryDisjunct).toList()) {
+    for (Term conjunct : conjuncts.stream().flatMap(Refuter::inEveryDisjunct).toList()) {
       if (conjunct instanceof Threshold threshold && Inequality.of(threshold).isWide()) {
         Inequality.Weights weights = Inequality.of(threshold).weigh(box.run(), meter);
         if (bound.refutes(weights, FlowBound.NO_FLOW)) {

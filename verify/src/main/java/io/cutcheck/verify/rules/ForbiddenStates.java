@@ -2,12 +2,12 @@ package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Logic;
 import io.cutcheck.verify.term.Term;
 import io.cutcheck.verify.term.Term.Local;
 import io.cutcheck.verify.term.Term.Part;
 import io.cutcheck.verify.term.Term.Threshold;
 import io.cutcheck.verify.term.Term.Traffic;
+import io.cutcheck.verify.term.TermBuilder;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
@@ -17,18 +17,18 @@ import java.util.List;
  * conjunct is false, and the states and messages that would cost an inequality more than its slack.
  * A message that can't be in flight gives an arrow from its send to its receive.
  */
-final class Slice {
-  static final Slice NONE = new Slice(null, List.of(), Meter.unlimited());
+final class ForbiddenStates {
+  static final ForbiddenStates NONE = new ForbiddenStates(null, List.of(), Meter.unlimited());
 
   private final Int2ObjectOpenHashMap<Term> guards = new Int2ObjectOpenHashMap<>();
   private final IntArrayList sends = new IntArrayList();
   private final IntArrayList receives = new IntArrayList();
   private final IntArrayList impossibleSends = new IntArrayList();
-  private final Arrows forward;
-  private final Arrows backward;
+  private final ImplicationIndex forward;
+  private final ImplicationIndex backward;
 
-  Slice(Run run, List<Term> conjuncts, Meter meter) {
-    Logic logic = new Logic(meter);
+  ForbiddenStates(Run run, List<Term> conjuncts, Meter meter) {
+    TermBuilder logic = new TermBuilder(meter);
     for (Term conjunct : conjuncts) {
       if (conjunct instanceof Local local) {
         guards.merge(local.process(), local, logic::and);
@@ -37,11 +37,11 @@ final class Slice {
       }
     }
     meter.charge(20L * sends.size());
-    forward = new Arrows(run, false, sends.size(), sends::getInt, receives::getInt);
-    backward = new Arrows(run, true, sends.size(), sends::getInt, receives::getInt);
+    forward = new ImplicationIndex(run, false, sends.size(), sends::getInt, receives::getInt);
+    backward = new ImplicationIndex(run, true, sends.size(), sends::getInt, receives::getInt);
   }
 
-  private void tighten(Run run, Inequality inequality, Logic logic, Meter meter) {
+  private void tighten(Run run, Inequality inequality, TermBuilder logic, Meter meter) {
     meter.charge(10L * inequality.parts().size());
     long slack = inequality.slack();
     for (Part part : inequality.parts()) {
@@ -81,7 +81,7 @@ final class Slice {
     return guard instanceof Local local ? local.isTrueAt(state) : guard == null || guard.min() != 0;
   }
 
-  Arrows arrows(boolean mirrored) {
+  ImplicationIndex arrows(boolean mirrored) {
     return mirrored ? backward : forward;
   }
 

@@ -7,9 +7,9 @@ import io.cutcheck.verify.term.Term;
 import java.util.Optional;
 
 /** The consistent cuts from a least to a greatest one. The arrays are never changed. */
-record Box(Order order, int[] lower, int[] upper) {
-  static Box whole(Order order) {
-    return new Box(order, new int[order.run().processes()], order.run().fullCut());
+record CutInterval(HappenedBefore order, int[] lower, int[] upper) {
+  static CutInterval whole(HappenedBefore order) {
+    return new CutInterval(order, new int[order.run().processes()], order.run().fullCut());
   }
 
   Run run() {
@@ -17,20 +17,20 @@ record Box(Order order, int[] lower, int[] upper) {
   }
 
   /** The cuts that have these events, if there are any. */
-  Optional<Box> with(Meter meter, int... events) {
-    return new Closure(this, false, Slice.NONE, meter).close(events);
+  Optional<CutInterval> with(Meter meter, int... events) {
+    return new CausalClosure(this, false, ForbiddenStates.NONE, meter).close(events);
   }
 
   /** The cuts that have none of these events, if there are any. */
-  Optional<Box> without(Meter meter, int... events) {
-    return new Closure(this, true, Slice.NONE, meter).close(events);
+  Optional<CutInterval> without(Meter meter, int... events) {
+    return new CausalClosure(this, true, ForbiddenStates.NONE, meter).close(events);
   }
 
   /** The least box that holds all the cuts that the slice allows, if it allows any. */
-  Optional<Box> within(Slice slice, Meter meter) {
-    return new Closure(this, true, slice, meter)
+  Optional<CutInterval> within(ForbiddenStates slice, Meter meter) {
+    return new CausalClosure(this, true, slice, meter)
         .close(slice.impossibleSends())
-        .flatMap(box -> new Closure(box, false, slice, meter).close());
+        .flatMap(box -> new CausalClosure(box, false, slice, meter).close());
   }
 
   Term restrict(Term term, Meter meter) {

@@ -4,8 +4,8 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Flow;
 import io.cutcheck.query.proof.Gate;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Logic;
 import io.cutcheck.verify.term.Term;
+import io.cutcheck.verify.term.TermBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,16 +15,16 @@ import java.util.Optional;
  * Settles claims about all cuts or all schedules. An answer never depends on the flows, only
  * whether there is one before the steps run out. The events that flows and gates name must exist.
  */
-public final class Rules {
+public final class GroundChecker {
   /** Each try costs a pass over the run. */
   private static final int MAX_BANDS = 16;
 
-  private final Order order;
+  private final HappenedBefore order;
   private final Run run;
   private final List<Flow> flows;
   private final Meter meter;
 
-  public Rules(Order order, List<Flow> flows, Meter meter) {
+  public GroundChecker(HappenedBefore order, List<Flow> flows, Meter meter) {
     this.order = order;
     this.run = order.run();
     this.flows = flows;
@@ -33,7 +33,7 @@ public final class Rules {
 
   /** A consistent cut at which the term is true, or nothing if there is none. */
   public Optional<int[]> trueCut(Term term) {
-    return new Refutation(flows, meter).counterexample(term, Box.whole(order));
+    return new Refuter(flows, meter).counterexample(term, CutInterval.whole(order));
   }
 
   /** Whether every schedule passes a cut at which the term is true. The gates must be faultless. */
@@ -41,14 +41,14 @@ public final class Rules {
     List<Term> goals = new ArrayList<>();
     term.disjuncts().stream()
         .limit(MAX_BANDS)
-        .forEach(it -> Crossing.goal(it, run, meter).ifPresent(goals::add));
+        .forEach(it -> IntermediateValueRule.goal(it, run, meter).ifPresent(goals::add));
     goals.add(term);
-    List<Box> passed = new ArrayList<>();
-    passed.add(new Box(order, run.fullCut(), run.fullCut()));
+    List<CutInterval> passed = new ArrayList<>();
+    passed.add(new CutInterval(order, run.fullCut(), run.fullCut()));
     gates.forEach(gate -> passed.add(inside(gate)));
     return passed.stream()
             .anyMatch(box -> goals.stream().anyMatch(goal -> isTrueThroughout(goal, box)))
-        || !ScheduleSearch.canAvoid(term, order, meter);
+        || !AvoidanceSearch.canAvoid(term, order, meter);
   }
 
   /**
@@ -57,7 +57,7 @@ public final class Rules {
    */
   public Optional<String> gateFault(Gate gate) {
     for (int exit : gate.before()) {
-      int[] past = Box.whole(order).with(meter, exit).orElseThrow().lower();
+      int[] past = CutInterval.whole(order).with(meter, exit).orElseThrow().lower();
       for (int entry : gate.after()) {
         if (entry == exit || !run.isIn(entry, past)) {
           return Optional.of(
@@ -69,15 +69,15 @@ public final class Rules {
     return Optional.empty();
   }
 
-  private Box inside(Gate gate) {
-    return Box.whole(order)
+  private CutInterval inside(Gate gate) {
+    return CutInterval.whole(order)
         .with(meter, new IntArrayList(gate.after()).toIntArray())
         .flatMap(box -> box.without(meter, new IntArrayList(gate.before()).toIntArray()))
         .orElseThrow();
   }
 
-  private boolean isTrueThroughout(Term term, Box box) {
-    Term untrue = new Logic(meter).not(box.restrict(term, meter));
-    return new Refutation(flows, meter).counterexample(untrue, box).isEmpty();
+  private boolean isTrueThroughout(Term term, CutInterval box) {
+    Term untrue = new TermBuilder(meter).not(box.restrict(term, meter));
+    return new Refuter(flows, meter).counterexample(untrue, box).isEmpty();
   }
 }

@@ -8,4 +8,4 @@ import io.cutcheck.verify.term.Term;
  * @param whole whether only the term has been split so far, and not the box; flows are tried on
  *     such cases alone, since they cost a pass over the whole run
  */
-record Case(Term term, Box box, boolean whole) {}
+record OpenCase(Term term, CutInterval box, boolean whole) {}
