@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdInputStream;
@@ -46,8 +47,9 @@ public final class LogFiles {
                       .build())
               .build());
 
-  private final Values values = new Values();
-  private final SortedMap<String, Log> logs = new TreeMap<>();
+  private final ValueCodes values = new ValueCodes();
+  private final SortedMap<String, ProcessLog> logs = new TreeMap<>();
+  private final SortedMap<String, LoggedMap> maps = new TreeMap<>();
 
   private interface Content {
     InputStream open() throws IOException;
@@ -88,14 +90,23 @@ public final class LogFiles {
 
   private Run read(Map<String, Content> files) throws IOException, BadLogs {
     String folder = "";
+    SortedMap<String, String> paths = new TreeMap<>();
     for (String path : new TreeMap<>(files).keySet()) {
       Matcher name = LOG.matcher(path);
       if (name.matches()) {
         folder = name.group(1) == null ? "" : name.group(1);
-        Log log = new Log(path, values);
-        require(logs.put(name.group(2), log) == null, path, "is a second log of its process");
-        readLines(files.get(path), path, log::add);
+        require(paths.put(name.group(2), path) == null, path, "is a second log of its process");
       }
+    }
+    for (Map.Entry<String, String> path : paths.entrySet()) {
+      ProcessLog log = new ProcessLog(path.getValue(), logs.size(), values, maps);
+      logs.put(path.getKey(), log);
+      readLines(files.get(log.file), log.file, log::add);
+    }
+    for (Map.Entry<String, LoggedMap> map : maps.entrySet()) {
+      String name = map.getKey();
+      require(map.getValue().isSeenAsObject(), name, "is set to null, and is nowhere a map");
+      require(!values.variableTypes.containsKey(name), name, "is both a map and a plain variable");
     }
     require(!logs.isEmpty(), "the run", "has no logs");
     if (files.containsKey(folder + MANIFEST)) {
@@ -105,7 +116,7 @@ public final class LogFiles {
       require(
           ended == 0 || ended == logs.size(), "the run", "some logs have an end and some lack it");
     }
-    return new LoggedRun(logs, values);
+    return new LoggedRun(logs, values, maps);
   }
 
   private interface LineReader {
@@ -119,12 +130,28 @@ public final class LogFiles {
         InputStream in = decompressed(raw, file);
         JsonParser parser = JSON.createParser(in)) {
       while (parser.nextToken() != null) {
-        reader.add(JSON.readValue(parser, JsonNode.class));
+        reader.add(readLine(parser, file));
       }
     } catch (IOException e) {
       throw new BadLogs(
           file + ": " + String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
     }
+  }
+
+  /** Reads one JSON value, but keeps an event's {@code ts} as text, which loses no digit. */
+  private static JsonNode readLine(JsonParser parser, String file) throws IOException, BadLogs {
+    require(parser.isExpectedStartObjectToken(), file, "a line is no object");
+    ObjectNode line = JSON.createObjectNode();
+    for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+      boolean number = parser.nextToken().isNumeric();
+      if (key.equals("ts") && !file.equals(MANIFEST)) {
+        require(number, file, "ts is no number");
+        line.put(key, parser.getText());
+      } else {
+        line.set(key, JSON.readValue(parser, JsonNode.class));
+      }
+    }
+    return line;
   }
 
   private static InputStream decompressed(InputStream raw, String file) throws IOException {
@@ -152,9 +179,9 @@ public final class LogFiles {
   private void checkManifest(JsonNode manifest) throws BadLogs {
     JsonNode counts = manifest.path("processes");
     require(counts.size() == logs.size(), MANIFEST, "does not name the processes that have logs");
-    for (Map.Entry<String, Log> log : logs.entrySet()) {
+    for (Map.Entry<String, ProcessLog> log : logs.entrySet()) {
       require(
-          Log.is(counts.path(log.getKey()), log.getValue().events),
+          ProcessLog.is(counts.path(log.getKey()), log.getValue().events),
           MANIFEST,
           "disagrees with " + log.getValue().file);
     }

@@ -3,6 +3,7 @@ package io.cutcheck.verify.run;
 import static io.cutcheck.verify.run.BadLogs.require;
 
 import io.cutcheck.trace.ValueType;
+import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -16,16 +17,24 @@ import java.util.function.IntToLongFunction;
 /** Logs, linked by their message ids into a run. */
 final class LoggedRun implements Run {
   private final List<String> names;
-  private final List<Log> logs;
-  private final Values values;
+  private final List<ProcessLog> logs;
+  private final ValueCodes values;
   private final int[] first;
   private final int[] firstMessage;
   private final int[] processOf;
   private final int[] sends;
   private final int[] receives;
   private final int[] destinations;
+  private final int[] deliveries;
+  private final int[] firstSent;
+  private final int[] firstReceipts;
+  private final int[] sendsReceived;
+  private final int[] order;
+  private final Map<String, LoggedMap> maps;
 
-  LoggedRun(SortedMap<String, Log> byName, Values values) throws BadLogs {
+  LoggedRun(SortedMap<String, ProcessLog> byName, ValueCodes values, Map<String, LoggedMap> maps)
+      throws BadLogs {
+    this.maps = maps;
     this.names = List.copyOf(byName.keySet());
     this.logs = List.copyOf(byName.values());
     this.values = values;
@@ -39,16 +48,36 @@ final class LoggedRun implements Run {
     sends = new int[firstMessage[logs.size()]];
     receives = new int[sends.length];
     destinations = new int[sends.length];
+    deliveries = new int[sends.length];
     link();
-    requireAcyclic();
+    firstSent = firstOfEach(sends);
+    firstReceipts = firstOfEach(receives);
+    sendsReceived = new int[firstReceipts[events()]];
+    int[] nextSlot = firstReceipts.clone();
+    for (int message = 0; message < sends.length; message++) {
+      if (receives[message] != LOST) {
+        sendsReceived[nextSlot[receives[message]]++] = sends[message];
+      }
+    }
+    order = sortTopologically();
+  }
+
+  /** For each event, how many of the given events are numbered below it. */
+  private int[] firstOfEach(int[] events) {
+    int[] counts = new int[events() + 1];
+    Arrays.stream(events).filter(event -> event != LOST).forEach(event -> counts[event + 1]++);
+    for (int event = 1; event < counts.length; event++) {
+      counts[event] += counts[event - 1];
+    }
+    return counts;
   }
 
   private void link() throws BadLogs {
     Map<String, Integer> byId = HashMap.newHashMap(sends.length);
     for (int process = 0; process < logs.size(); process++) {
-      Log log = logs.get(process);
+      ProcessLog log = logs.get(process);
       Arrays.fill(processOf, first[process], first[process + 1], process);
-      for (Log.Send send : log.sends) {
+      for (ProcessLog.Send send : log.sends) {
         int message = byId.size();
         require(byId.put(send.id(), message) == null, log.file, "an id is sent twice");
         sends[message] = first[process] + send.state() - 1;
@@ -59,20 +88,32 @@ final class LoggedRun implements Run {
       log.sends.clear();
     }
     for (int process = 0; process < logs.size(); process++) {
-      Log log = logs.get(process);
-      for (Log.Receive receive : log.receives) {
+      ProcessLog log = logs.get(process);
+      for (ProcessLog.Receive receive : log.receives) {
         Integer message = byId.get(receive.id());
         require(message != null, log.file, "receives a message that nobody sends");
         require(destinations[message] == process, log.file, "receives another's message");
         require(receives[message] == LOST, log.file, "receives a message twice");
         receives[message] = first[process] + receive.state() - 1;
+        deliveries[message]++;
+      }
+      for (ProcessLog.Receive duplicate : log.duplicates) {
+        Integer message = byId.get(duplicate.id());
+        require(
+            message != null
+                && receives[message] >= first[process]
+                && receives[message] < first[process] + duplicate.state() - 1,
+            log.file,
+            "receives again a message that it has not received");
+        deliveries[message]++;
       }
       log.receives.clear();
     }
   }
 
   /** Plays the run: each process goes on while its next event waits for no message. */
-  private void requireAcyclic() throws BadLogs {
+  private int[] sortTopologically() throws BadLogs {
+    int[] sorted = new int[events()];
     int[] awaited = new int[events()];
     Arrays.stream(receives).filter(event -> event != LOST).forEach(event -> awaited[event]++);
     int[] next = first.clone();
@@ -84,7 +125,8 @@ final class LoggedRun implements Run {
     int played = 0;
     while (!woken.isEmpty()) {
       int p = woken.pop();
-      for (; next[p] < first[p + 1] && awaited[next[p]] == 0; next[p]++, played++) {
+      for (; next[p] < first[p + 1] && awaited[next[p]] == 0; next[p]++) {
+        sorted[played++] = next[p];
         while (nextMessage[p] < sends.length && sends[nextMessage[p]] == next[p]) {
           int receive = receives[nextMessage[p]++];
           if (receive != LOST && --awaited[receive] == 0) {
@@ -94,6 +136,62 @@ final class LoggedRun implements Run {
       }
     }
     require(played == events(), "the run", "its messages form a cycle");
+    return sorted;
+  }
+
+  @Override
+  public int deliveries(int message) {
+    return deliveries[message];
+  }
+
+  @Override
+  public int firstSent(int event) {
+    return firstSent[event];
+  }
+
+  @Override
+  public int[] firstReceipts() {
+    return firstReceipts;
+  }
+
+  @Override
+  public int[] sendsReceived() {
+    return sendsReceived;
+  }
+
+  @Override
+  public int[] topologicalOrder() {
+    return order;
+  }
+
+  @Override
+  public long label(int event) {
+    return logs.get(processOf[event]).labels.getInt(number(event) - 1);
+  }
+
+  @Override
+  public boolean hasTimestamp(int event) {
+    return logs.get(processOf[event]).timestamps.has(number(event) - 1);
+  }
+
+  @Override
+  public BigDecimal timestamp(int event) {
+    return logs.get(processOf[event]).timestamps.exact(number(event) - 1);
+  }
+
+  @Override
+  public long timestampFloor(int event) {
+    return logs.get(processOf[event]).timestamps.floor(number(event) - 1);
+  }
+
+  @Override
+  public boolean hasIntegerTimestamps() {
+    return logs.stream().allMatch(log -> log.timestamps.areIntegers());
+  }
+
+  @Override
+  public Optional<MapChanges> map(String name) {
+    return Optional.<MapChanges>ofNullable(maps.get(name)).filter(map -> map.keyCount() > 0);
   }
 
   @Override
@@ -133,14 +231,15 @@ final class LoggedRun implements Run {
 
   @Override
   public Assignments assignments(String variable, int process) {
-    return logs.get(process).variables.getOrDefault(variable, new Log.Column());
+    return logs.get(process).variables.getOrDefault(variable, new ProcessLog.Column());
   }
 
   @Override
   public IntToLongFunction field(String name) {
     long[] byMessage = new long[sends.length];
     for (int process = 0; process < logs.size(); process++) {
-      Log.Column column = logs.get(process).fields.getOrDefault(name, new Log.Column());
+      ProcessLog.Column column =
+          logs.get(process).fields.getOrDefault(name, new ProcessLog.Column());
       for (int i = 0; i < column.size(); i++) {
         byMessage[firstMessage[process] + column.places().getInt(i)] = column.value(i);
       }

@@ -2,6 +2,7 @@ package io.cutcheck.verify.run;
 
 import io.cutcheck.query.Glob;
 import io.cutcheck.trace.ValueType;
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,42 @@ public interface Run {
   int receive(int message);
 
   int destination(int message);
+
+  /** How often the run delivers the message, duplicates included. */
+  int deliveries(int message);
+
+  /** The event's first message; the event count gives the total. */
+  int firstSent(int event);
+
+  /**
+   * For each event, its first slot in {@link #sendsReceived}, and at the end the total. Shared:
+   * only read it.
+   */
+  int[] firstReceipts();
+
+  /** By slot, the event that sent the message which is received there. Shared: only read it. */
+  int[] sendsReceived();
+
+  /** All events, each after all that it depends on. Shared: only read it. */
+  int[] topologicalOrder();
+
+  /** The code of the event's label. */
+  long label(int event);
+
+  /** Whether the event has a {@code ts} of its own. */
+  boolean hasTimestamp(int event);
+
+  /** The exact {@code ts} of an event that has one. */
+  BigDecimal timestamp(int event);
+
+  /** The {@code ts} of an event that has one, rounded down. It must fit 64 bits. */
+  long timestampFloor(int event);
+
+  /** True only if {@link #timestampFloor} is exact for every event. */
+  boolean hasIntegerTimestamps();
+
+  /** Nothing, if no process ever has a key in a map of this name. */
+  Optional<MapChanges> map(String name);
 
   /** What the process assigns to the variable. */
   Assignments assignments(String variable, int process);

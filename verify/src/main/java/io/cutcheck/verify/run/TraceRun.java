@@ -5,6 +5,7 @@ import io.cutcheck.trace.Strings;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,12 +59,67 @@ public final class TraceRun implements Run {
   @Override
   public Assignments assignments(String name, int process) {
     Variable variable = trace.variables().get(name);
-    return variable == null
-        ? new Stretch(null, 0, 0)
-        : new Stretch(
-            variable,
-            variable.first(process),
-            variable.first(process + 1) - variable.first(process));
+    return variable == null ? new VariableSlice(null, 0, 0) : assignmentsOf(variable, process);
+  }
+
+  static Assignments assignmentsOf(Variable variable, int process) {
+    int first = variable.first(process);
+    return new VariableSlice(variable, first, variable.first(process + 1) - first);
+  }
+
+  @Override
+  public int deliveries(int message) {
+    return trace.messages().deliveries(message);
+  }
+
+  @Override
+  public int firstSent(int event) {
+    return trace.messages().firstSent(event);
+  }
+
+  @Override
+  public int[] firstReceipts() {
+    return trace.messages().firstReceipts();
+  }
+
+  @Override
+  public int[] sendsReceived() {
+    return trace.messages().sendsReceived();
+  }
+
+  @Override
+  public int[] topologicalOrder() {
+    return trace.order();
+  }
+
+  @Override
+  public long label(int event) {
+    return trace.labels().codeOf(event);
+  }
+
+  @Override
+  public boolean hasTimestamp(int event) {
+    return trace.timestamps().has(event);
+  }
+
+  @Override
+  public BigDecimal timestamp(int event) {
+    return trace.timestamps().exact(event);
+  }
+
+  @Override
+  public long timestampFloor(int event) {
+    return trace.timestamps().floorOf(event);
+  }
+
+  @Override
+  public boolean hasIntegerTimestamps() {
+    return trace.timestamps().allIntegers();
+  }
+
+  @Override
+  public Optional<MapChanges> map(String name) {
+    return Optional.ofNullable(trace.maps().get(name)).map(TraceMap::new);
   }
 
   @Override
@@ -95,7 +151,7 @@ public final class TraceRun implements Run {
     return Optional.ofNullable(trace.fields().get(name)).map(Field::type);
   }
 
-  private record Stretch(Variable variable, int offset, int size) implements Assignments {
+  private record VariableSlice(Variable variable, int offset, int size) implements Assignments {
     @Override
     public int state(int index) {
       return variable.state(offset + index);

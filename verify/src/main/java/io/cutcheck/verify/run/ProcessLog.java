@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** One process's log, as read line by line and not yet linked to the others. */
-final class Log {
+final class ProcessLog {
   private static final Set<String> EVENT_KEYS =
       Set.of("seq", "recv", "recv_again", "send", "set", "label", "ts", "meta");
 
@@ -24,6 +24,11 @@ final class Log {
   record Column(IntArrayList places, LongArrayList values) implements Run.Assignments {
     Column() {
       this(new IntArrayList(), new LongArrayList());
+    }
+
+    void add(int place, long value) {
+      places.add(place);
+      values.add(value);
     }
 
     @Override
@@ -47,18 +52,27 @@ final class Log {
   final List<Receive> receives = new ArrayList<>();
   final Map<String, Column> variables = new HashMap<>();
   final Map<String, Column> fields = new HashMap<>();
+  final List<Receive> duplicates = new ArrayList<>();
+  final IntArrayList labels = new IntArrayList();
+  final LoggedTimestamps timestamps = new LoggedTimestamps();
   int events;
   boolean ended;
-  private final Values values;
+  private final ValueCodes values;
+  private final int process;
+  private final Map<String, LoggedMap> maps;
   private boolean started;
 
-  Log(String file, Values values) {
+  /** The maps are those of the whole run, whose logs must be read in the order of processes. */
+  ProcessLog(String file, int process, ValueCodes values, Map<String, LoggedMap> maps) {
+    this.process = process;
+    this.maps = maps;
     this.file = file;
     this.values = values;
   }
 
+  /** Takes the next line, in which a {@code ts} is the text of its number. */
   void add(JsonNode line) throws BadLogs {
-    require(line.isObject() && !ended, file, "a line is no object, or follows the end");
+    require(!ended, file, "a line follows the end");
     if (line.has("init")) {
       require(!started && line.size() == 1, file, "init is not alone on the first line");
       assign(line.get("init"), 0, false);
@@ -84,6 +98,13 @@ final class Log {
     for (JsonNode id : list(line.path("recv"))) {
       receives.add(new Receive(text(id), number));
     }
+    for (JsonNode id : list(line.path("recv_again"))) {
+      duplicates.add(new Receive(text(id), number));
+    }
+    labels.add(line.has("label") ? values.code(text(line.get("label"))) : 0);
+    if (line.has("ts")) {
+      timestamps.add(number - 1, line.get("ts").textValue());
+    }
     for (JsonNode send : list(line.path("send"))) {
       assign(send.path("data"), sends.size(), true);
       sends.add(new Send(text(send.path("id")), number, values.code(text(send.path("to")))));
@@ -94,12 +115,18 @@ final class Log {
   private void assign(JsonNode object, int place, boolean isData) throws BadLogs {
     require(object.isMissingNode() || object.isObject(), file, "init, set or data is no object");
     for (Map.Entry<String, JsonNode> entry : object.properties()) {
-      Column column =
-          (isData ? fields : variables).computeIfAbsent(entry.getKey(), _ -> new Column());
-      column.places().add(place);
-      column
-          .values()
-          .add(values.of(entry, isData ? values.fieldTypes : values.variableTypes, file));
+      String name = entry.getKey();
+      JsonNode value = entry.getValue();
+      if (!isData && (value.isObject() || value.isNull())) {
+        maps.computeIfAbsent(name, _ -> new LoggedMap(name, values))
+            .patch(value, process, place, file);
+      } else {
+        (isData ? fields : variables)
+            .computeIfAbsent(name, _ -> new Column())
+            .add(
+                place,
+                values.of(name, value, isData ? values.fieldTypes : values.variableTypes, file));
+      }
     }
   }
 
@@ -109,7 +136,7 @@ final class Log {
   }
 
   private String text(JsonNode node) throws BadLogs {
-    require(node.isTextual(), file, "a message's id or destination is no string");
+    require(node.isTextual(), file, "a label, a message's id or a destination is no string");
     return node.textValue();
   }
 }

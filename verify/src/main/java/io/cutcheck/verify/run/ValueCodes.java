@@ -7,10 +7,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The strings of a run with their codes, and the types of its variables and fields. */
-final class Values {
+/** The strings of a run with their codes, and the types of its variables, fields and maps. */
+final class ValueCodes {
   final Map<String, ValueType> variableTypes = new HashMap<>();
   final Map<String, ValueType> fieldTypes = new HashMap<>();
+  final Map<String, ValueType> mapTypes = new HashMap<>();
   private final Map<String, Integer> codes = new HashMap<>(Map.of("", 0));
   private final List<String> texts = new ArrayList<>(List.of(""));
 
@@ -25,19 +26,19 @@ final class Values {
     return texts.get((int) code);
   }
 
-  /** The value of a variable or field, whose type must agree with that in {@code types}. */
-  long of(Map.Entry<String, JsonNode> entry, Map<String, ValueType> types, String file)
-      throws BadLogs {
-    JsonNode value = entry.getValue();
+  /**
+   * The value of a variable, field or map entry, whose type must agree with that in {@code types}.
+   */
+  long of(String name, JsonNode value, Map<String, ValueType> types, String file) throws BadLogs {
     ValueType type =
         value.isTextual()
             ? ValueType.STRING
             : value.isBoolean() ? ValueType.BOOLEAN : ValueType.INTEGER;
     if (type == ValueType.INTEGER && !(value.isIntegralNumber() && value.canConvertToLong())) {
-      throw new BadLogs(file + ": " + entry.getKey() + " is no integer, boolean or string");
+      throw new BadLogs(file + ": " + name + " is no integer, boolean or string");
     }
-    if (types.computeIfAbsent(entry.getKey(), _ -> type) != type) {
-      throw new BadLogs(file + ": " + entry.getKey() + " has two types");
+    if (types.computeIfAbsent(name, _ -> type) != type) {
+      throw new BadLogs(file + ": " + name + " has two types");
     }
     return type == ValueType.STRING ? code(value.textValue()) : value.asLong();
   }
