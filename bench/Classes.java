@@ -1,3 +1,5 @@
+import io.cutcheck.detect.search.Budget;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.Detector;
 import io.cutcheck.detect.bind.Binder;
@@ -90,11 +92,11 @@ final class Classes {
   private static String searched(Trace trace, Query query, GeneratedQuery claim) {
     Order order = Order.of(trace);
     long start = System.nanoTime();
-    Formula formula = new Binder(trace).bind(query.predicate(), new Formulas());
+    Formula formula = new Binder(trace).bind(query.predicate(), new Formulas(Meter.unlimited()));
     Decision decision =
         query.modality() == Modality.POSSIBLY
-            ? Search.possibly(order, formula, Search.DEFAULT_BUDGET, Workers.inline())
-            : Search.definitely(order, formula, Search.DEFAULT_BUDGET, Workers.inline());
+            ? Search.possibly(order, formula, Budget.of(order.trace(), Budget.DEFAULT_STEPS), Workers.inline())
+            : Search.definitely(order, formula, Budget.of(order.trace(), Budget.DEFAULT_STEPS), Workers.inline());
     double millis = (System.nanoTime() - start) / 1e6;
     if (decision instanceof Decision.Incomplete) {
       return " gave up at %.0f |".formatted(millis);

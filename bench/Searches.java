@@ -1,3 +1,5 @@
+import io.cutcheck.detect.search.Budget;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.formula.Formula;
@@ -26,21 +28,21 @@ final class Searches {
     Trace trace = Traces.read(RunSource.of(Path.of(arguments[0])));
     Order order = Order.of(trace);
     Workers workers = Workers.threads(Integer.getInteger("threads", 1));
-    long budget = Long.getLong("budget", Search.DEFAULT_BUDGET);
+    long budget = Long.getLong("budget", Budget.DEFAULT_STEPS);
     for (int index = 1; index < arguments.length; index++) {
       Query query = Queries.parse(arguments[index]);
-      Formula formula = new Binder(trace).bind(query.predicate(), new Formulas());
+      Formula formula = new Binder(trace).bind(query.predicate(), new Formulas(Meter.unlimited()));
       boolean possibly = query.modality() == Modality.POSSIBLY;
       System.out.println(query.text());
       long start = System.nanoTime();
-      Trials trials = new Trials(order, formula);
+      Trials trials = new Trials(order, formula, Meter.unlimited());
       Optional<? extends Decision> tried = possibly ? trials.witness() : trials.avoid();
       print("trials", start, tried.map(Searches::told).orElse("nothing"));
       start = System.nanoTime();
       Decision decision =
           possibly
-              ? Search.possibly(order, formula, budget, workers)
-              : Search.definitely(order, formula, budget, workers);
+              ? Search.possibly(order, formula, Budget.of(order.trace(), budget), workers)
+              : Search.definitely(order, formula, Budget.of(order.trace(), budget), workers);
       print("search", start, told(decision));
     }
   }

@@ -1,6 +1,6 @@
 package io.cutcheck.check;
 
-import io.cutcheck.detect.search.Search;
+import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.Spill;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.meter.SafePoint;
@@ -23,7 +23,7 @@ public record CheckOptions(
     Workers workers,
     Spill spill,
     SafePoint safePoint) {
-  public static final long DEFAULT_BUDGET = Search.DEFAULT_BUDGET;
+  public static final long DEFAULT_BUDGET = Budget.DEFAULT_STEPS;
 
   public static final CheckOptions DEFAULT =
       new CheckOptions(

@@ -2,6 +2,7 @@ package io.cutcheck.check;
 
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.Detector;
+import io.cutcheck.detect.search.Budget;
 import io.cutcheck.query.Fit;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.QueryError;
@@ -66,7 +67,8 @@ public final class Checker {
       verdict =
           Verdict.of(question, new Outcome.Invalid(error.getMessage(), error.span()), List.of());
     } else {
-      long budget = question.budget().orElse(options.budget());
+      Budget budget =
+          new Budget(trace, question.budget().orElse(options.budget()), options.safePoint());
       Decision decision =
           detector.decide(fit.query(), budget, options.workers().spillingTo(options.spill()));
       verdict = publish(question, decision, fit.warnings(), options);

@@ -2,7 +2,7 @@ package io.cutcheck.detect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.detect.search.Search;
+import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Queries;
@@ -93,7 +93,7 @@ class DetectorTest {
 
   /** Returns the method and the status. */
   static String compare(Detector detector, BruteForce truth, Query query) {
-    Decision decision = detector.decide(query, Search.DEFAULT_BUDGET, Workers.inline());
+    Decision decision = detector.decide(query, Budget.DEFAULT_STEPS, Workers.inline());
     Status status = truth.status(query);
     switch (decision) {
       case Decision.Held held -> {

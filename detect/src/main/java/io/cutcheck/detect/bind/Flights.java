@@ -1,7 +1,7 @@
 package io.cutcheck.detect.bind;
 
-import io.cutcheck.detect.formula.Allowance;
 import io.cutcheck.detect.formula.Flight;
+import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Terms;
 import io.cutcheck.trace.Trace;
@@ -63,20 +63,20 @@ final class Flights {
     }
   }
 
-  /** The allowance is charged the same whether or not the term was kept. */
-  Term of(List<Weighed> groups, Allowance allowance) {
+  /** The memory is charged the same whether or not the term was kept. */
+  Term of(List<Weighed> groups, MemoryLimit memory) {
     List<Weighed> weighty = groups.stream().filter(group -> group.weight != 0).toList();
     int size = weighty.stream().mapToInt(group -> group.group.messages().length).sum();
     if (size == 0) {
       return Terms.ZERO;
     }
     return size / weighty.size() < MESSAGES_PER_SHARED_GROUP
-        ? make(weighty, size, allowance)
-        : ofThisQuery.computeIfAbsent(weighty, _ -> make(weighty, size, allowance));
+        ? make(weighty, size, memory)
+        : ofThisQuery.computeIfAbsent(weighty, _ -> make(weighty, size, memory));
   }
 
-  private Term make(List<Weighed> weighty, int size, Allowance allowance) {
-    allowance.keep(12 + size * 3L / 2);
+  private Term make(List<Weighed> weighty, int size, MemoryLimit memory) {
+    memory.keep(12 + size * 3L / 2);
     if (size < LARGE) {
       return build(weighty, size);
     }

@@ -84,12 +84,12 @@ final class MessageAggregates {
   }
 
   private <T> Alike<T> charged(T outcome) {
-    translator.formulas.allowance().keep(WORDS_PER_OUTCOME);
+    translator.formulas.memory().keep(WORDS_PER_OUTCOME);
     return new Alike<>(outcome);
   }
 
   private void release(int outcomes) {
-    translator.formulas.allowance().release((long) WORDS_PER_OUTCOME * outcomes);
+    translator.formulas.memory().release((long) WORDS_PER_OUTCOME * outcomes);
   }
 
   private Term extreme(boolean greatest, List<Alike<Term.Option>> outcomes) {
@@ -115,7 +115,7 @@ final class MessageAggregates {
   }
 
   private Term flight(List<Weighed> groups) {
-    return translator.flights.of(groups, translator.formulas.allowance());
+    return translator.flights.of(groups, translator.formulas.memory());
   }
 
   /** Small outcomes are the same if they are equal; comparing large ones would cost too much. */

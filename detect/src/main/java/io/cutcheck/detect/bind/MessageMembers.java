@@ -99,7 +99,7 @@ final class MessageMembers {
     candidates.forEachPart(
         open,
         group -> {
-          translator.formulas.allowance().work(WORK_PER_GROUP);
+          translator.formulas.meter().charge(WORK_PER_GROUP);
           int message = group.messages()[0];
           for (Fixed earlier : taken) {
             if (earlier.attribute.valueOf(translator.trace, message) == earlier.value) {

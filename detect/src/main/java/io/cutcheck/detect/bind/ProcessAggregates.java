@@ -62,7 +62,7 @@ final class ProcessAggregates {
             if (selected instanceof Formula.Truth(boolean value) && !value) {
               return false;
             }
-            translator.formulas.allowance().keep(1);
+            translator.formulas.memory().keep(1);
             return options.add(new Term.Option(selected, body.get()));
           });
       return switch (aggregate.fold()) {
@@ -139,8 +139,8 @@ final class ProcessAggregates {
         first.bind(process);
         translator
             .formulas
-            .allowance()
-            .work(WORK_PER_MEMBER * (second == null ? 1 : processes.length));
+            .meter()
+            .charge(WORK_PER_MEMBER * (second == null ? 1 : processes.length));
         if (second == null) {
           visitor.getAsBoolean();
         } else {

@@ -1,6 +1,6 @@
 package io.cutcheck.detect.bind;
 
-import io.cutcheck.detect.formula.Allowance;
+import io.cutcheck.detect.formula.MemoryLimit;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -42,10 +42,10 @@ final class Scope {
   private static final int WORDS_PER_RESULT = 4;
 
   private final List<Slot> slots = new ArrayList<>();
-  private final Allowance allowance;
+  private final MemoryLimit memory;
 
-  Scope(Allowance allowance) {
-    this.allowance = allowance;
+  Scope(MemoryLimit memory) {
+    this.memory = memory;
   }
 
   Slot enter(String name) {
@@ -90,7 +90,7 @@ final class Scope {
         if (outermost) {
           results.clear();
         } else {
-          allowance.keep(WORDS_PER_RESULT);
+          memory.keep(WORDS_PER_RESULT);
         }
         results.put(key.value, result);
       }

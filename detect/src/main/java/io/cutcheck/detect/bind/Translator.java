@@ -36,7 +36,7 @@ final class Translator {
     this.trace = trace;
     this.formulas = formulas;
     this.terms = formulas.terms();
-    this.scope = new Scope(formulas.allowance());
+    this.scope = new Scope(formulas.memory());
     this.values = new RunValues(trace);
   }
 
@@ -67,7 +67,7 @@ final class Translator {
       return results.computeIfAbsent(
           key,
           _ -> {
-            formulas.allowance().keep(WORDS_PER_READ * key.size());
+            formulas.memory().keep(WORDS_PER_READ * key.size());
             return plain.get();
           });
     };
@@ -140,7 +140,7 @@ final class Translator {
     Relation relation = membership.negated() ? Relation.NOT_EQUAL : Relation.EQUAL;
     return () -> {
       Term bound = value.get();
-      formulas.allowance().work(literals.size());
+      formulas.meter().charge(literals.size());
       return formulas.join(
           membership.negated(),
           literals.stream().map(literal -> formulas.compare(relation, bound, literal)).toList());

@@ -15,6 +15,7 @@ public final class Evaluation {
   private final int[] cut;
   private Map<Object, Long> remembered;
   private int depth;
+  private long work;
 
   /** The cut is read, not copied, and must not change while this is in use. */
   public Evaluation(Trace trace, int[] cut) {
@@ -26,19 +27,28 @@ public final class Evaluation {
     if (formula instanceof Formula.Local(Steps holds)) {
       return valueOf(holds) != 0;
     }
-    Long known = depth < WORTH_REMEMBERING ? null : recall(formula);
+    work++;
+    boolean remember = depth >= WORTH_REMEMBERING || isLarge(formula);
+    Long known = remember ? recall(formula) : null;
     if (known != null) {
       return known != 0;
     }
     depth++;
     boolean value = workOut(formula);
-    if (--depth >= WORTH_REMEMBERING) {
+    depth--;
+    if (remember) {
       remembered.put(formula, value ? 1L : 0L);
     }
     return value;
   }
 
+  /** How many parts and messages have been looked at. */
+  public long work() {
+    return work;
+  }
+
   public long valueOf(Term term) {
+    work++;
     if (term instanceof Steps steps) {
       return steps.valueAt(cut[steps.process()]);
     }
@@ -62,6 +72,11 @@ public final class Evaluation {
       remembered = new IdentityHashMap<>();
     }
     return remembered.get(part);
+  }
+
+  private static boolean isLarge(Formula formula) {
+    return formula instanceof Formula.All(List<Formula> all) && all.size() > WORTH_REMEMBERING
+        || formula instanceof Formula.Any(List<Formula> any) && any.size() > WORTH_REMEMBERING;
   }
 
   private static boolean isLarge(Term term) {
@@ -118,6 +133,7 @@ public final class Evaluation {
 
   private long inFlight(Flight flight) {
     Messages messages = trace.messages();
+    work += flight.size();
     long total = 0;
     for (int entry = 0; entry < flight.size(); entry++) {
       int message = flight.message(entry);

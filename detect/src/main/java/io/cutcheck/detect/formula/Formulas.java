@@ -6,6 +6,7 @@ import io.cutcheck.detect.formula.Formula.Compare;
 import io.cutcheck.detect.formula.Formula.Local;
 import io.cutcheck.detect.formula.Formula.Truth;
 import io.cutcheck.query.Relation;
+import io.cutcheck.query.meter.Meter;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -18,17 +19,28 @@ import java.util.Map;
  * local part for each process in each conjunction or disjunction.
  */
 public final class Formulas {
-  private final Allowance allowance = new Allowance();
-  private final Locals locals = new Locals(allowance);
-  private final Terms terms = new Terms(locals, allowance);
+  private final MemoryLimit memory = new MemoryLimit();
+  private final Meter meter;
+  private final Locals locals;
+  private final Terms terms;
   private final Map<Formula, Formula> negations = new IdentityHashMap<>();
+
+  public Formulas(Meter meter) {
+    this.meter = meter;
+    this.locals = new Locals(memory, meter);
+    this.terms = new Terms(locals, memory, meter);
+  }
+
+  public Meter meter() {
+    return meter;
+  }
 
   public Terms terms() {
     return terms;
   }
 
-  public Allowance allowance() {
-    return allowance;
+  public MemoryLimit memory() {
+    return memory;
   }
 
   public static Formula truth(boolean value) {
@@ -67,7 +79,7 @@ public final class Formulas {
     if (Locals.canCombine(left, right)) {
       return of(locals.apply(Operation.of(relation), left, right));
     }
-    allowance.keep(4);
+    memory.keep(4);
     return new Compare(relation, left, right);
   }
 
@@ -100,6 +112,7 @@ public final class Formulas {
 
   /** The conjunction, or else the disjunction, of the parts. */
   public Formula join(boolean all, List<Formula> parts) {
+    meter.charge(parts.size());
     List<Formula> flat = new ArrayList<>(parts.size());
     for (Formula part : parts) {
       if (part instanceof Truth(boolean value)) {
@@ -118,7 +131,7 @@ public final class Formulas {
     if (flat.size() <= 1) {
       return flat.isEmpty() ? truth(all) : flat.getFirst();
     }
-    allowance.keep(6 + flat.size());
+    memory.keep(6 + flat.size());
     return all ? new All(List.copyOf(flat)) : new Any(List.copyOf(flat));
   }
 

@@ -82,13 +82,13 @@ public final class Linears {
       constant += addend.term() instanceof Steps steps ? steps.value(0) : 0;
       size += addend.term() instanceof Steps steps ? steps.size() : ((Flight) addend.term()).size();
     }
-    formulas.allowance().work(size);
+    formulas.meter().charge(size);
     List<Steps> parts = sum instanceof Flight flight ? flight.parts : new ArrayList<>();
     if (parts.isEmpty()) {
       List<Steps> all = size > trace.events().count() / 64 ? dense(sum) : sparse(sum);
       parts.addAll(all.stream().filter(part -> part.size() > 1).toList());
     }
-    parts.forEach(part -> formulas.allowance().keep(12 + part.size()));
+    parts.forEach(part -> formulas.memory().keep(12 + part.size()));
     return new Collected(parts, constant);
   }
 

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.formula;
 
+import io.cutcheck.query.meter.Meter;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -34,10 +35,13 @@ final class Locals {
 
   private final Map<Key, Term> results = new HashMap<>();
   private final Steps.Builder builder = new Steps.Builder();
-  private final Allowance allowance;
+  private final MemoryLimit memory;
 
-  Locals(Allowance allowance) {
-    this.allowance = allowance;
+  private final Meter meter;
+
+  Locals(MemoryLimit memory, Meter meter) {
+    this.meter = meter;
+    this.memory = memory;
   }
 
   static int processOf(Term term) {
@@ -77,8 +81,8 @@ final class Locals {
           key.right == null
               ? steps.with(key.constant, operation, builder)
               : steps.with(key.right, operation, builder);
-      allowance.work(steps.size() + (key.right == null ? 0 : key.right.size()));
-      allowance.keep(24 + combined.size());
+      meter.charge(steps.size() + (key.right == null ? 0 : key.right.size()));
+      memory.keep(24 + combined.size());
       result = Terms.of(combined);
       results.put(key, result);
     }

@@ -34,7 +34,7 @@ public final class Substitution {
   }
 
   private Object rewritten(Object part) {
-    formulas.allowance().work(WORK_PER_PART);
+    formulas.meter().charge(WORK_PER_PART);
     Object result = part instanceof Term term ? valueOf.apply(term) : null;
     List<?> parts = Parts.of(part);
     if (result != null || parts.isEmpty()) {

@@ -3,6 +3,7 @@ package io.cutcheck.detect.formula;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.formula.Term.Constant;
 import io.cutcheck.detect.formula.Term.Option;
+import io.cutcheck.query.meter.Meter;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -17,13 +18,16 @@ public final class Terms {
   public static final Term ONE = new Constant(1);
 
   private final Locals locals;
-  private final Allowance allowance;
+  private final MemoryLimit memory;
   private final Map<Term, Range> ranges = new IdentityHashMap<>();
   private final Map<Term, Double> reaches = new IdentityHashMap<>();
 
-  Terms(Locals locals, Allowance allowance) {
+  private final Meter meter;
+
+  Terms(Locals locals, MemoryLimit memory, Meter meter) {
+    this.meter = meter;
     this.locals = locals;
-    this.allowance = allowance;
+    this.memory = memory;
   }
 
   public static Term of(Steps steps) {
@@ -45,6 +49,7 @@ public final class Terms {
   }
 
   private double magnitude(Term term) {
+    meter.charge(addends(term).size());
     double total = Math.abs((double) constantOf(term));
     for (Addend addend : addends(term)) {
       // Spread over their events, messages count on both sides: as sends and as receives.
@@ -70,7 +75,7 @@ public final class Terms {
     Double known = reaches.get(whole);
     if (known == null) {
       known = candidates.mapToDouble(this::magnitude).max().orElseThrow();
-      allowance.keep(6);
+      memory.keep(6);
       reaches.put(whole, known);
     }
     return known;
@@ -175,7 +180,7 @@ public final class Terms {
       return choice(options.getFirst().guard(), options.getFirst().value(), ZERO);
     }
     if (process == Locals.SEVERAL) {
-      allowance.keep(4L * options.size());
+      memory.keep(4L * options.size());
       return kept(new Term.Extreme(greatest, List.copyOf(options)));
     }
     Term worst = new Constant(greatest ? Long.MIN_VALUE : Long.MAX_VALUE);
@@ -200,7 +205,7 @@ public final class Terms {
     Range range = ranges.get(term);
     if (range == null) {
       range = workOutRange(term);
-      allowance.keep(8);
+      memory.keep(8);
       ranges.put(term, range);
     }
     return range;
@@ -263,7 +268,7 @@ public final class Terms {
   }
 
   private Term kept(Term term) {
-    allowance.keep(4);
+    memory.keep(4);
     return term;
   }
 
@@ -282,6 +287,7 @@ public final class Terms {
         constant += factor * value;
       } else if (term instanceof Term.Sum sum) {
         constant += factor * sum.constant();
+        meter.charge(sum.addends().size());
         sum.addends().forEach(addend -> add(factor * addend.factor(), addend.term()));
       } else if (term instanceof Steps steps) {
         Term scaled =
@@ -314,7 +320,7 @@ public final class Terms {
       if (addends.size() == 1 && first.term() instanceof Steps steps) {
         return locals.apply(Operation.ADD, steps, new Constant(constant));
       }
-      allowance.keep(3L * addends.size());
+      memory.keep(3L * addends.size());
       return kept(new Term.Sum(constant, List.copyOf(addends)));
     }
   }

@@ -53,8 +53,8 @@ public final class Pairs {
       return Absent.BY_CHAIN;
     }
     long words = WORDS_PER_MESSAGE * sizeOf(flights);
-    formulas.allowance().keep(words);
-    formulas.allowance().release(words); // it only has to fit while the sweep lasts
+    formulas.memory().keep(words);
+    formulas.memory().release(words); // it only has to fit while the sweep lasts
     Thresholds thresholds = new Thresholds(order);
     Relations relations = new Relations(order);
     for (TwoSided twoSided : cases) {
@@ -113,7 +113,7 @@ public final class Pairs {
     if (twoSided instanceof TwoSided.Plain(Formula first, Formula second)
         && Flight.someIn(first) instanceof Flight one
         && Flight.someIn(second) instanceof Flight other) {
-      formulas.allowance().work(WORK_PER_MESSAGE * (one.size() + other.size()));
+      formulas.meter().charge(WORK_PER_MESSAGE * (one.size() + other.size()));
       return messagesOf(other).anyMatch(IntOpenHashSet.toSet(messagesOf(one))::contains);
     }
     return false;

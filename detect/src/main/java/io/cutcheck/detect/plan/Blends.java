@@ -99,7 +99,7 @@ final class Blends {
       bound += factor * sums.get(i).bound();
     }
     // A workbench of its own, so that the scaled parts are not kept from one round to the next.
-    Workbench scratch = new Workbench(bench.trace, bench.sums, false);
+    Workbench scratch = new Workbench(bench.trace, bench.sums, false, bench.formulas.meter());
     Term blend = scratch.formulas.terms().sum(0, addends);
     if (blend instanceof Term.Constant(long value)) {
       return value < bound ? new Linear(List.of(), 1, false) : null;

@@ -30,7 +30,7 @@ final class Cases {
   }
 
   private void add(Formula formula) {
-    bench.formulas.allowance().work(WORK_PER_CASE);
+    bench.formulas.meter().charge(WORK_PER_CASE);
     if (formula instanceof Formula.Any(List<Formula> parts)) {
       parts.forEach(this::add);
     } else if (Intervals.canHold(formula)) {

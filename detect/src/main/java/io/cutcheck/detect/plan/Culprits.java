@@ -7,6 +7,7 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.Formulas;
 import io.cutcheck.detect.formula.Steps;
 import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.Search;
 import io.cutcheck.detect.search.Workers;
 import java.util.ArrayList;
@@ -53,7 +54,11 @@ final class Culprits {
       }
       bench.spend(PASSES_PER_SEARCH);
       Formula stronger = bench.formulas.any(theirs);
-      if (Search.definitely(order, stronger, STEPS_PER_SEARCH, Workers.inline())
+      if (Search.definitely(
+              order,
+              stronger,
+              new Budget(bench.trace, STEPS_PER_SEARCH, bench.formulas.meter().safePoint()),
+              Workers.inline())
           instanceof Decision.Held held) {
         return Optional.of(held.witness());
       }

@@ -119,7 +119,7 @@ final class Definitely {
   }
 
   private Decision metOnTheWay(Decision.Held reached) {
-    int[] cut = new Trials(order, bound).firstInSweep();
+    int[] cut = new Trials(order, bound, bench.formulas.meter()).firstInSweep();
     return new Decision.Held(Method.CROSSING.toString(), cut, reached.proof());
   }
 
@@ -147,7 +147,7 @@ final class Definitely {
       return Optional.of(
           new Decision.Avoidable(Method.names(refuted.methods()), this::anySchedule));
     }
-    Trials trials = new Trials(order, bound);
+    Trials trials = new Trials(order, bound, bench.formulas.meter());
     Sufficient sufficient = new Sufficient(bench);
     Optional<int[]> witness =
         finding instanceof Finding.Witness found ? Optional.of(found.cut()) : Optional.empty();

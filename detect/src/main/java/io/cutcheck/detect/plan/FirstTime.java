@@ -64,7 +64,7 @@ final class FirstTime {
 
   /** True at each cut where the formula is true, and was false one event earlier. */
   private Formula justMet(Formula formula) {
-    formulas.allowance().work(Workbench.WORK_PER_PART);
+    formulas.meter().charge(Workbench.WORK_PER_PART);
     return switch (formula) {
       case Formula.Truth _ -> Formula.FALSE;
       case Formula.Local(Steps holds) -> Formulas.of(Terms.of(firstStates(holds)));
@@ -79,7 +79,7 @@ final class FirstTime {
   }
 
   private Steps firstStates(Steps holds) {
-    formulas.allowance().keep(2L * holds.size());
+    formulas.memory().keep(2L * holds.size());
     Steps.Builder first = new Steps.Builder().start(holds.process(), 2 * holds.size());
     int lastState = order.events().fullCut()[holds.process()];
     for (int step = 1; step < holds.size(); step++) {

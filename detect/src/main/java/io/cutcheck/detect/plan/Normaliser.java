@@ -24,6 +24,7 @@ import java.util.function.Function;
  */
 final class Normaliser {
   private static final int PLAIN_DEPTH = 3;
+  private static final int MOST_PLAIN_PARTS = 8;
   private static final long WORK_PER_ADDEND = 50;
   private static final int MOST_LIFTED_ADDENDS = 4;
   private static final double MOST_LIFTED_SIZE = 1_200_000;
@@ -46,8 +47,8 @@ final class Normaliser {
       result =
           switch (formula) {
             case Formula.Compare compare -> comparison(compare);
-            case Formula.All(List<Formula> parts) -> formulas.all(each(parts, this::normalise));
-            case Formula.Any(List<Formula> parts) -> formulas.any(each(parts, this::normalise));
+            case Formula.All(List<Formula> parts) -> joined(true, parts, formula);
+            case Formula.Any(List<Formula> parts) -> joined(false, parts, formula);
             case Formula.Truth _, Formula.Local _ -> formula;
           };
       done.put(formula, result);
@@ -55,7 +56,10 @@ final class Normaliser {
     return result;
   }
 
-  /** The bodies of aggregates over pairs are many, and mostly have nothing to rewrite. */
+  /**
+   * Whether the formula is small and has nothing to rewrite, as most bodies of aggregates over
+   * pairs are. Larger ones may be shared, and must be visited only once.
+   */
   static boolean isPlain(Formula formula) {
     return isPlain(formula, PLAIN_DEPTH);
   }
@@ -72,11 +76,22 @@ final class Normaliser {
 
   private static boolean arePlain(List<Formula> parts, int depth) {
     for (Formula part : parts) {
-      if (!isPlain(part, depth)) {
+      if (parts.size() > MOST_PLAIN_PARTS || !isPlain(part, depth)) {
         return false;
       }
     }
     return true;
+  }
+
+  private Formula joined(boolean all, List<Formula> parts, Formula whole) {
+    formulas.meter().charge(WORK_PER_ADDEND * parts.size());
+    List<Formula> normalised = each(parts, this::normalise);
+    for (int i = 0; i < parts.size(); i++) {
+      if (normalised.get(i) != parts.get(i)) {
+        return formulas.join(all, normalised);
+      }
+    }
+    return whole;
   }
 
   private Formula comparison(Formula.Compare compare) {
@@ -111,7 +126,7 @@ final class Normaliser {
     }
     BiFunction<Relation, Term, Formula> related =
         (relation, value) -> {
-          formulas.allowance().work(WORK_PER_ADDEND);
+          formulas.meter().charge(WORK_PER_ADDEND);
           return normalise(
               formulas.compare(relation, onLeft ? value : other, onLeft ? other : value));
         };
@@ -152,7 +167,7 @@ final class Normaliser {
 
   /** The term is at least the bound if the sign is 1, and at most the bound if it is -1. */
   Formula reaches(int sign, Term term, long bound) {
-    formulas.allowance().work(WORK_PER_ADDEND * Terms.addends(term).size());
+    formulas.meter().charge(WORK_PER_ADDEND * Terms.addends(term).size());
     Formula plain = formulas.compare(sign > 0 ? Relation.AT_LEAST : Relation.AT_MOST, term, bound);
     if (!(plain instanceof Formula.Compare)) {
       return plain;

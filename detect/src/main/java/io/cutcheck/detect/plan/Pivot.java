@@ -107,8 +107,8 @@ final class Pivot {
             .sorted()
             .distinct()
             .toArray();
-    bench.formulas.allowance().work(Workbench.WORK_PER_PART / 10L * all.size());
-    bench.formulas.allowance().work(10L * states.length * read.size());
+    bench.formulas.meter().charge(Workbench.WORK_PER_PART / 10L * all.size());
+    bench.formulas.meter().charge(10L * states.length * read.size());
     Map<List<Long>, Integer> caseOfValues = new HashMap<>();
     Steps.Builder cases = new Steps.Builder().start(process, states.length);
     for (int i = 0; i < states.length && examples.size() <= MOST_CASES; i++) {

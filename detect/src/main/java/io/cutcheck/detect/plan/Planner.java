@@ -3,21 +3,30 @@ package io.cutcheck.detect.plan;
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.bind.Shallow;
-import io.cutcheck.detect.formula.Allowance;
 import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.formula.Parts;
 import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.Trials;
 import io.cutcheck.detect.sum.Sums;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.meter.SafePoint;
+import io.cutcheck.query.proof.Flow;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
 
 /**
@@ -27,31 +36,33 @@ import java.util.function.Supplier;
 public final class Planner {
   private final Trace trace;
   private final Order order;
-  private final Binder binder;
-  private final Sums sums = new Sums();
+
+  /** Caches that no question is using. A question takes one out, and so holds no lock. */
+  private final Deque<Caches> idle = new ConcurrentLinkedDeque<>();
+
+  private record Caches(Binder binder, Sums sums) {}
 
   public Planner(Trace trace) {
     this.trace = trace;
     this.order = Order.of(trace);
-    this.binder = new Binder(trace);
   }
 
-  public synchronized Plan plan(Query query) {
+  public Plan plan(Query query, Meter meter) {
     try {
-      return attempt(query, new Workbench(trace, sums, false)).get();
-    } catch (Allowance.Exceeded _) {
+      return attempt(query, meter, null).get();
+    } catch (MemoryLimit.Exceeded | OutOfSteps _) {
       // Too large to bind, or to compile for the schedules that precede a search.
       return Shallow.of(query.predicate())
-          .flatMap(weaker -> ruledOut(new Query(query.text(), query.modality(), weaker)))
+          .flatMap(weaker -> ruledOut(new Query(query.text(), query.modality(), weaker), meter))
           .<Plan>map(Plan.Decided::new)
           .orElse(new Plan.TooLarge());
     }
   }
 
   /** What is never true, or can be avoided, makes the same so of all that implies it. */
-  private Optional<Decision> ruledOut(Query weaker) {
+  private Optional<Decision> ruledOut(Query weaker, Meter meter) {
     String by = Method.SHALLOW + "+";
-    return switch (plan(weaker)) {
+    return switch (plan(weaker, meter)) {
       case Plan.Decided(Decision.NeverHeld(String method, String coverage, var proof)) ->
           Optional.of(new Decision.NeverHeld(by + method, coverage, proof));
       case Plan.Decided(Decision.Avoidable(String method, var schedule)) ->
@@ -61,14 +72,31 @@ public final class Planner {
   }
 
   /** What comes back may still try schedules. By then the workbench's memory is free for them. */
-  private Supplier<Plan> attempt(Query query, Workbench bench) {
+  private Supplier<Plan> attempt(Query query, Meter meter, List<Flow> flows) {
+    Caches caches =
+        Objects.requireNonNullElseGet(idle.poll(), () -> new Caches(new Binder(trace), new Sums()));
+    try {
+      Workbench bench = new Workbench(trace, caches.sums, flows != null, meter);
+      Supplier<Plan> plan = attempt(query, caches.binder, bench);
+      if (flows != null) {
+        flows.addAll(bench.flows);
+      }
+      return plan;
+    } finally {
+      idle.push(caches);
+    }
+  }
+
+  private Supplier<Plan> attempt(Query query, Binder binder, Workbench bench) {
+    SafePoint safePoint = bench.formulas.meter().safePoint();
     Formula bound = binder.bind(query.predicate(), bench.formulas);
     try {
       return query.modality() == Modality.POSSIBLY
           ? possibly(query, bound, bench)
           : done(definitely(query, bound, bench));
-    } catch (Allowance.Exceeded _) {
-      return () -> leftOver(query.modality(), order, bound, "it has too many separate cases");
+    } catch (MemoryLimit.Exceeded | OutOfSteps _) {
+      return () ->
+          leftOver(query.modality(), order, bound, "it has too many separate cases", safePoint);
     }
   }
 
@@ -93,7 +121,8 @@ public final class Planner {
       case Finding.Open(Order within, Formula left, String obstacle) -> {
         // Normalising can square a formula's size, and a search pays for size at every cut.
         Formula smaller = Parts.within(left).size() > 2 * Parts.within(bound).size() ? bound : left;
-        yield () -> leftOver(Modality.POSSIBLY, within, smaller, obstacle);
+        SafePoint safePoint = bench.formulas.meter().safePoint();
+        yield () -> leftOver(Modality.POSSIBLY, within, smaller, obstacle, safePoint);
       }
     };
   }
@@ -119,8 +148,9 @@ public final class Planner {
         : decision;
   }
 
-  private static Plan leftOver(Modality modality, Order within, Formula formula, String obstacle) {
-    Trials trials = new Trials(within, formula);
+  private static Plan leftOver(
+      Modality modality, Order within, Formula formula, String obstacle, SafePoint safePoint) {
+    Trials trials = new Trials(within, formula, Meter.of(Long.MAX_VALUE, safePoint));
     Optional<? extends Decision> tried =
         modality == Modality.POSSIBLY ? trials.witness() : trials.avoid();
     return tried.isPresent()
@@ -136,9 +166,9 @@ public final class Planner {
   }
 
   /** Plans the query again, and this time keeps the flows. */
-  public synchronized Proof flowsOf(Query query) {
-    Workbench bench = new Workbench(trace, sums, true);
-    attempt(query, bench);
-    return Proof.byFlows(bench.flows);
+  public Proof flowsOf(Query query) {
+    List<Flow> flows = new ArrayList<>();
+    attempt(query, Budget.of(trace, Budget.DEFAULT_STEPS).planning(), flows);
+    return Proof.byFlows(flows);
   }
 }

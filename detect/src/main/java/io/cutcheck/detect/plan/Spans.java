@@ -36,13 +36,14 @@ final class Spans {
   private final Map<Term, Range> spans = new LinkedHashMap<>();
 
   /** Apart from the workbench's, because what it knows holds only in this order. */
-  private final Formulas informed = new Formulas();
+  private final Formulas informed;
 
   private final Map<Formula, Formula> done = new IdentityHashMap<>();
 
   private Spans(Order order, Workbench bench) {
     this.order = order;
     this.bench = bench;
+    this.informed = new Formulas(bench.formulas.meter());
   }
 
   /** The very same normalised formula, if nothing in it could be made simpler. */

@@ -27,7 +27,7 @@ final class Sufficient {
 
   /** Every process does at least as well as it does at this cut, where the formula is true. */
   Formula asAt(int[] cut, Formula formula) {
-    formulas.allowance().work(Workbench.WORK_PER_PART);
+    formulas.meter().charge(Workbench.WORK_PER_PART);
     return switch (formula) {
       case Formula.Truth _, Formula.Local _ -> formula;
       case Formula.All(List<Formula> parts) ->

@@ -62,6 +62,7 @@ final class Weaker {
 
   private Formula joined(boolean all, List<Formula> parts, Formula whole) {
     List<Formula> weakened = new ArrayList<>(parts.size());
+    bench.formulas.meter().charge(parts.size());
     boolean changed = false;
     for (Formula part : parts) {
       weakened.add(of(part));

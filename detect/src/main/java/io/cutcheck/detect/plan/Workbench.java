@@ -5,6 +5,7 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.Formulas;
 import io.cutcheck.detect.formula.Linears;
 import io.cutcheck.detect.sum.Sums;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Flow;
 import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
@@ -23,9 +24,9 @@ final class Workbench {
 
   final Trace trace;
   final Sums sums;
-  final Formulas formulas = new Formulas();
+  final Formulas formulas;
   final Linears linears;
-  final Normaliser normaliser = new Normaliser(formulas);
+  final Normaliser normaliser;
 
   /** Flows are large, so they are collected only when a proof is wanted. */
   final boolean proving;
@@ -34,7 +35,9 @@ final class Workbench {
   private int passes;
   private long events;
 
-  Workbench(Trace trace, Sums sums, boolean proving) {
+  Workbench(Trace trace, Sums sums, boolean proving, Meter meter) {
+    this.formulas = new Formulas(meter);
+    this.normaliser = new Normaliser(formulas);
     this.trace = trace;
     this.sums = sums;
     this.proving = proving;
@@ -43,6 +46,7 @@ final class Workbench {
 
   void spend(int count) {
     passes += count;
+    formulas.meter().charge((long) count * trace.events().count());
   }
 
   /** For work on only a part of the run. */
@@ -67,6 +71,9 @@ final class Workbench {
   }
 
   boolean isTrue(Formula formula, int[] cut) {
-    return new Evaluation(trace, cut).isTrue(formula);
+    Evaluation evaluation = new Evaluation(trace, cut);
+    boolean value = evaluation.isTrue(formula);
+    formulas.meter().charge(4 * evaluation.work());
+    return value;
   }
 }

@@ -7,7 +7,7 @@ import io.cutcheck.detect.search.ledger.Ledger;
 import io.cutcheck.detect.search.ledger.Outcome;
 import io.cutcheck.detect.search.ledger.Unit;
 import io.cutcheck.detect.search.space.Space;
-import io.cutcheck.detect.search.walk.Interrupts;
+import io.cutcheck.query.meter.SafePoint;
 import java.nio.BufferUnderflowException;
 import java.util.ArrayDeque;
 import java.util.Optional;
@@ -25,9 +25,11 @@ final class BoxSearch implements Workers.Task {
   private final Space space;
   private final Supplier<Judge> judges;
   private final LongSupplier fingerprint;
+  private final SafePoint safePoint;
   private Ledger ledger;
 
-  BoxSearch(Space space, Supplier<Judge> judges, LongSupplier fingerprint) {
+  BoxSearch(Space space, Supplier<Judge> judges, LongSupplier fingerprint, SafePoint safePoint) {
+    this.safePoint = safePoint;
     this.fingerprint = fingerprint;
     this.space = space;
     this.judges = judges;
@@ -37,7 +39,7 @@ final class BoxSearch implements Workers.Task {
 
   @Override
   public byte[] run(byte[] unit) {
-    return Explorer.run(space, judges.get(), Unit.of(unit)).toBytes();
+    return Explorer.run(space, judges.get(), Unit.of(unit), safePoint).toBytes();
   }
 
   @Override
@@ -55,7 +57,7 @@ final class BoxSearch implements Workers.Task {
     long unsubmitted = 0;
     Optional<Ledger.Result> result = ledger.book(budget);
     while (result.isEmpty()) {
-      Interrupts.check();
+      safePoint.reach();
       crew.passed(this::progress, this::checkpoint);
       for (Unit unit : ledger.openFrom(unsubmitted)) {
         byte[] bytes = unit.toBytes();

@@ -4,6 +4,7 @@ import io.cutcheck.detect.order.Order;
 import io.cutcheck.detect.search.boxes.Counter;
 import io.cutcheck.detect.search.ledger.Ledger;
 import io.cutcheck.detect.search.space.Space;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import java.math.BigInteger;
 
@@ -16,7 +17,8 @@ import java.math.BigInteger;
 public record Cuts(BigInteger count, boolean complete) {
   public static Cuts count(Trace trace, long budget, Workers workers) {
     Space space = Space.of(Order.of(trace));
-    BoxSearch search = new BoxSearch(space, () -> new Counter(space), space::fingerprint);
+    BoxSearch search =
+        new BoxSearch(space, () -> new Counter(space), space::fingerprint, SafePoint.ON_INTERRUPT);
     try (Crew crew = workers.hire(search)) {
       boolean complete = search.drive(crew, budget) instanceof Ledger.AllCovered;
       return new Cuts(search.ledger().tally().cuts(), complete);

@@ -14,6 +14,7 @@ import io.cutcheck.detect.search.walk.Beam;
 import io.cutcheck.detect.search.walk.Hunt;
 import io.cutcheck.detect.search.walk.Sweeps;
 import io.cutcheck.query.Schedule;
+import io.cutcheck.query.meter.Meter;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -23,8 +24,6 @@ import java.util.function.Supplier;
  * A step is about what it costs to visit one cut: a few nanoseconds.
  */
 public final class Search {
-  /** Several seconds on one core. */
-  public static final long DEFAULT_BUDGET = 1_000_000_000;
 
   private static final String METHOD = "search";
   private static final String LEVELS_DONE =
@@ -38,36 +37,46 @@ public final class Search {
 
   private Search() {}
 
-  public static Decision possibly(Order order, Formula formula, long budget, Workers workers) {
-    Program whole = Program.compile(order, formula);
+  public static Decision possibly(Order order, Formula formula, Budget given, Workers workers) {
+    long budget = given.remaining();
+    Program whole = Program.compile(order, formula, given.planning().safePoint());
     Program program = whole.projected();
     Tracks tracks = new Tracks(program);
     if (ValueSets.ruleOut(tracks)) {
       return new Decision.NeverHeld(METHOD, "no values that its terms can have make it true");
     }
     BoxSearch search =
-        new BoxSearch(program.space(), () -> new Seeker(program, tracks), program::fingerprint);
+        new BoxSearch(
+            program.space(),
+            () -> new Seeker(program, tracks),
+            program::fingerprint,
+            program.safePoint());
     try (Crew crew = workers.hire(search)) {
       long walking = stepsForWalking(whole, HUNT_EFFORT, budget);
       Optional<int[]> hunted = walking == 0 ? Optional.empty() : Hunt.witness(whole, walking);
       if (hunted.isPresent()) {
         return new Decision.Held(METHOD, hunted.get());
       }
-      return switch (search.drive(crew, budget - walking)) {
+      Ledger.Result result = search.drive(crew, budget - walking);
+      given.chargeSearch(walking + search.ledger().tally().steps());
+      return switch (result) {
         case Ledger.Witness(int[] positions) ->
             new Decision.Held(METHOD, program.space().cutAt(positions));
         case Ledger.AllCovered _ ->
             new Decision.NeverHeld(METHOD, "the whole space: " + work(search.ledger().tally()));
         case Ledger.OutOfBudget _ ->
             incomplete(
-                search.ledger().share(), "of the way: " + work(search.ledger().tally()), budget);
+                search.ledger().share(),
+                "of the way: " + work(search.ledger().tally()),
+                given.steps());
       };
     }
   }
 
   /** The order must be that of a whole run. */
-  public static Decision definitely(Order order, Formula formula, long budget, Workers workers) {
-    Program whole = Program.compile(order, formula);
+  public static Decision definitely(Order order, Formula formula, Budget given, Workers workers) {
+    long budget = given.remaining();
+    Program whole = Program.compile(order, formula, given.planning().safePoint());
     Program program = whole.projected();
     long walking = stepsForWalking(whole, BEAM_EFFORT, budget);
     Levels levels = new Levels(program, budget - walking);
@@ -77,11 +86,16 @@ public final class Search {
       if (walked.isPresent()) {
         return new Decision.Avoidable(METHOD, walked.get());
       }
-      return switch (levels.search(crew, workers.spill())) {
-        case Levels.Unavoidable _ -> new Decision.Held(METHOD, Sweeps.plain(whole).orElseThrow());
+      Levels.Result result = levels.search(crew, workers.spill());
+      given.chargeSearch(walking + levels.steps());
+      return switch (result) {
+        case Levels.Unavoidable _ ->
+            new Decision.Held(
+                METHOD,
+                Sweeps.plain(whole, Meter.of(Long.MAX_VALUE, whole.safePoint())).orElseThrow());
         case Levels.Avoided avoided -> new Decision.Avoidable(METHOD, avoided.schedule());
         case Levels.OutOfBudget(int done, int all, long cuts) ->
-            incomplete((double) done / all, text(LEVELS_DONE, done, all, cuts), budget);
+            incomplete((double) done / all, text(LEVELS_DONE, done, all, cuts), given.steps());
       };
     }
   }

@@ -8,6 +8,7 @@ import io.cutcheck.detect.search.walk.Steering;
 import io.cutcheck.detect.search.walk.Sweeps;
 import io.cutcheck.detect.search.walk.Walker;
 import io.cutcheck.query.Schedule;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +24,11 @@ public final class Trials {
   private final Program program;
   private final List<int[]> deadEnds = new ArrayList<>();
 
-  public Trials(Order order, Formula formula) {
-    this.program = Program.compile(order, formula);
+  private final Meter meter;
+
+  public Trials(Order order, Formula formula, Meter meter) {
+    this.meter = meter;
+    this.program = Program.compile(order, formula, meter.safePoint());
   }
 
   /** Decides {@code possibly}, if one of the schedules meets a true cut. */
@@ -34,7 +38,7 @@ public final class Trials {
 
   /** A true cut, for a formula that is known to be unavoidable. */
   public int[] firstInSweep() {
-    return Sweeps.plain(program).orElseThrow();
+    return Sweeps.plain(program, meter).orElseThrow();
   }
 
   /** Decides {@code definitely}, if greedy steering avoids the formula. Not for a slice. */

@@ -12,6 +12,7 @@ import io.cutcheck.detect.order.Order;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Status;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
@@ -51,7 +52,7 @@ class PairsTest {
     for (long seed = 0; seed < 150; seed++) {
       RandomRun run = RandomRuns.small(seed);
       Trace trace = run.trace();
-      Formulas formulas = new Formulas();
+      Formulas formulas = new Formulas(Meter.unlimited());
       Linears linears = new Linears(trace, formulas);
       Formula formula = new Binder(trace).bind(query.predicate(), formulas);
       List<Optional<TwoSided>> cases =

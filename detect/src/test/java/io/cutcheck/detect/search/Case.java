@@ -11,6 +11,7 @@ import io.cutcheck.query.Modality;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Status;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.trace.Trace;
@@ -25,7 +26,8 @@ import java.util.stream.IntStream;
 record Case(Trace trace, Query query, Formula formula) {
   static Case of(Trace trace, String text) {
     Query query = Queries.parse(text);
-    return new Case(trace, query, new Binder(trace).bind(query.predicate(), new Formulas()));
+    return new Case(
+        trace, query, new Binder(trace).bind(query.predicate(), new Formulas(Meter.unlimited())));
   }
 
   /** Processes that never talk, and whose {@code x} is 3 times a random number, plus 0 or 1. */
@@ -45,8 +47,8 @@ record Case(Trace trace, Query query, Formula formula) {
 
   Decision search(long budget, Workers workers) {
     return query.modality() == Modality.POSSIBLY
-        ? Search.possibly(Order.of(trace), formula, budget, workers)
-        : Search.definitely(Order.of(trace), formula, budget, workers);
+        ? Search.possibly(Order.of(trace), formula, Budget.of(trace, budget), workers)
+        : Search.definitely(Order.of(trace), formula, Budget.of(trace, budget), workers);
   }
 
   /** Holds the decision and its evidence against brute force. */

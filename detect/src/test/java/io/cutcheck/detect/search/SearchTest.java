@@ -7,6 +7,7 @@ import io.cutcheck.detect.order.Implications;
 import io.cutcheck.detect.order.Order;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Status;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
@@ -47,9 +48,9 @@ class SearchTest {
         String text = queries.next();
         Case question = Case.of(trace, text);
         String recipe = run + ": " + text;
-        Decision decision = question.search(Search.DEFAULT_BUDGET, Workers.inline());
+        Decision decision = question.search(Budget.DEFAULT_STEPS, Workers.inline());
         searched.merge(question.confirm(decision, truth, recipe), 1, Integer::sum);
-        Trials trials = new Trials(Order.of(trace), question.formula());
+        Trials trials = new Trials(Order.of(trace), question.formula(), Meter.unlimited());
         (question.query().modality() == Modality.POSSIBLY ? trials.witness() : trials.avoid())
             .ifPresent(
                 found -> tried.merge(question.confirm(found, truth, recipe), 1, Integer::sum));
@@ -99,14 +100,18 @@ class SearchTest {
       Case question = Case.of(slice.trace(), text);
       Predicate<int[]> isWitness = obeys.and(cut -> truth.isWitness(question.query(), cut));
       Decision decision =
-          Search.possibly(slice, question.formula(), Search.DEFAULT_BUDGET, Workers.inline());
+          Search.possibly(
+              slice,
+              question.formula(),
+              Budget.of(slice.trace(), Budget.DEFAULT_STEPS),
+              Workers.inline());
       if (decision instanceof Decision.Held held) {
         assertThat(held.witness()).as(run + ": " + text).matches(isWitness);
       } else {
         assertThat(decision).isInstanceOf(Decision.NeverHeld.class);
         assertThat(cuts).as(run + ": " + text).noneMatch(isWitness);
       }
-      new Trials(slice, question.formula())
+      new Trials(slice, question.formula(), Meter.unlimited())
           .witness()
           .ifPresent(held -> assertThat(held.witness()).as(run + ": " + text).matches(isWitness));
     }

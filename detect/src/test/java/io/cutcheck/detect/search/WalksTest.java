@@ -10,6 +10,7 @@ import io.cutcheck.detect.search.walk.Beam;
 import io.cutcheck.detect.search.walk.Hunt;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Status;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
@@ -34,7 +35,8 @@ class WalksTest {
       RandomQueries queries = new RandomQueries(seed);
       for (int round = 0; round < 20; round++) {
         Case question = Case.of(trace, queries.next());
-        Program program = Program.compile(Order.of(trace), question.formula());
+        Program program =
+            Program.compile(Order.of(trace), question.formula(), SafePoint.ON_INTERRUPT);
         if (program.relevantMoves() == 0) {
           continue;
         }

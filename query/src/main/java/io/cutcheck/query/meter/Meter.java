@@ -66,6 +66,10 @@ public final class Meter {
     }
   }
 
+  public SafePoint safePoint() {
+    return safePoint;
+  }
+
   public long used() {
     return used;
   }

@@ -6,6 +6,8 @@ import io.cutcheck.detect.search.ledger.Tally;
 import io.cutcheck.detect.search.ledger.Unit;
 import io.cutcheck.detect.search.space.Box;
 import io.cutcheck.detect.search.space.Space;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.SafePoint;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -22,19 +24,20 @@ public final class Explorer {
   }
 
   /** The judge must be new, or the steps would depend on what it had seen before. */
-  public static Outcome run(Space space, Judge judge, Unit unit) {
+  public static Outcome run(Space space, Judge judge, Unit unit, SafePoint safePoint) {
     Explorer explorer = new Explorer(space, judge);
-    Outcome.End end = explorer.explore(unit);
+    Outcome.End end = explorer.explore(unit, Meter.of(Long.MAX_VALUE, safePoint));
     Tally tally = new Tally(explorer.steps(), judge.dropped(), judge.cuts());
     return new Outcome(unit.serial(), tally, end);
   }
 
-  private Outcome.End explore(Unit unit) {
+  private Outcome.End explore(Unit unit, Meter meter) {
     for (int depth = 0; depth < unit.path().depth(); depth++) {
       descend(unit.path().splitAt(depth));
     }
     long limit = steps() + unit.stepLimit();
     do {
+      meter.charge(steps() - meter.used());
       int answer = judge.examine(box);
       if (answer == Judge.FOUND) {
         return new Outcome.Found(judge.witness());

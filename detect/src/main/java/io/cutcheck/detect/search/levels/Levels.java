@@ -9,7 +9,6 @@ import io.cutcheck.detect.search.ledger.Wire;
 import io.cutcheck.detect.search.levels.Expansion.Successors;
 import io.cutcheck.detect.search.program.Leanings;
 import io.cutcheck.detect.search.program.Program;
-import io.cutcheck.detect.search.walk.Interrupts;
 import io.cutcheck.detect.search.walk.Schedules;
 import io.cutcheck.detect.search.walk.Stepper;
 import io.cutcheck.query.Schedule;
@@ -98,6 +97,10 @@ public final class Levels implements Workers.Task {
     }
   }
 
+  public long steps() {
+    return steps;
+  }
+
   private void start() {
     level = 0;
     steps = 0;
@@ -117,7 +120,7 @@ public final class Levels implements Workers.Task {
     long spent = steps;
     long seen = cuts;
     while (parts.hasNext() || !running.isEmpty()) {
-      Interrupts.check();
+      program.safePoint().reach();
       crew.passed(this::progress, this::checkpoint);
       while (parts.hasNext() && running.size() < MAX_UNITS_AT_ONCE) {
         Part part = parts.next();

@@ -1,6 +1,5 @@
 package io.cutcheck.detect.search.levels;
 
-import io.cutcheck.detect.search.walk.Interrupts;
 import io.cutcheck.detect.search.walk.Stepper;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,7 +18,6 @@ record WayBack(Frontiers frontiers, Layout layout, Stepper stepper) {
     int[] lanes = new int[frontiers.newest()];
     long[] cut = frontiers.chunks(lanes.length).findFirst().orElseThrow().first();
     for (int level = lanes.length - 1; level >= 0; level--) {
-      Interrupts.check();
       Move move = moveTo(cut, level);
       lanes[level] = move.lane();
       cut = move.from();

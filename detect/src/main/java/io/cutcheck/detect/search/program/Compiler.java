@@ -7,6 +7,8 @@ import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.order.Order;
 import io.cutcheck.detect.search.space.Space;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.SafePoint;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -26,6 +28,8 @@ final class Compiler {
   /** Once there are so many effects, every leaf is shared. */
   private static final int MAX_EFFECTS_TO_COPY = 4 << 20;
 
+  private static final int STEPS_PER_PART = 20;
+
   private final Order order;
   private final Nodes.Builder nodes = new Nodes.Builder();
   private final Inputs inputs;
@@ -33,7 +37,10 @@ final class Compiler {
   private final Map<Term, Integer> copies = new IdentityHashMap<>();
   private final Long2IntOpenHashMap constants = new Long2IntOpenHashMap();
 
-  Compiler(Order order) {
+  private final Meter meter;
+
+  Compiler(Order order, SafePoint safePoint) {
+    this.meter = Meter.of(Long.MAX_VALUE, safePoint);
     this.order = order;
     this.inputs = new Inputs(order, nodes);
   }
@@ -43,10 +50,11 @@ final class Compiler {
     if (root != nodes.next() - 1) {
       nodes.sum(0, IntArrayList.of(root), LongArrayList.of(1));
     }
-    return new Program(Space.of(order), nodes.build(), inputs.effects());
+    return new Program(Space.of(order), nodes.build(), inputs.effects(), meter.safePoint());
   }
 
   private int node(Object part) {
+    meter.poll(STEPS_PER_PART);
     Integer known = compiled.get(part);
     if (known == null) {
       known = part instanceof Formula formula ? formula(formula) : term((Term) part);

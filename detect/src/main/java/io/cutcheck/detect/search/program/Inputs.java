@@ -1,7 +1,7 @@
 package io.cutcheck.detect.search.program;
 
-import io.cutcheck.detect.formula.Allowance;
 import io.cutcheck.detect.formula.Flight;
+import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.formula.Steps;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.order.Order;
@@ -13,7 +13,7 @@ import java.util.List;
 final class Inputs {
   private static final int WORDS_PER_EFFECT = 3;
 
-  private final Allowance allowance = new Allowance();
+  private final MemoryLimit memory = new MemoryLimit();
   private final Events events;
   private final Messages messages;
   private final int[] least;
@@ -90,7 +90,7 @@ final class Inputs {
   }
 
   private void effect(int event, long amount) {
-    allowance.keep(WORDS_PER_EFFECT);
+    memory.keep(WORDS_PER_EFFECT);
     effects.add(event, nodes.next(), amount);
   }
 }

@@ -5,6 +5,7 @@ import io.cutcheck.detect.order.Order;
 import io.cutcheck.detect.search.space.Fingerprint;
 import io.cutcheck.detect.search.space.Projection;
 import io.cutcheck.detect.search.space.Space;
+import io.cutcheck.query.meter.SafePoint;
 import java.util.stream.IntStream;
 
 /** A formula on a space: its nodes, and what each move does to their inputs. Immutable. */
@@ -12,23 +13,31 @@ public final class Program {
   private final Space space;
   private final Nodes nodes;
   private final Effects effects;
+  private final SafePoint safePoint;
 
-  Program(Space space, Nodes nodes, Effects effects) {
+  Program(Space space, Nodes nodes, Effects effects, SafePoint safePoint) {
+    this.safePoint = safePoint;
     this.space = space;
     this.nodes = nodes;
     this.effects = effects;
   }
 
   /** Every event of the order is a move. */
-  public static Program compile(Order order, Formula formula) {
-    return new Compiler(order).compile(formula);
+  public static Program compile(Order order, Formula formula, SafePoint safePoint) {
+    return new Compiler(order, safePoint).compile(formula);
   }
 
   /** A program just compiled, on only the events that have an effect, where that pays. */
   public Program projected() {
     int[] relevant = IntStream.range(0, space.moves()).filter(effects::any).toArray();
-    Space smaller = Projection.of(space.order(), relevant);
-    return new Program(smaller, nodes, effects.renumbered(smaller.moves(), smaller::eventOf));
+    Space smaller = Projection.of(space.order(), relevant, safePoint);
+    return new Program(
+        smaller, nodes, effects.renumbered(smaller.moves(), smaller::eventOf), safePoint);
+  }
+
+  /** Every thread that runs the program passes this now and then. */
+  public SafePoint safePoint() {
+    return safePoint;
   }
 
   public Space space() {

@@ -2,6 +2,7 @@ package io.cutcheck.detect.search.space;
 
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.Order;
+import io.cutcheck.query.meter.SafePoint;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
@@ -39,25 +40,26 @@ public final class Projection {
    * Projects on the given open events, which ascend. Where that would cost too much or save
    * nothing, all events are kept.
    */
-  public static Space of(Order order, int[] events) {
+  public static Space of(Order order, int[] events, SafePoint safePoint) {
     Projection projection = new Projection(order, events);
     long lanes = projection.first.length - 1;
     boolean worthwhile =
         events.length < order.openCount()
             && lanes * order.openCount() <= MAX_CLOCK_ENTRIES
             && lanes * events.length <= MAX_EDGES;
-    return worthwhile ? projection.build() : Space.of(order);
+    return worthwhile ? projection.build(safePoint) : Space.of(order);
   }
 
   private int processOf(int move) {
     return order.events().processOf(events[move]);
   }
 
-  private Space build() {
+  private Space build(SafePoint safePoint) {
     int lanes = first.length - 1;
     int width = Math.min(lanes, LANES_PER_PASS);
     int[] clocks = new int[order.events().count() * width];
     for (int from = 0; from < lanes; from += width) {
+      safePoint.reach();
       int to = Math.min(lanes, from + width);
       Arrays.fill(clocks, 0);
       for (int lane = from; lane < to; lane++) {

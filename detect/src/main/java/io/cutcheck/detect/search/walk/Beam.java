@@ -65,7 +65,6 @@ public final class Beam {
     int stuckAt = 0;
     int failures = 0;
     for (int index = 0; (long) index * stage < levels; index++) {
-      Interrupts.check();
       bestAtStage.add(beam.getFirst());
       failures = index > stuckAt + 1 ? failures / 2 : failures;
       int count = Math.min(stage, levels - index * stage);

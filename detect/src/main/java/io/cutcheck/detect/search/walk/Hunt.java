@@ -108,7 +108,6 @@ public final class Hunt {
     distance.calibrate();
     double present = distance.get();
     while (!walker.isTrue() && steps + walker.work() < limit) {
-      Interrupts.check();
       steps += STEPS_PER_TRY + distance.cost();
       walker.forget();
       int lane = lanes[random.nextInt(lanes.length)];

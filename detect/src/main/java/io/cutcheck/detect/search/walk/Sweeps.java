@@ -3,6 +3,7 @@ package io.cutcheck.detect.search.walk;
 import io.cutcheck.detect.order.Order;
 import io.cutcheck.detect.search.program.Leanings;
 import io.cutcheck.detect.search.program.Program;
+import io.cutcheck.query.meter.Meter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -16,9 +17,12 @@ public final class Sweeps {
 
   private Sweeps() {}
 
-  /** The first true cut of the order's own sweep, whatever it costs. */
-  public static Optional<int[]> plain(Program program) {
-    return sweep(program, true, program.effects()::any, Long.MAX_VALUE);
+  /** The first true cut of the order's own sweep. */
+  public static Optional<int[]> plain(Program program, Meter meter) {
+    Walker walker = new Walker(program);
+    Optional<int[]> cut = sweep(program, walker, true, program.effects()::any, meter.remaining());
+    meter.charge(walker.work() + 1);
+    return cut;
   }
 
   /**
@@ -28,9 +32,9 @@ public final class Sweeps {
   public static Optional<int[]> several(Program program) {
     long limit = LEAST_WORK + WORK_PER_EVENT * program.space().moves();
     Leanings leanings = new Leanings(program);
-    return sweep(program, true, program.effects()::any, limit)
-        .or(() -> sweep(program, true, leanings::mayMakeTrue, limit))
-        .or(() -> sweep(program, false, leanings::mayMakeFalse, limit));
+    return sweep(program, new Walker(program), true, program.effects()::any, limit)
+        .or(() -> sweep(program, new Walker(program), true, leanings::mayMakeTrue, limit))
+        .or(() -> sweep(program, new Walker(program), false, leanings::mayMakeFalse, limit));
   }
 
   /** The risky events after which the order's own sweep is true; none if too many are risky. */
@@ -52,9 +56,8 @@ public final class Sweeps {
   }
 
   private static Optional<int[]> sweep(
-      Program program, boolean forwards, IntPredicate chosen, long limit) {
+      Program program, Walker walker, boolean forwards, IntPredicate chosen, long limit) {
     Order order = program.space().order();
-    Walker walker = new Walker(program);
     if (!forwards) {
       int[] greatest = program.space().greatest();
       for (int lane = 0; lane < greatest.length; lane++) {

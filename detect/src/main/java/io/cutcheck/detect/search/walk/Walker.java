@@ -4,6 +4,7 @@ import io.cutcheck.detect.search.program.Distance;
 import io.cutcheck.detect.search.program.Evaluator;
 import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.space.Cursor;
+import io.cutcheck.query.meter.Meter;
 import java.util.function.IntUnaryOperator;
 
 /** A cut that moves, from the least one, and the formula's value there. */
@@ -12,7 +13,10 @@ public final class Walker {
   private final Evaluator evaluator;
   private final int[] evaluated;
 
+  private final Meter meter;
+
   public Walker(Program program) {
+    meter = Meter.of(Long.MAX_VALUE, program.safePoint());
     cursor = Cursor.atLeast(program.space());
     evaluator = new Evaluator(program);
     evaluated = cursor.positions();
@@ -26,7 +30,9 @@ public final class Walker {
     return cursor.positions();
   }
 
+  /** Also passes the safe point, so every walk can be paused or cancelled. */
   public boolean isTrue() {
+    meter.charge(work() - meter.used());
     return evaluator.isTrue();
   }
 

@@ -1,15 +1,13 @@
 package io.cutcheck.detect.formula;
 
 /**
- * How large one query may grow when its aggregates are written out. It counts what is built and
- * tried, never bytes or seconds, so that running out is the same on every machine.
+ * Limits how large one query may grow when its aggregates are written out. It counts what is built,
+ * never the heap, so that the limit is reached at the same point on every machine.
  */
-public final class Allowance {
+public final class MemoryLimit {
   private static final long MOST_WORDS = 32L << 20;
-  private static final long MOST_WORK = 2_000_000_000L;
 
   private long words;
-  private long work;
 
   /** Charges for so many 8-byte words that stay in use. */
   public void keep(long count) {
@@ -22,14 +20,6 @@ public final class Allowance {
   /** Takes back a charge for words that are no longer in use. */
   public void release(long count) {
     words -= count;
-  }
-
-  /** Charges for so many small operations. */
-  public void work(long count) {
-    work += count;
-    if (work > MOST_WORK) {
-      throw new Exceeded();
-    }
   }
 
   /** The query is too large to write out. */

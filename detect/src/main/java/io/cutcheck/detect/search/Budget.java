@@ -1,0 +1,62 @@
+package io.cutcheck.detect.search;
+
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.SafePoint;
+import io.cutcheck.trace.Trace;
+
+/**
+ * The steps that one question may take. Planning in proportion to the size of the run is free, so
+ * that the fast methods answer even with a budget of 0. The budget pays for further planning, then
+ * for the search, and what is left goes to the checker. For one thread.
+ */
+public final class Budget {
+  /** Several seconds on one core. */
+  public static final long DEFAULT_STEPS = 1_000_000_000;
+
+  private static final long FREE_STEPS = 500_000_000;
+  private static final long FREE_STEPS_PER_EVENT = 2_000;
+
+  /** Planning ends here whatever the budget, so all budgets that reach the search share a plan. */
+  private static final long MOST_PAID_FOR_PLANNING = DEFAULT_STEPS / 2;
+
+  private final long steps;
+  private final long free;
+  private final Meter planning;
+  private long searched;
+
+  public Budget(Trace trace, long steps, SafePoint safePoint) {
+    this.steps = steps;
+    this.free = FREE_STEPS + FREE_STEPS_PER_EVENT * trace.events().count();
+    this.planning = Meter.of(free + Math.min(steps, MOST_PAID_FOR_PLANNING), safePoint);
+  }
+
+  /** A budget for work that only an interrupt stops. */
+  public static Budget of(Trace trace, long steps) {
+    return new Budget(trace, steps, SafePoint.ON_INTERRUPT);
+  }
+
+  /** The budget as it was given. */
+  public long steps() {
+    return steps;
+  }
+
+  /** The meter for all work before the search. */
+  public Meter planning() {
+    return planning;
+  }
+
+  /** Whether planning ran out of steps that a larger budget would have paid for. */
+  public boolean stoppedPlanning() {
+    return planning.remaining() == 0 && steps < MOST_PAID_FOR_PLANNING;
+  }
+
+  public long remaining() {
+    long planned = Math.clamp(planning.used() - free, 0, MOST_PAID_FOR_PLANNING);
+    return Math.max(0, steps - planned - searched);
+  }
+
+  /** A search counts its own steps, since its units may run on other machines. */
+  void chargeSearch(long count) {
+    searched += count;
+  }
+}
