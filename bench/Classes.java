@@ -4,8 +4,8 @@ import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.Detector;
 import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
-import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.search.Search;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.generate.GeneratedQuery;
@@ -90,9 +90,9 @@ final class Classes {
   }
 
   private static String searched(Trace trace, Query query, GeneratedQuery claim) {
-    Order order = Order.of(trace);
+    EventOrder order = EventOrder.of(trace);
     long start = System.nanoTime();
-    Formula formula = new Binder(trace).bind(query.predicate(), new Formulas(Meter.unlimited()));
+    Formula formula = new Binder(trace).bind(query.predicate(), new FormulaFactory(Meter.unlimited()));
     Decision decision =
         query.modality() == Modality.POSSIBLY
             ? Search.possibly(order, formula, Budget.of(order.trace(), Budget.DEFAULT_STEPS), Workers.inline())

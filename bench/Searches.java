@@ -3,10 +3,10 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
-import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.search.Search;
-import io.cutcheck.detect.search.Trials;
+import io.cutcheck.detect.search.ScheduleTrials;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Queries;
@@ -26,16 +26,16 @@ import java.util.Optional;
 final class Searches {
   public static void main(String[] arguments) throws Exception {
     Trace trace = Traces.read(RunSource.of(Path.of(arguments[0])));
-    Order order = Order.of(trace);
+    EventOrder order = EventOrder.of(trace);
     Workers workers = Workers.threads(Integer.getInteger("threads", 1));
     long budget = Long.getLong("budget", Budget.DEFAULT_STEPS);
     for (int index = 1; index < arguments.length; index++) {
       Query query = Queries.parse(arguments[index]);
-      Formula formula = new Binder(trace).bind(query.predicate(), new Formulas(Meter.unlimited()));
+      Formula formula = new Binder(trace).bind(query.predicate(), new FormulaFactory(Meter.unlimited()));
       boolean possibly = query.modality() == Modality.POSSIBLY;
       System.out.println(query.text());
       long start = System.nanoTime();
-      Trials trials = new Trials(order, formula, Meter.unlimited());
+      ScheduleTrials trials = new ScheduleTrials(order, formula, Meter.unlimited());
       Optional<? extends Decision> tried = possibly ? trials.witness() : trials.avoid();
       print("trials", start, tried.map(Searches::told).orElse("nothing"));
       start = System.nanoTime();

@@ -1,6 +1,6 @@
-import io.cutcheck.detect.closure.Closure;
+import io.cutcheck.detect.closure.MaximumClosure;
 import io.cutcheck.detect.order.Implications;
-import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.Messages;
@@ -29,8 +29,8 @@ final class Sums {
   public static void main(String[] runs) throws Exception {
     for (String run : runs) {
       Trace trace = Traces.read(RunSource.of(Path.of(run)));
-      Order order = Order.of(trace);
-      long shared = millis(() -> Order.of(trace).timeline()) - millis(() -> Order.of(trace));
+      EventOrder order = EventOrder.of(trace);
+      long shared = millis(() -> EventOrder.of(trace).timeline()) - millis(() -> EventOrder.of(trace));
       System.out.printf("%n%s: the timeline, shared by all sums, takes %d%n", run, shared);
       System.out.printf(
           ROW, "weights", "maximum", "max/5", "max", "max+1", "+10%", "exact", "proof", "+10%");
@@ -40,8 +40,8 @@ final class Sums {
     }
   }
 
-  private static void measure(String name, Order order, long[] weights) {
-    long maximum = new Closure(order, weights).maximum();
+  private static void measure(String name, EventOrder order, long[] weights) {
+    long maximum = new MaximumClosure(order, weights).maximum();
     long above = maximum + maximum / 10 + 1;
     System.out.printf(
         ROW,
@@ -51,15 +51,15 @@ final class Sums {
         decide(order, weights, maximum, true),
         decide(order, weights, maximum + 1, false),
         decide(order, weights, above, false),
-        millis(() -> new Closure(order, weights).maximum()),
-        millis(() -> new Closure(order, weights).flow(maximum + 1)),
-        millis(() -> new Closure(order, weights).flow(above)));
+        millis(() -> new MaximumClosure(order, weights).maximum()),
+        millis(() -> new MaximumClosure(order, weights).flow(maximum + 1)),
+        millis(() -> new MaximumClosure(order, weights).flow(above)));
   }
 
-  private static long decide(Order order, long[] weights, long bound, boolean expected) {
+  private static long decide(EventOrder order, long[] weights, long bound, boolean expected) {
     return millis(
         () -> {
-          if (new Closure(order, weights).cutWeighingAtLeast(bound).isPresent() != expected) {
+          if (new MaximumClosure(order, weights).cutWeighingAtLeast(bound).isPresent() != expected) {
             throw new AssertionError("wrong answer for " + bound);
           }
         });
@@ -125,7 +125,7 @@ final class Sums {
   }
 
   /** Rules out one local state in four, at random. */
-  private static Order slice(Order order) {
+  private static EventOrder slice(EventOrder order) {
     Events events = order.events();
     Implications implications = new Implications(events);
     SplittableRandom random = new SplittableRandom(2);

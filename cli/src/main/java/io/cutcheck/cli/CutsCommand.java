@@ -1,6 +1,6 @@
 package io.cutcheck.cli;
 
-import io.cutcheck.detect.search.Cuts;
+import io.cutcheck.detect.search.CutCount;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.Traces;
@@ -42,8 +42,8 @@ final class CutsCommand implements Callable<Integer> {
     if (threads < 1 || threads > 1024) {
       throw new UsageError("cutcheck: --threads must be from 1 to 1024");
     }
-    Cuts cuts =
-        Cuts.count(
+    CutCount cuts =
+        CutCount.count(
             Traces.read(InputFiles.run(run), limits.limits()), budget, Workers.threads(threads));
     if (!cuts.complete()) {
       spec.commandLine()

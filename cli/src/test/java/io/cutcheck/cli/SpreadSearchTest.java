@@ -9,7 +9,7 @@ import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.common.Sha256;
-import io.cutcheck.detect.search.Crew;
+import io.cutcheck.detect.search.WorkerSession;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.generate.GeneratedRun;
 import io.cutcheck.generate.Generator;
@@ -308,9 +308,9 @@ class SpreadSearchTest {
     private byte[] last;
 
     @Override
-    public Crew hire(Task task) {
-      Crew crew = threads.hire(task);
-      return new Crew() {
+    public WorkerSession hire(Task task) {
+      WorkerSession crew = threads.hire(task);
+      return new WorkerSession() {
         @Override
         public Supplier<byte[]> submit(byte[] unit) {
           Supplier<byte[]> outcome = crew.submit(unit);

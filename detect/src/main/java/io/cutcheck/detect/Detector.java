@@ -1,7 +1,7 @@
 package io.cutcheck.detect;
 
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Plan;
 import io.cutcheck.detect.plan.Planner;
 import io.cutcheck.detect.search.Budget;
@@ -45,7 +45,7 @@ public final class Detector {
               Budget.DEFAULT_STEPS);
       case Plan.TooLarge _ ->
           new Decision.Incomplete("search", "nothing: " + TOO_LARGE, budget.steps());
-      case Plan.NeedsSearch(Order order, Formula formula, _) -> {
+      case Plan.NeedsSearch(EventOrder order, Formula formula, _) -> {
         if (query.modality() == Modality.DEFINITELY) {
           yield Search.definitely(order, formula, budget, workers);
         }
@@ -62,7 +62,7 @@ public final class Detector {
     return switch (planner.plan(query, Budget.of(trace, Budget.DEFAULT_STEPS).planning())) {
       case Plan.Decided(Decision decision) -> Planner.describe(decision.method());
       case Plan.TooLarge _ -> List.of("can't be decided: " + TOO_LARGE);
-      case Plan.NeedsSearch(Order order, _, String obstacle) ->
+      case Plan.NeedsSearch(EventOrder order, _, String obstacle) ->
           List.of(
               "search: no fast method applies, because " + obstacle,
               String.format(

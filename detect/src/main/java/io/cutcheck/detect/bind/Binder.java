@@ -1,7 +1,7 @@
 package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
+import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Trace;
 
@@ -15,7 +15,7 @@ public final class Binder {
     this.flights = new Flights(trace);
   }
 
-  public Formula bind(Expr predicate, Formulas formulas) {
+  public Formula bind(Expr predicate, FormulaFactory formulas) {
     try {
       return new Translator(trace, formulas, flights).formula(predicate).get();
     } finally {

@@ -1,10 +1,10 @@
 package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
-import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.formula.Terms;
+import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.query.Relation;
 import java.util.List;
 
@@ -17,7 +17,7 @@ final class Distances {
   private Distances() {}
 
   /** Whether {@code abs(term)} is so related to the bound, which is not negative. */
-  static Formula ofMagnitude(Formulas formulas, Relation relation, Term term, long bound) {
+  static Formula ofMagnitude(FormulaFactory formulas, Relation relation, Term term, long bound) {
     Relation mirrored =
         switch (relation) {
           case LESS -> Relation.GREATER;
@@ -31,12 +31,12 @@ final class Distances {
         List.of(of(formulas, relation, term, bound), of(formulas, mirrored, term, -bound)));
   }
 
-  private static Formula of(Formulas formulas, Relation relation, Term term, long bound) {
-    Terms terms = formulas.terms();
+  private static Formula of(FormulaFactory formulas, Relation relation, Term term, long bound) {
+    TermFactory terms = formulas.terms();
     if (term instanceof Term.Sum(long constant, List<Term.Addend> addends)
         && addends.size() == 2
-        && addends.getFirst().term() instanceof Steps first
-        && addends.getLast().term() instanceof Steps second
+        && addends.getFirst().term() instanceof StepFunction first
+        && addends.getLast().term() instanceof StepFunction second
         && terms.areModest(term, new Term.Constant(bound))) {
       return formulas.compare(relation, first, terms.subtractedFrom(bound - constant, second));
     }

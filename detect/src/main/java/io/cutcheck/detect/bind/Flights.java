@@ -1,9 +1,9 @@
 package io.cutcheck.detect.bind;
 
-import io.cutcheck.detect.formula.Flight;
+import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.formula.Terms;
+import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -40,7 +40,7 @@ final class Flights {
 
   private MessageGroup all;
   private List<Weighed> lastGroups = List.of();
-  private Flight last;
+  private InFlightSum last;
 
   Flights(Trace trace) {
     this.trace = trace;
@@ -68,7 +68,7 @@ final class Flights {
     List<Weighed> weighty = groups.stream().filter(group -> group.weight != 0).toList();
     int size = weighty.stream().mapToInt(group -> group.group.messages().length).sum();
     if (size == 0) {
-      return Terms.ZERO;
+      return TermFactory.ZERO;
     }
     return size / weighty.size() < MESSAGES_PER_SHARED_GROUP
         ? make(weighty, size, memory)
@@ -87,7 +87,7 @@ final class Flights {
     return last.alias();
   }
 
-  private static Flight build(List<Weighed> groups, int size) {
+  private static InFlightSum build(List<Weighed> groups, int size) {
     int[] messages = new int[size];
     long[] weights = new long[size];
     int at = 0;
@@ -97,6 +97,6 @@ final class Flights {
       Arrays.fill(weights, at, at + members.length, group.weight);
       at += members.length;
     }
-    return new Flight(messages, weights);
+    return new InFlightSum(messages, weights);
   }
 }

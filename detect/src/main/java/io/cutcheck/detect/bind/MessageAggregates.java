@@ -3,7 +3,7 @@ package io.cutcheck.detect.bind;
 import io.cutcheck.detect.bind.Flights.Weighed;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.formula.Terms;
+import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Relation;
 import java.util.ArrayList;
@@ -104,7 +104,8 @@ final class MessageAggregates {
   private Term sum(List<Weighed> fixed, List<Alike<Term.Option>> varying) {
     List<Term.Addend> addends = new ArrayList<>(List.of(new Term.Addend(1, flight(fixed))));
     for (Alike<Term.Option> alike : varying) {
-      Term each = translator.terms.choice(alike.outcome.guard(), alike.outcome.value(), Terms.ZERO);
+      Term each =
+          translator.terms.choice(alike.outcome.guard(), alike.outcome.value(), TermFactory.ZERO);
       addends.add(new Term.Addend(1, translator.terms.product(flight(alike.groups), each)));
     }
     return translator.terms.sum(0, addends);

@@ -2,7 +2,7 @@ package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.formula.Terms;
+import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Glob;
 import java.util.ArrayList;
@@ -73,7 +73,8 @@ final class ProcessAggregates {
   }
 
   private Term.Addend addend(Term.Option option) {
-    return new Term.Addend(1, translator.terms.choice(option.guard(), option.value(), Terms.ZERO));
+    return new Term.Addend(
+        1, translator.terms.choice(option.guard(), option.value(), TermFactory.ZERO));
   }
 
   /** A domain, with its names in scope until {@link #leave}. */

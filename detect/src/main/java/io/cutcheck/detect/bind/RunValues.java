@@ -1,8 +1,8 @@
 package io.cutcheck.detect.bind;
 
-import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.formula.Terms;
+import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.trace.Strings;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
@@ -16,7 +16,7 @@ final class RunValues {
   private final Trace trace;
   private final Map<String, Term[]> variables = new HashMap<>();
   private final Map<String, Long> otherStrings = new HashMap<>();
-  private final Steps.Builder builder = new Steps.Builder();
+  private final StepFunction.Builder builder = new StepFunction.Builder();
   private final Term.Constant[] names;
   private final Long2IntMap processOfName = new Long2IntOpenHashMap();
 
@@ -55,16 +55,16 @@ final class RunValues {
   Term variable(String name, int process) {
     Variable variable = trace.variables().get(name);
     if (variable == null) {
-      return Terms.ZERO;
+      return TermFactory.ZERO;
     }
     Term[] known = variables.computeIfAbsent(name, _ -> new Term[names.length]);
     if (known[process] == null) {
-      known[process] = Terms.of(stepsOf(variable, process));
+      known[process] = TermFactory.of(stepsOf(variable, process));
     }
     return known[process];
   }
 
-  private Steps stepsOf(Variable variable, int process) {
+  private StepFunction stepsOf(Variable variable, int process) {
     int end = variable.first(process + 1);
     builder.start(process, end - variable.first(process));
     for (int assignment = variable.first(process); assignment < end; assignment++) {

@@ -1,10 +1,10 @@
 package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
+import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
-import io.cutcheck.detect.formula.Terms;
+import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Relation;
 import io.cutcheck.trace.Trace;
@@ -23,15 +23,15 @@ final class Translator {
   private static final long WORDS_PER_READ = 16;
 
   final Trace trace;
-  final Formulas formulas;
-  final Terms terms;
+  final FormulaFactory formulas;
+  final TermFactory terms;
   final RunValues values;
   final Flights flights;
   final Scope scope;
   private final ProcessAggregates processAggregates = new ProcessAggregates(this);
   private final MessageAggregates messageAggregates = new MessageAggregates(this);
 
-  Translator(Trace trace, Formulas formulas, Flights flights) {
+  Translator(Trace trace, FormulaFactory formulas, Flights flights) {
     this.flights = flights;
     this.trace = trace;
     this.formulas = formulas;
@@ -115,7 +115,7 @@ final class Translator {
               : processAggregates.formula(aggregate);
       default -> {
         Supplier<Term> value = translateTerm(expr);
-        yield () -> Formulas.of(value.get());
+        yield () -> FormulaFactory.of(value.get());
       }
     };
   }
@@ -150,7 +150,8 @@ final class Translator {
   private Supplier<Term> translateTerm(Expr expr) {
     return switch (expr) {
       case Expr.IntegerLiteral literal -> () -> new Term.Constant(literal.value());
-      case Expr.BooleanLiteral literal -> () -> literal.value() ? Terms.ONE : Terms.ZERO;
+      case Expr.BooleanLiteral literal ->
+          () -> literal.value() ? TermFactory.ONE : TermFactory.ZERO;
       case Expr.StringLiteral literal -> () -> values.string(literal.value());
       case Expr.VariableOf variable -> {
         IntSupplier process = process(variable.state());
@@ -269,7 +270,7 @@ final class Translator {
   /** For {@code any}, what makes a member an example; for {@code all}, what clears it. */
   Formula verdictOn(boolean all, Formula selected, Supplier<Formula> body) {
     if (selected instanceof Formula.Truth(boolean value)) {
-      return value ? body.get() : Formulas.truth(all);
+      return value ? body.get() : FormulaFactory.truth(all);
     }
     return all
         ? formulas.or(formulas.not(selected), body.get())

@@ -5,37 +5,37 @@ import io.cutcheck.trace.Events;
 import java.util.Arrays;
 
 /**
- * A box as a {@link Network}, with a node for each group and for each other of its {@link
+ * A box as a {@link FlowNetwork}, with a node for each group and for each other of its {@link
  * Segments}. Nodes are numbered by rank, so that neighbours lie close in memory.
  */
 final class Contraction {
-  final Network network;
+  final FlowNetwork network;
 
   /** For each arc, the edge that it stands for, or {@code ~e} for the one from e to e - 1. */
   final int[] origin;
 
-  private final Box box;
+  private final EventBox box;
   private final Events events;
   private final int[] firstSegment;
   private final int[] segmentStart;
-  private final Bits.Numbering segmentOf;
+  private final RankedBitSet.Numbering segmentOf;
   private final int[] nodeOfSegment;
 
-  Contraction(Box box, long[] weightOfEvent) {
+  Contraction(EventBox box, long[] weightOfEvent) {
     this.box = box;
     events = box.order().events();
     Segments segments = new Segments(box, weightOfEvent);
     firstSegment = segments.first;
     segmentStart = segments.start;
     int[] rankOf = box.order().ranks();
-    Bits starts = new Bits(events.count());
-    Bits ranks = new Bits(box.order().openCount());
+    RankedBitSet starts = new RankedBitSet(events.count());
+    RankedBitSet ranks = new RankedBitSet(box.order().openCount());
     for (int segment = 0; segment < segments.count; segment++) {
       starts.add(segments.start[segment]);
       ranks.add(rankOf[segments.anchor[segment]]);
     }
     segmentOf = starts.numbering();
-    Bits.Numbering nodeOfRank = ranks.numbering();
+    RankedBitSet.Numbering nodeOfRank = ranks.numbering();
     nodeOfSegment = new int[segments.count];
     Arrays.setAll(nodeOfSegment, segment -> nodeOfRank.floor(rankOf[segments.anchor[segment]]));
     origin = new int[edgeCount() + segments.count];
@@ -84,7 +84,7 @@ final class Contraction {
     return sorted;
   }
 
-  private Network link(Segments segments, int nodes) {
+  private FlowNetwork link(Segments segments, int nodes) {
     Edges needs = box.order().needs();
     long[] weight = new long[nodes];
     int[] firstOut = new int[nodes + 1];
@@ -114,6 +114,6 @@ final class Contraction {
       }
       firstOut[node + 1] = arcs;
     }
-    return new Network(nodes, weight, firstOut, head);
+    return new FlowNetwork(nodes, weight, firstOut, head);
   }
 }

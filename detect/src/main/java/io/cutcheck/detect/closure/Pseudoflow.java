@@ -1,6 +1,6 @@
 package io.cutcheck.detect.closure;
 
-import static io.cutcheck.detect.closure.Forest.NONE;
+import static io.cutcheck.detect.closure.PseudoflowForest.NONE;
 
 import java.util.Arrays;
 
@@ -21,8 +21,8 @@ final class Pseudoflow {
 
   private static final int UNSEEN = OUT - 1;
 
-  private final Network network;
-  private final Forest forest;
+  private final FlowNetwork network;
+  private final PseudoflowForest forest;
   private final int[] label;
   private final int[] nodesWithLabel;
   private final int[] arcsTried;
@@ -36,10 +36,10 @@ final class Pseudoflow {
 
   private long steps;
 
-  Pseudoflow(Network network) {
+  Pseudoflow(FlowNetwork network) {
     int nodes = network.nodes;
     this.network = network;
-    forest = new Forest(nodes);
+    forest = new PseudoflowForest(nodes);
     label = new int[nodes];
     nodesWithLabel = new int[nodes + 2];
     arcsTried = new int[nodes];

@@ -33,14 +33,14 @@ final class Segments {
   long[] weight = new long[1024];
 
   private byte[] traits = new byte[1024];
-  private final Box box;
-  private final Bits needing;
-  private final Bits needed;
+  private final EventBox box;
+  private final RankedBitSet needing;
+  private final RankedBitSet needed;
 
-  Segments(Box box, long[] weightOfEvent) {
+  Segments(EventBox box, long[] weightOfEvent) {
     this.box = box;
-    needing = new Bits(weightOfEvent.length);
-    needed = new Bits(weightOfEvent.length);
+    needing = new RankedBitSet(weightOfEvent.length);
+    needed = new RankedBitSet(weightOfEvent.length);
     first = new int[box.processCount() + 1];
     for (int process = 0; process < box.processCount(); process++) {
       markEdges(box.from(process), box.to(process));

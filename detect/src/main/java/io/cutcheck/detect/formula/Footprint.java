@@ -6,7 +6,7 @@ import java.util.Optional;
 
 /** Finds the local values that a formula reads, if it is small and reads no messages. */
 public final class Footprint {
-  private final List<Steps> leaves = new ArrayList<>();
+  private final List<StepFunction> leaves = new ArrayList<>();
   private int room;
 
   private Footprint(int room) {
@@ -14,7 +14,7 @@ public final class Footprint {
   }
 
   /** Empty if the formula reads messages, or has more parts than the limit. May repeat a value. */
-  public static Optional<List<Steps>> of(Formula formula, int mostParts) {
+  public static Optional<List<StepFunction>> of(Formula formula, int mostParts) {
     Footprint footprint = new Footprint(mostParts);
     return footprint.add(formula) ? Optional.of(footprint.leaves) : Optional.empty();
   }
@@ -23,7 +23,7 @@ public final class Footprint {
     return --room >= 0
         && switch (formula) {
           case Formula.Truth _ -> true;
-          case Formula.Local(Steps holds) -> add(holds);
+          case Formula.Local(StepFunction holds) -> add(holds);
           case Formula.Compare(_, Term left, Term right) -> add(left) && add(right);
           case Formula.All(List<Formula> parts) -> parts.stream().allMatch(this::add);
           case Formula.Any(List<Formula> parts) -> parts.stream().allMatch(this::add);
@@ -34,8 +34,8 @@ public final class Footprint {
     return --room >= 0
         && switch (term) {
           case Term.Constant _ -> true;
-          case Steps steps -> leaves.add(steps);
-          case Flight _ -> false;
+          case StepFunction steps -> leaves.add(steps);
+          case InFlightSum _ -> false;
           case Term.Sum sum -> sum.addends().stream().allMatch(addend -> add(addend.term()));
           case Term.Product(Term left, Term right) -> add(left) && add(right);
           case Term.Quotient(Term dividend, _) -> add(dividend);

@@ -11,7 +11,7 @@ public sealed interface Formula {
   record Truth(boolean value) implements Formula {}
 
   /** Any condition on one process, however it was written: true where {@code holds} is 1. */
-  record Local(Steps holds) implements Formula {}
+  record Local(StepFunction holds) implements Formula {}
 
   /** Each side fits 64 bits at every cut; their difference may not. */
   record Compare(Relation relation, Term left, Term right) implements Formula {}

@@ -13,13 +13,13 @@ import java.util.function.Function;
 public final class Substitution {
   private static final int WORK_PER_PART = 20;
 
-  private final Formulas formulas;
-  private final Terms terms;
+  private final FormulaFactory formulas;
+  private final TermFactory terms;
   private final Function<Term, Term.Constant> valueOf;
   private final Map<Object, Object> done = new IdentityHashMap<>();
 
   /** The function gives null for a term that stays, and otherwise a value that it can have. */
-  public Substitution(Formulas formulas, Function<Term, Term.Constant> valueOf) {
+  public Substitution(FormulaFactory formulas, Function<Term, Term.Constant> valueOf) {
     this.formulas = formulas;
     this.terms = formulas.terms();
     this.valueOf = valueOf;
@@ -36,7 +36,7 @@ public final class Substitution {
   private Object rewritten(Object part) {
     formulas.meter().charge(WORK_PER_PART);
     Object result = part instanceof Term term ? valueOf.apply(term) : null;
-    List<?> parts = Parts.of(part);
+    List<?> parts = Subformulas.of(part);
     if (result != null || parts.isEmpty()) {
       return result == null ? part : result;
     }
@@ -50,7 +50,7 @@ public final class Substitution {
 
   private Object rebuilt(Object part) {
     return switch (part) {
-      case Formula.Local(Steps holds) -> Formulas.of(in(holds));
+      case Formula.Local(StepFunction holds) -> FormulaFactory.of(in(holds));
       case Formula.Compare(Relation relation, Term left, Term right) ->
           formulas.compare(relation, in(left), in(right));
       case Formula.All(List<Formula> parts) -> formulas.all(parts.stream().map(this::in).toList());

@@ -7,8 +7,8 @@ import java.util.List;
  * could pass 64 bits is invalid and never gets here.
  */
 public sealed interface Term
-    permits Steps,
-        Flight,
+    permits StepFunction,
+        InFlightSum,
         Term.Constant,
         Term.Sum,
         Term.Product,

@@ -4,10 +4,10 @@ import io.cutcheck.trace.Events;
 import java.util.function.IntPredicate;
 
 /**
- * Dates every cut of an order: its <em>tick</em> is how many events of one chain, the {@link Hub},
- * it holds. An open event can be done only {@link #since} the last tick that it has heard of, and
- * undone only {@link #until} the hub hears of it. So the cuts of a few ticks all lie in a box that
- * is small wherever news travels fast.
+ * Dates every cut of an order: its <em>tick</em> is how many events of one chain, the {@link
+ * HubChain}, it holds. An open event can be done only {@link #since} the last tick that it has
+ * heard of, and undone only {@link #until} the hub hears of it. So the cuts of a few ticks all lie
+ * in a box that is small wherever news travels fast.
  *
  * <p>These are one column of the vector clocks and one of their mirror image. Cost: two sweeps, and
  * eight bytes for each event and twelve for each tick.
@@ -15,7 +15,7 @@ import java.util.function.IntPredicate;
 public final class Timeline {
   private static final int SAMPLES = 1 << 16;
 
-  private final Order order;
+  private final EventOrder order;
   private final int[] hub;
   private final int lastTick;
   private final int[] since;
@@ -26,12 +26,12 @@ public final class Timeline {
   private final int[] begunBy;
   private final int[] doneBefore;
 
-  Timeline(Order order) {
+  Timeline(EventOrder order) {
     this.order = order;
     Events events = order.events();
     since = new int[events.count()];
     untilFromEnd = new int[events.count()];
-    hub = Hub.of(order);
+    hub = HubChain.of(order);
     lastTick = hub.length;
     for (int done = 0; done < hub.length; done++) {
       since[hub[done]] = done + 1;

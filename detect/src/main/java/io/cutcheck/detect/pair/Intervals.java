@@ -1,10 +1,10 @@
 package io.cutcheck.detect.pair;
 
-import io.cutcheck.detect.formula.Flight;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.formula.InFlightSum;
+import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Implications;
-import io.cutcheck.detect.order.Order;
 import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
@@ -19,29 +19,29 @@ public final class Intervals {
   /** The start of an interval that holds from the beginning, or the end of one that never ends. */
   public static final int NO_EVENT = -1;
 
-  final Order order;
+  final EventOrder order;
   private final int[] ranks;
   private final IntArrayList starts = new IntArrayList();
   private final IntArrayList ends = new IntArrayList();
 
-  public Intervals(Order order) {
+  public Intervals(EventOrder order) {
     this.order = order;
     this.ranks = order.ranks();
   }
 
   /** Whether the formula is true exactly where one of some intervals holds. */
   public static boolean canHold(Formula formula) {
-    return formula instanceof Formula.Local || Flight.someIn(formula) != null;
+    return formula instanceof Formula.Local || InFlightSum.someIn(formula) != null;
   }
 
   /** Adds the intervals of a formula for which {@link #canHold} is true. */
   public void add(Formula formula) {
-    if (formula instanceof Formula.Local(Steps holds)) {
+    if (formula instanceof Formula.Local(StepFunction holds)) {
       for (int step = holds.value(0) == 0 ? 1 : 0; step < holds.size(); step += 2) {
         addStates(holds.process(), holds.start(step), holds.end(step));
       }
     } else {
-      Flight flight = Flight.someIn(formula);
+      InFlightSum flight = InFlightSum.someIn(formula);
       for (int entry = 0; entry < flight.size(); entry++) {
         addMessage(flight.message(entry));
       }
@@ -63,7 +63,7 @@ public final class Intervals {
   }
 
   private boolean add(int start, int end) {
-    if (rankOf(start, Order.BEFORE) >= rankOf(end, Order.AFTER)) {
+    if (rankOf(start, EventOrder.BEFORE) >= rankOf(end, EventOrder.AFTER)) {
       return false;
     }
     starts.add(start);
@@ -84,11 +84,11 @@ public final class Intervals {
   }
 
   int startRank(int interval) {
-    return rankOf(start(interval), Order.BEFORE);
+    return rankOf(start(interval), EventOrder.BEFORE);
   }
 
   int endRank(int interval) {
-    return rankOf(end(interval), Order.AFTER);
+    return rankOf(end(interval), EventOrder.AFTER);
   }
 
   private int rankOf(int event, int ifNone) {
@@ -103,11 +103,12 @@ public final class Intervals {
     for (int interval = 0; interval < size(); interval++) {
       first =
           Math.min(
-              first, startRank(interval) == Order.BEFORE ? 0 : timeline.since(start(interval)));
+              first,
+              startRank(interval) == EventOrder.BEFORE ? 0 : timeline.since(start(interval)));
       last =
           Math.max(
               last,
-              endRank(interval) == Order.AFTER
+              endRank(interval) == EventOrder.AFTER
                   ? timeline.lastTick()
                   : timeline.until(end(interval)));
     }
@@ -139,7 +140,7 @@ public final class Intervals {
   int[] byStart() {
     long[] keys = new long[size()];
     for (int interval = 0; interval < keys.length; interval++) {
-      keys[interval] = (long) (startRank(interval) - Order.BEFORE) << Integer.SIZE | interval;
+      keys[interval] = (long) (startRank(interval) - EventOrder.BEFORE) << Integer.SIZE | interval;
     }
     return RadixSort.lowHalvesByHigh(keys, order.openCount());
   }

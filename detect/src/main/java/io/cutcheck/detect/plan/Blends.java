@@ -1,11 +1,11 @@
 package io.cutcheck.detect.plan;
 
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Linear;
-import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.formula.LinearConstraint;
+import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.order.Order;
-import io.cutcheck.detect.sum.Sums;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.sum.SumSolver;
 import io.cutcheck.query.Relation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,21 +24,21 @@ final class Blends {
   private static final double GREATEST_FACTOR = 1 << 12;
   private static final double GREATEST_MAGNITUDE = 0x1p44;
 
-  private final Order order;
+  private final EventOrder order;
   private final Workbench bench;
-  private final List<Linear> sums;
+  private final List<LinearConstraint> sums;
 
-  private Blends(Order order, Workbench bench, List<Linear> sums) {
+  private Blends(EventOrder order, Workbench bench, List<LinearConstraint> sums) {
     this.order = order;
     this.bench = bench;
     this.sums = sums;
   }
 
-  static Optional<Finding> find(Order order, Workbench bench, List<Formula> parts) {
+  static Optional<Finding> find(EventOrder order, Workbench bench, List<Formula> parts) {
     if (parts.size() > MOST_SUMS) {
       return Optional.empty();
     }
-    List<Linear> sums =
+    List<LinearConstraint> sums =
         parts.stream()
             .flatMap(part -> bench.linears.of(part).stream())
             .filter(sum -> !sum.exact() && magnitude(sum) < GREATEST_MAGNITUDE)
@@ -46,7 +46,7 @@ final class Blends {
     return sums.size() == parts.size() ? new Blends(order, bench, sums).find() : Optional.empty();
   }
 
-  private static double magnitude(Linear sum) {
+  private static double magnitude(LinearConstraint sum) {
     return sum.parts().stream().mapToDouble(part -> part.range().magnitude()).sum()
         + Math.abs((double) sum.bound());
   }
@@ -56,8 +56,8 @@ final class Blends {
     boolean[] failedBefore = new boolean[shares.length];
     double boost = 4;
     for (int round = 0; round < ROUNDS && !bench.isSpent(); round++) {
-      Linear blend = blend(shares);
-      if (blend == null || !Sums.accepts(blend)) {
+      LinearConstraint blend = blend(shares);
+      if (blend == null || !SumSolver.accepts(blend)) {
         break;
       }
       bench.spend(Workbench.PASSES_PER_FLOW);
@@ -84,12 +84,13 @@ final class Blends {
     return Optional.empty();
   }
 
-  private static double meanStep(Linear sum) {
-    return (1 + Sums.variation(sum)) / (1 + sum.parts().stream().mapToLong(Steps::size).sum());
+  private static double meanStep(LinearConstraint sum) {
+    return (1 + SumSolver.variation(sum))
+        / (1 + sum.parts().stream().mapToLong(StepFunction::size).sum());
   }
 
   /** Null if the blend is the same at every cut, and enough. */
-  private Linear blend(double[] shares) {
+  private LinearConstraint blend(double[] shares) {
     double greatest = Arrays.stream(shares).max().orElseThrow();
     List<Term.Addend> addends = new ArrayList<>();
     long bound = 0;
@@ -102,7 +103,7 @@ final class Blends {
     Workbench scratch = new Workbench(bench.trace, bench.sums, false, bench.formulas.meter());
     Term blend = scratch.formulas.terms().sum(0, addends);
     if (blend instanceof Term.Constant(long value)) {
-      return value < bound ? new Linear(List.of(), 1, false) : null;
+      return value < bound ? new LinearConstraint(List.of(), 1, false) : null;
     }
     return scratch
         .linears

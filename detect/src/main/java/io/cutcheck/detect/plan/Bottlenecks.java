@@ -1,12 +1,12 @@
 package io.cutcheck.detect.plan;
 
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Steps;
-import io.cutcheck.detect.interval.Overlap;
+import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.interval.IntervalOverlap;
 import io.cutcheck.detect.order.Edges;
-import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Timeline;
-import io.cutcheck.detect.sum.Sums;
+import io.cutcheck.detect.sum.SumSolver;
 import io.cutcheck.query.proof.Gate;
 import io.cutcheck.trace.Events;
 import java.util.ArrayList;
@@ -24,25 +24,25 @@ final class Bottlenecks {
   private static final int TICKS_PER_SUM = 16;
   private static final int MOST_PROCESSES_AT_A_DEAD_END = 1024;
 
-  private final Order order;
+  private final EventOrder order;
   private final Events events;
   private final Workbench bench;
 
-  Bottlenecks(Order order, Workbench bench) {
+  Bottlenecks(EventOrder order, Workbench bench) {
     this.order = order;
     this.events = order.events();
     this.bench = bench;
   }
 
   /** Where local conditions, which the formula needs, are unavoidable. */
-  List<Gate> atOverlaps(List<Steps> locals) {
-    return locals.isEmpty() ? List.of() : Overlap.gates(order, locals, MOST_OVERLAPS);
+  List<Gate> atOverlaps(List<StepFunction> locals) {
+    return locals.isEmpty() ? List.of() : IntervalOverlap.gates(order, locals, MOST_OVERLAPS);
   }
 
   /** The states of the hub in which the sum of this inequality can fall least far. */
   List<Gate> atHighFloors(Formula inequality) {
     bench.spend(2);
-    return bench.linears.of(bench.formulas.not(inequality)).filter(Sums::accepts).stream()
+    return bench.linears.of(bench.formulas.not(inequality)).filter(SumSolver::accepts).stream()
         .flatMap(opposite -> bench.sums.lowestTicks(order, opposite, TICKS_PER_SUM).stream())
         .map(tick -> new Gate(hubEvent(tick), hubEvent(tick + 1)))
         .toList();

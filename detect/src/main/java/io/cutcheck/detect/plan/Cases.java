@@ -1,9 +1,9 @@
 package io.cutcheck.detect.plan;
 
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
+import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.pair.Intervals;
-import io.cutcheck.detect.pair.TwoSided;
+import io.cutcheck.detect.pair.PairCondition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +19,7 @@ final class Cases {
   private static final int WORK_PER_CASE = 200;
 
   final List<Formula> single = new ArrayList<>();
-  final List<TwoSided> twoSided = new ArrayList<>();
+  final List<PairCondition> twoSided = new ArrayList<>();
   final List<Formula> twoSidedFormulas = new ArrayList<>();
   final List<Formula> others = new ArrayList<>();
   private final Workbench bench;
@@ -36,34 +36,37 @@ final class Cases {
     } else if (Intervals.canHold(formula)) {
       single.add(formula);
     } else if (isWorthMultiplying(formula)) {
-      List<Formula> parts = Formulas.conjuncts(formula);
+      List<Formula> parts = FormulaFactory.conjuncts(formula);
       split(parts, smallestDisjunction(parts), bench.formulas).forEach(this::add);
     } else if (!Formula.FALSE.equals(formula)) {
-      Optional<TwoSided> pair = TwoSided.of(formula, bench.formulas, bench.linears);
+      Optional<PairCondition> pair = PairCondition.of(formula, bench.formulas, bench.linears);
       pair.ifPresent(twoSided::add);
       (pair.isPresent() ? twoSidedFormulas : others).add(formula);
     }
   }
 
   /** Two intervals that each of the other cases needs at once; null if one has no such two. */
-  List<TwoSided> guardsOfOthers() {
-    List<TwoSided> guards = new ArrayList<>();
+  List<PairCondition> guardsOfOthers() {
+    List<PairCondition> guards = new ArrayList<>();
     for (Formula conjunction : others) {
       List<Formula> two =
-          Formulas.conjuncts(conjunction).stream().filter(Intervals::canHold).limit(2).toList();
+          FormulaFactory.conjuncts(conjunction).stream()
+              .filter(Intervals::canHold)
+              .limit(2)
+              .toList();
       if (two.size() < 2) {
         return null;
       }
-      guards.add(new TwoSided.Plain(two.getFirst(), two.getLast()));
+      guards.add(new PairCondition.Plain(two.getFirst(), two.getLast()));
     }
     return guards;
   }
 
   /** The conjunctions that come from choosing one disjunct of the part at this place. */
-  static List<Formula> split(List<Formula> parts, int place, Formulas formulas) {
+  static List<Formula> split(List<Formula> parts, int place, FormulaFactory formulas) {
     List<Formula> chosen = new ArrayList<>(parts);
     List<Formula> cases = new ArrayList<>();
-    for (Formula disjunct : Formulas.disjuncts(parts.get(place))) {
+    for (Formula disjunct : FormulaFactory.disjuncts(parts.get(place))) {
       chosen.set(place, disjunct);
       cases.add(formulas.all(chosen));
     }
@@ -75,7 +78,8 @@ final class Cases {
     int smallest = -1;
     for (int place = 0; place < parts.size(); place++) {
       if (parts.get(place) instanceof Formula.Any(List<Formula> choices)
-          && (smallest < 0 || choices.size() < Formulas.disjuncts(parts.get(smallest)).size())) {
+          && (smallest < 0
+              || choices.size() < FormulaFactory.disjuncts(parts.get(smallest)).size())) {
         smallest = place;
       }
     }
@@ -86,7 +90,7 @@ final class Cases {
   static double products(List<Formula> parts) {
     double products = 1;
     for (Formula part : parts) {
-      products *= Formulas.disjuncts(part).size();
+      products *= FormulaFactory.disjuncts(part).size();
     }
     return products;
   }
@@ -100,7 +104,8 @@ final class Cases {
         || twoSided.size() + others.size() > 2 * MOST_PRODUCTS) {
       return false;
     }
-    return isTwoSided(parts.stream().map(part -> Formulas.disjuncts(part).getFirst()).toList())
+    return isTwoSided(
+            parts.stream().map(part -> FormulaFactory.disjuncts(part).getFirst()).toList())
         && parts.stream().filter(Formula.Any.class::isInstance).count() <= 2;
   }
 
@@ -108,6 +113,6 @@ final class Cases {
     Formula product = bench.formulas.all(parts);
     return Intervals.canHold(product)
         || product instanceof Formula.Truth
-        || TwoSided.of(product, bench.formulas, bench.linears).isPresent();
+        || PairCondition.of(product, bench.formulas, bench.linears).isPresent();
   }
 }

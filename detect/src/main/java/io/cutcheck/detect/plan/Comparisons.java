@@ -1,21 +1,21 @@
 package io.cutcheck.detect.plan;
 
-import io.cutcheck.detect.formula.Flight;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Linear;
-import io.cutcheck.detect.formula.Range;
-import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.formula.InFlightSum;
+import io.cutcheck.detect.formula.LinearConstraint;
+import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
-import io.cutcheck.detect.formula.Terms;
-import io.cutcheck.detect.order.Order;
-import io.cutcheck.detect.pair.Chain;
+import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.formula.TermRange;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.pair.ExclusionCheck;
 import io.cutcheck.detect.pair.Intervals;
 import io.cutcheck.detect.plan.Finding.Open;
 import io.cutcheck.detect.plan.Finding.Refuted;
 import io.cutcheck.detect.plan.Finding.Witness;
-import io.cutcheck.detect.sum.Crossing;
-import io.cutcheck.detect.sum.Sums;
+import io.cutcheck.detect.sum.ExactSumSearch;
+import io.cutcheck.detect.sum.SumSolver;
 import io.cutcheck.query.Relation;
 import java.util.List;
 import java.util.Optional;
@@ -25,11 +25,11 @@ final class Comparisons {
 
   private static final int EVENTS_PER_RARE_INTERVAL = 64;
 
-  private final Order order;
+  private final EventOrder order;
   private final Workbench bench;
   private final Possibly possibly;
 
-  Comparisons(Order order, Workbench bench, Possibly possibly) {
+  Comparisons(EventOrder order, Workbench bench, Possibly possibly) {
     this.order = order;
     this.bench = bench;
     this.possibly = possibly;
@@ -41,7 +41,7 @@ final class Comparisons {
       return new Open(
           order, comparison, "it compares numbers too large to take one from the other");
     }
-    Optional<Linear> linear = bench.linears.of(comparison);
+    Optional<LinearConstraint> linear = bench.linears.of(comparison);
     if (linear.isEmpty()) {
       return new Open(
           order,
@@ -57,9 +57,9 @@ final class Comparisons {
 
   /** If one addend can't do it alone, two must be above their least at once: mutual exclusion. */
   private Optional<Finding> byChain(Formula.Compare comparison, int sign, long bound) {
-    Terms terms = bench.formulas.terms();
+    TermFactory terms = bench.formulas.terms();
     long need = sign * bound - terms.rangeOf(comparison.left()).times(sign).least();
-    List<Addend> addends = Terms.addends(comparison.left());
+    List<Addend> addends = TermFactory.addends(comparison.left());
     if (!addends.stream().allMatch(addend -> eachFallsShort(need, sign, addend))) {
       return Optional.empty();
     }
@@ -71,7 +71,7 @@ final class Comparisons {
     }
     Intervals intervals = new Intervals(order);
     addends.forEach(addend -> intervals.add(bench.normaliser.offWorst(sign, addend)));
-    Optional<int[]> cut = Chain.cutInTwo(intervals);
+    Optional<int[]> cut = ExclusionCheck.cutInTwo(intervals);
     return cut.isEmpty() || bench.isTrue(comparison, cut.get())
         ? Optional.of(Finding.of(Method.CHAIN, cut))
         : Optional.empty();
@@ -80,22 +80,22 @@ final class Comparisons {
   /** Whether the addend is made of intervals, none of which raises it by as much as is needed. */
   private static boolean eachFallsShort(long need, int sign, Addend addend) {
     long factor = sign * addend.factor();
-    if (addend.term() instanceof Flight flight) {
+    if (addend.term() instanceof InFlightSum flight) {
       return factor > 0 && flight.lightest() > 0 && factor * flight.heaviest() < need;
     }
-    Range range = ((Steps) addend.term()).range().times(factor);
+    TermRange range = ((StepFunction) addend.term()).range().times(factor);
     return range.greatest() - range.least() < need;
   }
 
   private static int sizeOf(Term term) {
-    return term instanceof Flight flight ? flight.size() : ((Steps) term).size();
+    return term instanceof InFlightSum flight ? flight.size() : ((StepFunction) term).size();
   }
 
-  private Finding byFlow(Formula comparison, Linear linear) {
+  private Finding byFlow(Formula comparison, LinearConstraint linear) {
     if (linear.ceiling() < linear.bound()) {
       return Finding.refuted(Method.BOUNDS);
     }
-    if (!Sums.accepts(linear)) {
+    if (!SumSolver.accepts(linear)) {
       return new Open(order, comparison, "its sum changes by more than 64 bits can count");
     }
     bench.spend(Workbench.PASSES_PER_FLOW);
@@ -106,7 +106,7 @@ final class Comparisons {
     return Finding.of(Method.SUM, cut);
   }
 
-  private Finding equality(Formula.Compare comparison, long bound, Linear linear) {
+  private Finding equality(Formula.Compare comparison, long bound, LinearConstraint linear) {
     Finding high = possibly.find(bench.normaliser.reaches(1, comparison.left(), bound));
     if (high instanceof Refuted) {
       return high;
@@ -117,7 +117,7 @@ final class Comparisons {
     }
     Optional<int[]> cut =
         high instanceof Witness above && low instanceof Witness below
-            ? Crossing.between(order, linear, above.cut(), below.cut())
+            ? ExactSumSearch.between(order, linear, above.cut(), below.cut())
             : Optional.empty();
     return cut.isPresent()
         ? Finding.witness(Method.SUM, cut.get())

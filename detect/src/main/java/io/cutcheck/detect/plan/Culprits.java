@@ -1,12 +1,12 @@
 package io.cutcheck.detect.plan;
 
 import io.cutcheck.detect.Decision;
-import io.cutcheck.detect.formula.Evaluation;
 import io.cutcheck.detect.formula.Footprint;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
-import io.cutcheck.detect.formula.Steps;
-import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.formula.FormulaEvaluator;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.Search;
 import io.cutcheck.detect.search.Workers;
@@ -34,11 +34,12 @@ final class Culprits {
   private Culprits() {}
 
   /** The cuts are true ones, next to a dead end. The answer is a true cut, if it is unavoidable. */
-  static Optional<int[]> witness(Order order, Workbench bench, Formula formula, List<int[]> cuts) {
+  static Optional<int[]> witness(
+      EventOrder order, Workbench bench, Formula formula, List<int[]> cuts) {
     List<Disjunct> disjuncts = new ArrayList<>();
-    for (Formula part : Formulas.disjuncts(formula)) {
+    for (Formula part : FormulaFactory.disjuncts(formula)) {
       Footprint.of(part, MOST_PARTS_OF_A_DISJUNCT)
-          .map(read -> read.stream().map(Steps::process).distinct().toList())
+          .map(read -> read.stream().map(StepFunction::process).distinct().toList())
           .ifPresent(processes -> disjuncts.add(new Disjunct(part, processes)));
     }
     List<Integer> suspects = byBlame(bench, disjuncts, cuts);
@@ -49,7 +50,7 @@ final class Culprits {
               .filter(disjunct -> few.containsAll(disjunct.processes))
               .map(Disjunct::formula)
               .toList();
-      if (theirs.isEmpty() || theirs.size() == Formulas.disjuncts(formula).size()) {
+      if (theirs.isEmpty() || theirs.size() == FormulaFactory.disjuncts(formula).size()) {
         continue;
       }
       bench.spend(PASSES_PER_SEARCH);
@@ -71,7 +72,7 @@ final class Culprits {
       Workbench bench, List<Disjunct> disjuncts, List<int[]> cuts) {
     Map<Integer, Integer> blame = new TreeMap<>();
     for (int[] cut : cuts) {
-      Evaluation evaluation = new Evaluation(bench.trace, cut);
+      FormulaEvaluator evaluation = new FormulaEvaluator(bench.trace, cut);
       disjuncts.stream()
           .filter(disjunct -> evaluation.isTrue(disjunct.formula))
           .flatMap(disjunct -> disjunct.processes.stream())

@@ -2,11 +2,11 @@ package io.cutcheck.detect.plan;
 
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
-import io.cutcheck.detect.formula.Terms;
-import io.cutcheck.detect.order.Order;
-import io.cutcheck.detect.search.Trials;
-import io.cutcheck.detect.sum.Sums;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.search.ScheduleTrials;
+import io.cutcheck.detect.sum.SumSolver;
 import io.cutcheck.query.proof.Gate;
 import java.util.Comparator;
 import java.util.List;
@@ -26,16 +26,16 @@ final class DeadEnds {
   private static final int PASSES_PER_SCHEDULE = 100;
   private static final int MOST_PASSES_PER_WAY = 300;
 
-  private final Order order;
+  private final EventOrder order;
   private final Workbench bench;
   private final Formula formula;
-  private final Trials trials;
+  private final ScheduleTrials trials;
   private final Predicate<int[]> isTrue;
   private final Bottlenecks guesses;
   private final Gates gates;
 
   /** The formula is normalised, and the trials have failed to avoid it. */
-  DeadEnds(Order order, Workbench bench, Formula formula, Trials trials) {
+  DeadEnds(EventOrder order, Workbench bench, Formula formula, ScheduleTrials trials) {
     this.order = order;
     this.bench = bench;
     this.formula = formula;
@@ -49,7 +49,7 @@ final class DeadEnds {
   Optional<Decision> decide(Function<int[], Optional<Decision>> asAt) {
     List<Formula> sums = widestSums();
     List<int[]> deadEnds = trials.deadEnds();
-    return byGate(guesses.atOverlaps(Definitely.localsOf(Formulas.conjuncts(formula))))
+    return byGate(guesses.atOverlaps(Definitely.localsOf(FormulaFactory.conjuncts(formula))))
         .or(() -> first(sums, sum -> byGate(guesses.atHighFloors(sum))))
         .or(() -> first(sums, this::byKeepingLow))
         .or(() -> first(deadEnds, cut -> byGate(guesses.atDeadEnd(cut))))
@@ -60,9 +60,9 @@ final class DeadEnds {
 
   /** The inequalities whose sums range most widely, as they are the hardest to keep false. */
   private List<Formula> widestSums() {
-    Terms terms = bench.formulas.terms();
-    return Formulas.disjuncts(formula).stream()
-        .flatMap(disjunct -> Formulas.conjuncts(disjunct).stream())
+    TermFactory terms = bench.formulas.terms();
+    return FormulaFactory.disjuncts(formula).stream()
+        .flatMap(disjunct -> FormulaFactory.conjuncts(disjunct).stream())
         .filter(Formula.Compare.class::isInstance)
         .map(Formula.Compare.class::cast)
         .filter(part -> Spans.isWideSum(part.left()))
@@ -81,8 +81,8 @@ final class DeadEnds {
     return bench
         .linears
         .of(sum)
-        .filter(Sums::accepts)
-        .flatMap(linear -> Sums.scheduleBelow(order, linear))
+        .filter(SumSolver::accepts)
+        .flatMap(linear -> SumSolver.scheduleBelow(order, linear))
         .flatMap(trials::avoidAlong)
         .map(schedule -> new Decision.Avoidable(Method.VALLEY.toString(), schedule));
   }

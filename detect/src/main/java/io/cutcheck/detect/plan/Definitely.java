@@ -1,16 +1,16 @@
 package io.cutcheck.detect.plan;
 
 import io.cutcheck.detect.Decision;
-import io.cutcheck.detect.formula.Evaluation;
-import io.cutcheck.detect.formula.Flight;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
-import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.formula.FormulaEvaluator;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.InFlightSum;
+import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.formula.Terms;
-import io.cutcheck.detect.interval.Overlap;
-import io.cutcheck.detect.order.Order;
-import io.cutcheck.detect.search.Trials;
+import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.interval.IntervalOverlap;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.search.ScheduleTrials;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.proof.Gate;
@@ -32,20 +32,20 @@ final class Definitely {
   private static final int PASSES_PER_TRIALS = 400;
   private static final int MOST_GOALS = 3;
 
-  private final Order order;
+  private final EventOrder order;
   private final Workbench bench;
   private final Formula bound;
   private final Formula formula;
 
   /** The same predicate as it was bound, which is the smaller, and as normalised. */
-  Definitely(Order order, Workbench bench, Formula bound, Formula normalised) {
+  Definitely(EventOrder order, Workbench bench, Formula bound, Formula normalised) {
     this.order = order;
     this.bench = bench;
     this.bound = bound;
     this.formula = normalised;
   }
 
-  static Optional<Decision> atEitherEnd(Order order, Workbench bench, Formula formula) {
+  static Optional<Decision> atEitherEnd(EventOrder order, Workbench bench, Formula formula) {
     for (int[] end : List.of(order.least(), order.greatest())) {
       if (bench.isTrue(formula, end)) {
         return Optional.of(new Decision.Held(Method.ENDS.toString(), end));
@@ -57,14 +57,14 @@ final class Definitely {
   /** The formula is false at both ends. */
   Optional<Decision> decide() {
     return byLocalParts()
-        .or(() -> firstPresent(Formulas.disjuncts(formula), this::byOneInterval))
+        .or(() -> firstPresent(FormulaFactory.disjuncts(formula), this::byOneInterval))
         .or(this::byCrossing)
         .or(this::byPossibly);
   }
 
   private Optional<Decision> byLocalParts() {
-    List<Formula> parts = Formulas.conjuncts(formula);
-    List<Steps> locals = localsOf(parts);
+    List<Formula> parts = FormulaFactory.conjuncts(formula);
+    List<StepFunction> locals = localsOf(parts);
     if (locals.isEmpty()) {
       return Optional.empty();
     }
@@ -76,10 +76,11 @@ final class Definitely {
 
   /** Every schedule passes each state of a process, and has each message in flight for a while. */
   private Optional<Decision> byOneInterval(Formula disjunct) {
-    if (disjunct instanceof Formula.Local(Steps holds)) {
+    if (disjunct instanceof Formula.Local(StepFunction holds)) {
       return Optional.of(overlap(List.of(holds)));
     }
-    if (disjunct instanceof Formula.Compare(Relation relation, Flight flight, Term.Constant least)
+    if (disjunct
+            instanceof Formula.Compare(Relation relation, InFlightSum flight, Term.Constant least)
         && relation == Relation.AT_LEAST
         && flight.lightest() > 0) {
       return IntStream.range(0, flight.size())
@@ -111,7 +112,7 @@ final class Definitely {
     if (!hasUnitSteps(gap)) {
       return Optional.empty();
     }
-    int sign = new Evaluation(bench.trace, order.least()).valueOf(gap) < 0 ? 1 : -1;
+    int sign = new FormulaEvaluator(bench.trace, order.least()).valueOf(gap) < 0 ? 1 : -1;
     Formula reached =
         bench.formulas.compare(sign > 0 ? Relation.AT_LEAST : Relation.AT_MOST, gap, 0);
     return decideInstead(reached)
@@ -119,12 +120,12 @@ final class Definitely {
   }
 
   private Decision metOnTheWay(Decision.Held reached) {
-    int[] cut = new Trials(order, bound, bench.formulas.meter()).firstInSweep();
+    int[] cut = new ScheduleTrials(order, bound, bench.formulas.meter()).firstInSweep();
     return new Decision.Held(Method.CROSSING.toString(), cut, reached.proof());
   }
 
   private boolean hasUnitSteps(Term term) {
-    List<Term.Addend> addends = Terms.addends(term);
+    List<Term.Addend> addends = TermFactory.addends(term);
     if (addends.size() == 1 && addends.getFirst().term() instanceof Term.Extreme extreme) {
       return Math.abs(addends.getFirst().factor()) == 1
           && extreme.options().stream()
@@ -132,12 +133,13 @@ final class Definitely {
                   option ->
                       option.guard() instanceof Formula.Truth
                           && (option.value() instanceof Term.Constant
-                              || option.value() instanceof Steps steps && steps.movesByOne()));
+                              || option.value() instanceof StepFunction steps
+                                  && steps.movesByOne()));
     }
     return bench
         .linears
-        .of(new Formula.Compare(Relation.EQUAL, term, Terms.ZERO))
-        .filter(sum -> sum.parts().stream().allMatch(Steps::movesByOne))
+        .of(new Formula.Compare(Relation.EQUAL, term, TermFactory.ZERO))
+        .filter(sum -> sum.parts().stream().allMatch(StepFunction::movesByOne))
         .isPresent();
   }
 
@@ -147,11 +149,11 @@ final class Definitely {
       return Optional.of(
           new Decision.Avoidable(Method.names(refuted.methods()), this::anySchedule));
     }
-    Trials trials = new Trials(order, bound, bench.formulas.meter());
+    ScheduleTrials trials = new ScheduleTrials(order, bound, bench.formulas.meter());
     Sufficient sufficient = new Sufficient(bench);
     Optional<int[]> witness =
         finding instanceof Finding.Witness found ? Optional.of(found.cut()) : Optional.empty();
-    List<Formula> disjuncts = Formulas.disjuncts(formula);
+    List<Formula> disjuncts = FormulaFactory.disjuncts(formula);
     int early = Math.min(disjuncts.size(), DISJUNCTS_TRIED_EARLY);
     Function<Formula, Optional<Decision>> atBest = part -> implied(sufficient.atBest(part));
     Function<int[], Optional<Decision>> asAt = cut -> implied(sufficient.asAt(cut, formula));
@@ -167,9 +169,9 @@ final class Definitely {
         .or(() -> firstPresent(disjuncts.subList(early, disjuncts.size()), atBest));
   }
 
-  private Optional<Decision> byFirstTime(Trials trials) {
+  private Optional<Decision> byFirstTime(ScheduleTrials trials) {
     FirstTime firstTime = new FirstTime(order, bench);
-    return Formulas.disjuncts(formula).stream()
+    return FormulaFactory.disjuncts(formula).stream()
         .limit(MOST_GOALS)
         .filter(_ -> !bench.isSpent())
         .flatMap(disjunct -> firstTime.goalOf(disjunct).stream())
@@ -190,22 +192,23 @@ final class Definitely {
   }
 
   private Optional<Decision> implied(Formula stronger) {
-    List<Steps> locals = localsOf(Formulas.conjuncts(stronger));
+    List<StepFunction> locals = localsOf(FormulaFactory.conjuncts(stronger));
     return locals.isEmpty()
         ? Optional.empty()
         : Optional.of(overlap(locals)).filter(Decision.Held.class::isInstance);
   }
 
-  private Decision overlap(List<Steps> locals) {
+  private Decision overlap(List<StepFunction> locals) {
     bench.spend(1);
     Method method = locals.size() == 1 ? Method.LOCAL : Method.INTERVAL;
-    return switch (Overlap.of(order, locals, bench::spendOnEvents)) {
-      case Overlap.Unavoidable(Gate gate) -> through(order, method, gate);
-      case Overlap.Avoided avoided -> new Decision.Avoidable(method.toString(), avoided.schedule());
+    return switch (IntervalOverlap.of(order, locals, bench::spendOnEvents)) {
+      case IntervalOverlap.Unavoidable(Gate gate) -> through(order, method, gate);
+      case IntervalOverlap.Avoided avoided ->
+          new Decision.Avoidable(method.toString(), avoided.schedule());
     };
   }
 
-  static Decision through(Order order, Method method, Gate gate) {
+  static Decision through(EventOrder order, Method method, Gate gate) {
     int[] cut = order.leastCutWith(gate.after().stream().mapToInt(Integer::intValue).toArray());
     return new Decision.Held(method.toString(), cut, () -> Proof.byGate(gate));
   }
@@ -229,7 +232,7 @@ final class Definitely {
     return Optional.empty();
   }
 
-  static List<Steps> localsOf(List<Formula> parts) {
+  static List<StepFunction> localsOf(List<Formula> parts) {
     return parts.stream()
         .filter(Formula.Local.class::isInstance)
         .map(part -> ((Formula.Local) part).holds())

@@ -1,7 +1,7 @@
 package io.cutcheck.detect.plan;
 
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.order.EventOrder;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
@@ -13,7 +13,7 @@ sealed interface Finding {
   record Refuted(Set<Method> methods) implements Finding {}
 
   /** It is true at exactly those cuts of this order at which this formula is. */
-  record Open(Order order, Formula formula, String obstacle) implements Finding {}
+  record Open(EventOrder order, Formula formula, String obstacle) implements Finding {}
 
   static Finding of(Method method, Optional<int[]> cut) {
     return cut.isPresent() ? witness(method, cut.get()) : refuted(method);

@@ -1,13 +1,13 @@
 package io.cutcheck.detect.plan;
 
-import io.cutcheck.detect.formula.Evaluation;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
-import io.cutcheck.detect.formula.Linear;
-import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.formula.FormulaEvaluator;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.LinearConstraint;
+import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.formula.Terms;
-import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Relation;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,11 +23,11 @@ import java.util.stream.Stream;
  * entered a true state. If the other parts can't be false at such a cut, the whole is unavoidable.
  */
 final class FirstTime {
-  private final Order order;
+  private final EventOrder order;
   private final Workbench bench;
-  private final Formulas formulas;
+  private final FormulaFactory formulas;
 
-  FirstTime(Order order, Workbench bench) {
+  FirstTime(EventOrder order, Workbench bench) {
     this.order = order;
     this.bench = bench;
     this.formulas = bench.formulas;
@@ -35,9 +35,9 @@ final class FirstTime {
 
   /** A simpler formula that makes this normalised one true whenever it first becomes true. */
   Optional<Formula> goalOf(Formula conjunction) {
-    Evaluation start = new Evaluation(bench.trace, order.least());
+    FormulaEvaluator start = new FormulaEvaluator(bench.trace, order.least());
     Map<Boolean, List<Formula>> byTruth =
-        Formulas.conjuncts(conjunction).stream()
+        FormulaFactory.conjuncts(conjunction).stream()
             .flatMap(this::asInequalities)
             .collect(Collectors.partitioningBy(start::isTrue));
     if (byTruth.get(true).isEmpty() || byTruth.get(false).isEmpty()) {
@@ -67,7 +67,8 @@ final class FirstTime {
     formulas.meter().charge(Workbench.WORK_PER_PART);
     return switch (formula) {
       case Formula.Truth _ -> Formula.FALSE;
-      case Formula.Local(Steps holds) -> Formulas.of(Terms.of(firstStates(holds)));
+      case Formula.Local(StepFunction holds) ->
+          FormulaFactory.of(TermFactory.of(firstStates(holds)));
       case Formula.All(List<Formula> parts) -> formulas.any(eachJustMet(parts));
       case Formula.Any(List<Formula> parts) -> formulas.any(eachJustMet(parts));
       case Formula.Compare comparison -> justPassed(comparison);
@@ -78,9 +79,10 @@ final class FirstTime {
     return parts.stream().map(this::justMet).toList();
   }
 
-  private Steps firstStates(Steps holds) {
+  private StepFunction firstStates(StepFunction holds) {
     formulas.memory().keep(2L * holds.size());
-    Steps.Builder first = new Steps.Builder().start(holds.process(), 2 * holds.size());
+    StepFunction.Builder first =
+        new StepFunction.Builder().start(holds.process(), 2 * holds.size());
     int lastState = order.events().fullCut()[holds.process()];
     for (int step = 1; step < holds.size(); step++) {
       int state = holds.start(step);
@@ -93,13 +95,14 @@ final class FirstTime {
   }
 
   private Formula justPassed(Formula.Compare comparison) {
-    Linear sum = bench.linears.of(comparison).filter(linear -> !linear.exact()).orElse(null);
+    LinearConstraint sum =
+        bench.linears.of(comparison).filter(linear -> !linear.exact()).orElse(null);
     if (sum == null) {
       return comparison;
     }
     long rise = 0;
     List<Term.Addend> addends = new ArrayList<>();
-    for (Steps part : sum.parts()) {
+    for (StepFunction part : sum.parts()) {
       addends.add(new Term.Addend(1, part));
       for (int step = 1; step < part.size(); step++) {
         rise = Math.max(rise, part.value(step) - part.value(step - 1));

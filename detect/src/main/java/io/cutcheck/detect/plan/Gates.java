@@ -1,11 +1,11 @@
 package io.cutcheck.detect.plan;
 
-import io.cutcheck.detect.formula.Evaluation;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
-import io.cutcheck.detect.order.Frontier;
+import io.cutcheck.detect.formula.FormulaEvaluator;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Implications;
-import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.order.MovingCut;
 import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.query.proof.Gate;
 import io.cutcheck.trace.Events;
@@ -30,7 +30,7 @@ final class Gates {
   private static final int MOST_DISJUNCTS_ALONE = 2;
   private static final int MOST_DISJUNCTS_TOGETHER = 1024;
 
-  private final Order order;
+  private final EventOrder order;
   private final Workbench bench;
   private final Formula formula;
   private final Predicate<int[]> isTrue;
@@ -38,7 +38,7 @@ final class Gates {
 
   /** The formula is normalised, and the predicate is a quicker way to evaluate it. */
   Gates(
-      Order order,
+      EventOrder order,
       Workbench bench,
       Formula formula,
       Predicate<int[]> isTrue,
@@ -80,7 +80,7 @@ final class Gates {
             ? timeline.leastFrom(events.stream().mapToInt(timeline::since).max().orElse(0))
             : timeline.greatestUpTo(
                 events.stream().mapToInt(timeline::until).min().orElse(timeline.lastTick()));
-    Frontier frontier = order.frontierAt(least, start);
+    MovingCut frontier = order.frontierAt(least, start);
     events.forEach(frontier::pass);
     frontier.settle();
     int[] corner = frontier.cut();
@@ -100,7 +100,7 @@ final class Gates {
     Implications bounds = new Implications(events);
     gate.after().forEach(event -> bounds.atLeast(events.processOf(event), events.numberOf(event)));
     gate.before().forEach(bounds::forbid);
-    Order box = order.slice(bounds).orElseThrow();
+    EventOrder box = order.slice(bounds).orElseThrow();
     for (Formula stronger : worthTrying(samples)) {
       bench.flows.clear();
       Finding finding = new Possibly(box, bench).findFromTheTop(bench.negation(stronger));
@@ -117,11 +117,12 @@ final class Gates {
 
   /** Disjuncts that are true at all samples, as their negations are simpler; then the whole. */
   private List<Formula> worthTrying(List<int[]> samples) {
-    List<Formula> disjuncts = Formulas.disjuncts(formula);
+    List<Formula> disjuncts = FormulaFactory.disjuncts(formula);
     if (disjuncts.size() == 1) {
       return disjuncts;
     }
-    List<Evaluation> cuts = samples.stream().map(cut -> new Evaluation(bench.trace, cut)).toList();
+    List<FormulaEvaluator> cuts =
+        samples.stream().map(cut -> new FormulaEvaluator(bench.trace, cut)).toList();
     return Stream.concat(
             disjuncts.stream()
                 .filter(part -> cuts.stream().allMatch(cut -> cut.isTrue(part)))

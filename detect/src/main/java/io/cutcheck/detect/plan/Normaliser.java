@@ -1,14 +1,14 @@
 package io.cutcheck.detect.plan;
 
-import io.cutcheck.detect.formula.Flight;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
-import io.cutcheck.detect.formula.Linears;
-import io.cutcheck.detect.formula.Range;
-import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.InFlightSum;
+import io.cutcheck.detect.formula.Linearizer;
+import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
-import io.cutcheck.detect.formula.Terms;
+import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.formula.TermRange;
 import io.cutcheck.query.Relation;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -29,11 +29,11 @@ final class Normaliser {
   private static final int MOST_LIFTED_ADDENDS = 4;
   private static final double MOST_LIFTED_SIZE = 1_200_000;
 
-  private final Formulas formulas;
-  private final Terms terms;
+  private final FormulaFactory formulas;
+  private final TermFactory terms;
   private final Map<Formula, Formula> done = new IdentityHashMap<>();
 
-  Normaliser(Formulas formulas) {
+  Normaliser(FormulaFactory formulas) {
     this.formulas = formulas;
     this.terms = formulas.terms();
   }
@@ -68,7 +68,7 @@ final class Normaliser {
     return switch (formula) {
       case Formula.Truth _, Formula.Local _ -> true;
       case Formula.Compare(_, Term left, Term right) ->
-          left instanceof Steps && right instanceof Steps;
+          left instanceof StepFunction && right instanceof StepFunction;
       case Formula.All(List<Formula> parts) -> depth > 0 && arePlain(parts, depth - 1);
       case Formula.Any(List<Formula> parts) -> depth > 0 && arePlain(parts, depth - 1);
     };
@@ -155,7 +155,7 @@ final class Normaliser {
     if (!(plain instanceof Formula.Compare)) {
       return plain;
     }
-    Range range = terms.rangeOf(term);
+    TermRange range = terms.rangeOf(term);
     Addend lifted = liftable(term);
     if (lifted != null && lifted.term() instanceof Term.Choice choice) {
       return either(choice, branch -> equal(replaced(term, lifted, branch), bound));
@@ -167,16 +167,16 @@ final class Normaliser {
 
   /** The term is at least the bound if the sign is 1, and at most the bound if it is -1. */
   Formula reaches(int sign, Term term, long bound) {
-    formulas.meter().charge(WORK_PER_ADDEND * Terms.addends(term).size());
+    formulas.meter().charge(WORK_PER_ADDEND * TermFactory.addends(term).size());
     Formula plain = formulas.compare(sign > 0 ? Relation.AT_LEAST : Relation.AT_MOST, term, bound);
     if (!(plain instanceof Formula.Compare)) {
       return plain;
     }
-    Range range = terms.rangeOf(term).times(sign);
-    List<Addend> addends = Terms.addends(term);
+    TermRange range = terms.rangeOf(term).times(sign);
+    List<Addend> addends = TermFactory.addends(term);
     long need = sign * bound - range.least();
     long slack = range.greatest() - sign * bound;
-    if (addends.size() > 1 || addends.getFirst().term() instanceof Flight) {
+    if (addends.size() > 1 || addends.getFirst().term() instanceof InFlightSum) {
       if (allLeapBy(need, sign, addends)) {
         return formulas.any(each(addends, addend -> offWorst(sign, addend)));
       }
@@ -201,9 +201,9 @@ final class Normaliser {
   boolean leapsBy(long amount, int sign, Addend addend) {
     long factor = sign * addend.factor();
     return switch (addend.term()) {
-      case Flight flight ->
+      case InFlightSum flight ->
           factor > 0 && flight.lightest() > 0 && factor * flight.lightest() >= amount;
-      case Steps steps -> {
+      case StepFunction steps -> {
         long least = steps.range().times(factor).least();
         for (int step = 0; step < steps.size(); step++) {
           long excess = factor * steps.value(step) - least;
@@ -222,8 +222,8 @@ final class Normaliser {
   /** The signed addend is above its least value. */
   Formula offWorst(int sign, Addend addend) {
     int direction = sign * Long.signum(addend.factor());
-    Range range = terms.rangeOf(addend.term());
-    return addend.term() instanceof Flight
+    TermRange range = terms.rangeOf(addend.term());
+    return addend.term() instanceof InFlightSum
         ? formulas.compare(Relation.AT_LEAST, addend.term(), 1)
         : reaches(
             direction, addend.term(), direction > 0 ? range.least() + 1 : range.greatest() - 1);
@@ -231,19 +231,19 @@ final class Normaliser {
 
   private Formula atBest(int sign, Addend addend) {
     int direction = sign * Long.signum(addend.factor());
-    Range range = terms.rangeOf(addend.term());
-    return addend.term() instanceof Flight
+    TermRange range = terms.rangeOf(addend.term());
+    return addend.term() instanceof InFlightSum
         ? formulas.compare(Relation.LESS, addend.term(), 1)
         : reaches(direction, addend.term(), direction > 0 ? range.greatest() : range.least());
   }
 
   /** An addend to take out next, if taking all such out leaves linear sums and not too many. */
   private static Addend liftable(Term term) {
-    List<Addend> addends = Terms.addends(term);
+    List<Addend> addends = TermFactory.addends(term);
     List<Addend> nonlinear = new ArrayList<>(0);
     double size = addends.size();
     for (Addend addend : addends) {
-      if (Linears.isLinear(addend)) {
+      if (Linearizer.isLinear(addend)) {
         continue;
       }
       nonlinear.add(addend);
@@ -268,7 +268,7 @@ final class Normaliser {
       case Term.Extreme(boolean greatest, List<Term.Option> options) ->
           overOptions(greatest != direction > 0, options, with);
       case Term.Quotient(Term dividend, long divisor) -> {
-        long rest = bound - Terms.constantOf(term);
+        long rest = bound - TermFactory.constantOf(term);
         long edge =
             direction > 0
                 ? Math.ceilDiv(rest, lifted.factor()) * divisor
@@ -293,8 +293,8 @@ final class Normaliser {
       ifNone.add(all ? present : absent);
     }
     Formula emptiness = formulas.join(!all, ifNone);
-    if (!Formulas.truth(all).equals(emptiness)) {
-      parts.add(formulas.join(!all, List.of(emptiness, with.apply(Terms.ZERO))));
+    if (!FormulaFactory.truth(all).equals(emptiness)) {
+      parts.add(formulas.join(!all, List.of(emptiness, with.apply(TermFactory.ZERO))));
     }
     return formulas.join(all, parts);
   }
@@ -306,13 +306,13 @@ final class Normaliser {
   }
 
   private Term replaced(Term term, Addend old, Term value) {
-    List<Addend> addends = new ArrayList<>(Terms.addends(term));
+    List<Addend> addends = new ArrayList<>(TermFactory.addends(term));
     int place = 0;
     while (addends.get(place).term() != old.term() || addends.get(place).factor() != old.factor()) {
       place++;
     }
     addends.set(place, new Addend(old.factor(), value));
-    return terms.sum(Terms.constantOf(term), addends);
+    return terms.sum(TermFactory.constantOf(term), addends);
   }
 
   private static <T> List<Formula> each(List<T> items, Function<T, Formula> rewrite) {

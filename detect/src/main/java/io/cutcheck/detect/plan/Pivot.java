@@ -2,13 +2,13 @@ package io.cutcheck.detect.plan;
 
 import io.cutcheck.detect.formula.Footprint;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
-import io.cutcheck.detect.formula.Linears;
-import io.cutcheck.detect.formula.Parts;
-import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.Linearizer;
+import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.formula.Substitution;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.formula.Terms;
+import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.query.Relation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -39,14 +39,14 @@ final class Pivot {
   private final List<Formula> aside = new ArrayList<>();
 
   /** For each state at which a value changes, the number of its case, from 1; or else 0. */
-  private final Steps caseOfState;
+  private final StepFunction caseOfState;
 
   private final IntArrayList examples = new IntArrayList();
 
   private Pivot(Workbench bench, Formula conjunction, int process) {
     this.bench = bench;
     List<Formula> near = new ArrayList<>();
-    for (Formula part : Formulas.conjuncts(conjunction)) {
+    for (Formula part : FormulaFactory.conjuncts(conjunction)) {
       boolean elsewhere =
           !(part instanceof Formula.Local)
               && Footprint.of(part, MOST_PARTS_OF_A_COMPARISON)
@@ -64,10 +64,10 @@ final class Pivot {
     int[] comparisons = new int[bench.trace.events().processCount()];
     for (Formula part : parts) {
       if (!countIfPair(part, comparisons) && part instanceof Formula.Compare compare) {
-        for (Term.Addend addend : Terms.addends(compare.left())) {
-          if (!Linears.isLinear(addend)) {
+        for (Term.Addend addend : TermFactory.addends(compare.left())) {
+          if (!Linearizer.isLinear(addend)) {
             Term term = addend.term();
-            countIfPair(new Formula.Compare(Relation.EQUAL, term, Terms.ZERO), comparisons);
+            countIfPair(new Formula.Compare(Relation.EQUAL, term, TermFactory.ZERO), comparisons);
           }
         }
       }
@@ -83,7 +83,7 @@ final class Pivot {
   private static boolean countIfPair(Formula part, int[] comparisons) {
     int[] processes =
         Footprint.of(part, MOST_PARTS_OF_A_COMPARISON).orElse(List.of()).stream()
-            .mapToInt(Steps::process)
+            .mapToInt(StepFunction::process)
             .distinct()
             .toArray();
     if (processes.length == 2) {
@@ -94,13 +94,13 @@ final class Pivot {
   }
 
   /** States are of one case if all that the formula reads of the process is the same in them. */
-  private Steps sortStates() {
-    List<Object> all = Parts.within(formula);
-    List<Steps> read = ofProcess(all.stream());
-    List<Steps> demanded =
+  private StepFunction sortStates() {
+    List<Object> all = Subformulas.within(formula);
+    List<StepFunction> read = ofProcess(all.stream());
+    List<StepFunction> demanded =
         ofProcess(
-            Formulas.conjuncts(formula).stream()
-                .map(part -> part instanceof Formula.Local(Steps holds) ? holds : part));
+            FormulaFactory.conjuncts(formula).stream()
+                .map(part -> part instanceof Formula.Local(StepFunction holds) ? holds : part));
     int[] states =
         read.stream()
             .flatMapToInt(steps -> IntStream.range(0, steps.size()).map(steps::start))
@@ -110,7 +110,7 @@ final class Pivot {
     bench.formulas.meter().charge(Workbench.WORK_PER_PART / 10L * all.size());
     bench.formulas.meter().charge(10L * states.length * read.size());
     Map<List<Long>, Integer> caseOfValues = new HashMap<>();
-    Steps.Builder cases = new Steps.Builder().start(process, states.length);
+    StepFunction.Builder cases = new StepFunction.Builder().start(process, states.length);
     for (int i = 0; i < states.length && examples.size() <= MOST_CASES; i++) {
       int state = states[i];
       boolean allowed = demanded.stream().allMatch(holds -> holds.valueAt(state) != 0);
@@ -124,10 +124,10 @@ final class Pivot {
     return cases.build();
   }
 
-  private List<Steps> ofProcess(Stream<?> parts) {
+  private List<StepFunction> ofProcess(Stream<?> parts) {
     return parts
-        .filter(part -> part instanceof Steps steps && steps.process() == process)
-        .map(Steps.class::cast)
+        .filter(part -> part instanceof StepFunction steps && steps.process() == process)
+        .map(StepFunction.class::cast)
         .toList();
   }
 
@@ -146,11 +146,12 @@ final class Pivot {
         new Substitution(
                 bench.formulas,
                 term ->
-                    term instanceof Steps steps && steps.process() == process
+                    term instanceof StepFunction steps && steps.process() == process
                         ? new Term.Constant(steps.valueAt(state))
                         : null)
             .in(formula);
-    Formula applies = bench.formulas.compare(Relation.EQUAL, Terms.of(caseOfState), number + 1L);
+    Formula applies =
+        bench.formulas.compare(Relation.EQUAL, TermFactory.of(caseOfState), number + 1L);
     return bench.formulas.and(applies, bench.normaliser.normalise(fixed));
   }
 }

@@ -5,11 +5,11 @@ import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.bind.Shallow;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.MemoryLimit;
-import io.cutcheck.detect.formula.Parts;
-import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.formula.Subformulas;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.search.Budget;
-import io.cutcheck.detect.search.Trials;
-import io.cutcheck.detect.sum.Sums;
+import io.cutcheck.detect.search.ScheduleTrials;
+import io.cutcheck.detect.sum.SumSolver;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.meter.Meter;
@@ -35,16 +35,16 @@ import java.util.function.Supplier;
  */
 public final class Planner {
   private final Trace trace;
-  private final Order order;
+  private final EventOrder order;
 
   /** Caches that no question is using. A question takes one out, and so holds no lock. */
   private final Deque<Caches> idle = new ConcurrentLinkedDeque<>();
 
-  private record Caches(Binder binder, Sums sums) {}
+  private record Caches(Binder binder, SumSolver sums) {}
 
   public Planner(Trace trace) {
     this.trace = trace;
-    this.order = Order.of(trace);
+    this.order = EventOrder.of(trace);
   }
 
   public Plan plan(Query query, Meter meter) {
@@ -74,7 +74,8 @@ public final class Planner {
   /** What comes back may still try schedules. By then the workbench's memory is free for them. */
   private Supplier<Plan> attempt(Query query, Meter meter, List<Flow> flows) {
     Caches caches =
-        Objects.requireNonNullElseGet(idle.poll(), () -> new Caches(new Binder(trace), new Sums()));
+        Objects.requireNonNullElseGet(
+            idle.poll(), () -> new Caches(new Binder(trace), new SumSolver()));
     try {
       Workbench bench = new Workbench(trace, caches.sums, flows != null, meter);
       Supplier<Plan> plan = attempt(query, caches.binder, bench);
@@ -118,9 +119,10 @@ public final class Planner {
                           refuted.methods().contains(Method.SUM)
                               ? flowsOf(query)
                               : Proof.UNAIDED)));
-      case Finding.Open(Order within, Formula left, String obstacle) -> {
+      case Finding.Open(EventOrder within, Formula left, String obstacle) -> {
         // Normalising can square a formula's size, and a search pays for size at every cut.
-        Formula smaller = Parts.within(left).size() > 2 * Parts.within(bound).size() ? bound : left;
+        Formula smaller =
+            Subformulas.within(left).size() > 2 * Subformulas.within(bound).size() ? bound : left;
         SafePoint safePoint = bench.formulas.meter().safePoint();
         yield () -> leftOver(Modality.POSSIBLY, within, smaller, obstacle, safePoint);
       }
@@ -149,8 +151,9 @@ public final class Planner {
   }
 
   private static Plan leftOver(
-      Modality modality, Order within, Formula formula, String obstacle, SafePoint safePoint) {
-    Trials trials = new Trials(within, formula, Meter.of(Long.MAX_VALUE, safePoint));
+      Modality modality, EventOrder within, Formula formula, String obstacle, SafePoint safePoint) {
+    ScheduleTrials trials =
+        new ScheduleTrials(within, formula, Meter.of(Long.MAX_VALUE, safePoint));
     Optional<? extends Decision> tried =
         modality == Modality.POSSIBLY ? trials.witness() : trials.avoid();
     return tried.isPresent()

@@ -1,14 +1,14 @@
 package io.cutcheck.detect.plan;
 
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
-import io.cutcheck.detect.formula.Linears;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.linear.Conjunction;
-import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.linear.ClassifiedConjuncts;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.pair.Intervals;
-import io.cutcheck.detect.pair.Pairs;
-import io.cutcheck.detect.pair.TwoSided;
+import io.cutcheck.detect.pair.PairCondition;
+import io.cutcheck.detect.pair.PairSolver;
 import io.cutcheck.detect.plan.Finding.Open;
 import io.cutcheck.detect.plan.Finding.Refuted;
 import io.cutcheck.detect.plan.Finding.Witness;
@@ -36,7 +36,7 @@ final class Possibly {
 
   private static final int MOST_PASSES_ON_PIVOTS = 2_500;
 
-  private final Order order;
+  private final EventOrder order;
   private final Workbench bench;
   private final Map<Formula, Finding> partsAlone = new IdentityHashMap<>();
 
@@ -45,11 +45,11 @@ final class Possibly {
 
   private int passesOnPivots;
 
-  Possibly(Order order, Workbench bench) {
+  Possibly(EventOrder order, Workbench bench) {
     this(order, bench, true);
   }
 
-  private Possibly(Order order, Workbench bench, boolean pivots) {
+  private Possibly(EventOrder order, Workbench bench, boolean pivots) {
     this.order = order;
     this.bench = bench;
     this.plain = pivots ? new Possibly(order, bench, false) : this;
@@ -64,7 +64,7 @@ final class Possibly {
       }
     }
     Finding finding = find(formula);
-    if (finding instanceof Open(Order within, Formula left, _) && !bench.isSpent()) {
+    if (finding instanceof Open(EventOrder within, Formula left, _) && !bench.isSpent()) {
       Formula simpler = Spans.simplify(within, bench, left);
       Finding again = simpler == left ? finding : new Possibly(within, bench).find(simpler);
       return again instanceof Open ? finding : again.by(Method.SPAN);
@@ -95,7 +95,7 @@ final class Possibly {
       cases.others.addAll(0, cases.twoSidedFormulas);
     }
     if (cases.others.size() > MOST_PARTS_TRIED_ALONE
-        && cases.guardsOfOthers() instanceof List<TwoSided> guards
+        && cases.guardsOfOthers() instanceof List<PairCondition> guards
         && pairs(guards, () -> formula) instanceof Refuted refuted) {
       attempts.add(() -> refuted);
       cases.others.clear();
@@ -111,7 +111,7 @@ final class Possibly {
 
   private static boolean isPlainSum(Formula formula) {
     return formula instanceof Formula.Compare(_, Term.Sum sum, Term.Constant _)
-        && sum.addends().stream().allMatch(Linears::isLinear);
+        && sum.addends().stream().allMatch(Linearizer::isLinear);
   }
 
   /** The finding for a formula that is true exactly where one of the attempted cases is. */
@@ -149,13 +149,13 @@ final class Possibly {
     return Finding.of(Method.LOCAL, intervals.earliestCut());
   }
 
-  private Finding pairs(List<TwoSided> cases, Supplier<Formula> whole) {
+  private Finding pairs(List<PairCondition> cases, Supplier<Formula> whole) {
     bench.spend(2);
-    return switch (new Pairs(order, bench.formulas).find(cases)) {
-      case Pairs.Found(int[] cut) -> Finding.witness(Method.PAIR, cut);
-      case Pairs.Absent.BY_CHAIN -> Finding.refuted(Method.CHAIN);
-      case Pairs.Absent.BY_SWEEP -> Finding.refuted(Method.PAIR);
-      case Pairs.Absent.NOT_KNOWN ->
+    return switch (new PairSolver(order, bench.formulas).find(cases)) {
+      case PairSolver.Found(int[] cut) -> Finding.witness(Method.PAIR, cut);
+      case PairSolver.Absent.BY_CHAIN -> Finding.refuted(Method.CHAIN);
+      case PairSolver.Absent.BY_SWEEP -> Finding.refuted(Method.PAIR);
+      case PairSolver.Absent.NOT_KNOWN ->
           new Open(order, whole.get(), "it relates values of which too many can occur at once");
     };
   }
@@ -164,7 +164,8 @@ final class Possibly {
     if (formula instanceof Formula.Truth) {
       return find(formula);
     }
-    Conjunction conjunction = new Conjunction(Formulas.conjuncts(formula), order, bench.linears);
+    ClassifiedConjuncts conjunction =
+        new ClassifiedConjuncts(FormulaFactory.conjuncts(formula), order, bench.linears);
     int[] least = order.least();
     if (conjunction.hasLinearParts()) {
       bench.spend(1);
@@ -174,7 +175,7 @@ final class Possibly {
       }
       least = cut.get();
     }
-    Optional<TwoSided> twoSided = TwoSided.of(formula, bench.formulas, bench.linears);
+    Optional<PairCondition> twoSided = PairCondition.of(formula, bench.formulas, bench.linears);
     if (twoSided.isPresent()) {
       return pairs(List.of(twoSided.get()), () -> formula);
     }
@@ -191,7 +192,7 @@ final class Possibly {
         : severalParts(formula, conjunction, least);
   }
 
-  private Finding severalParts(Formula formula, Conjunction conjunction, int[] least) {
+  private Finding severalParts(Formula formula, ClassifiedConjuncts conjunction, int[] least) {
     List<Formula> parts = conjunction.irregularParts();
     Optional<Finding> settled = plain.byOnePart(formula, parts).or(() -> byPivot(formula, parts));
     if (settled.isPresent()) {
@@ -199,7 +200,7 @@ final class Possibly {
     }
     if (conjunction.hasRegularParts()) {
       bench.spend(Workbench.PASSES_PER_SLICE);
-      Order slice = conjunction.slice(least).orElseThrow();
+      EventOrder slice = conjunction.slice(least).orElseThrow();
       return new Possibly(slice, bench, false).find(bench.formulas.all(parts)).by(Method.SLICE);
     }
     int place = Cases.smallestDisjunction(parts);
@@ -248,14 +249,14 @@ final class Possibly {
    * can be true: "once any process has..." then costs one slice, not one for each. May be null.
    */
   private Finding withinHull(Formula whole, List<Formula> parts, int place) {
-    List<Formula> choices = Formulas.disjuncts(parts.get(place));
+    List<Formula> choices = FormulaFactory.disjuncts(parts.get(place));
     if (choices.size() < LEAST_CASES_FOR_HULL || !isUnionOfIntervals(parts.get(place))) {
       return null;
     }
     Intervals intervals = new Intervals(order);
     choices.forEach(intervals::add);
     bench.spend(Workbench.PASSES_PER_SLICE);
-    Optional<Order> hull = order.slice(intervals.hull());
+    Optional<EventOrder> hull = order.slice(intervals.hull());
     if (hull.isEmpty()) {
       return Finding.refuted(Method.LOCAL);
     }
@@ -275,7 +276,7 @@ final class Possibly {
     List<Formula> weaker =
         new ArrayList<>(parts.subList(0, Math.min(parts.size(), MOST_PARTS_TRIED_ALONE)));
     List<Formula> intervals = weaker.stream().filter(Possibly::isUnionOfIntervals).toList();
-    for (int i = 0; i < intervals.size() && Formulas.conjuncts(whole).size() > 2; i++) {
+    for (int i = 0; i < intervals.size() && FormulaFactory.conjuncts(whole).size() > 2; i++) {
       for (Formula other : intervals.subList(0, i)) {
         weaker.add(bench.formulas.and(other, intervals.get(i)));
       }
@@ -294,6 +295,6 @@ final class Possibly {
   }
 
   private static boolean isUnionOfIntervals(Formula formula) {
-    return Formulas.disjuncts(formula).stream().allMatch(Intervals::canHold);
+    return FormulaFactory.disjuncts(formula).stream().allMatch(Intervals::canHold);
   }
 }

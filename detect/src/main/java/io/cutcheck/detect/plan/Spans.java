@@ -1,18 +1,18 @@
 package io.cutcheck.detect.plan;
 
-import io.cutcheck.detect.formula.Evaluation;
-import io.cutcheck.detect.formula.Flight;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
-import io.cutcheck.detect.formula.Linear;
-import io.cutcheck.detect.formula.Linears;
-import io.cutcheck.detect.formula.Parts;
-import io.cutcheck.detect.formula.Range;
+import io.cutcheck.detect.formula.FormulaEvaluator;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.InFlightSum;
+import io.cutcheck.detect.formula.LinearConstraint;
+import io.cutcheck.detect.formula.Linearizer;
+import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.formula.Substitution;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.formula.Terms;
-import io.cutcheck.detect.order.Order;
-import io.cutcheck.detect.sum.Sums;
+import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.formula.TermRange;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.sum.SumSolver;
 import io.cutcheck.query.Relation;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -31,27 +31,27 @@ final class Spans {
   private static final int MOST_SUMS = 4;
   private static final int MOST_VALUES_SPLIT = 4;
 
-  private final Order order;
+  private final EventOrder order;
   private final Workbench bench;
-  private final Map<Term, Range> spans = new LinkedHashMap<>();
+  private final Map<Term, TermRange> spans = new LinkedHashMap<>();
 
   /** Apart from the workbench's, because what it knows holds only in this order. */
-  private final Formulas informed;
+  private final FormulaFactory informed;
 
   private final Map<Formula, Formula> done = new IdentityHashMap<>();
 
-  private Spans(Order order, Workbench bench) {
+  private Spans(EventOrder order, Workbench bench) {
     this.order = order;
     this.bench = bench;
-    this.informed = new Formulas(bench.formulas.meter());
+    this.informed = new FormulaFactory(bench.formulas.meter());
   }
 
   /** The very same normalised formula, if nothing in it could be made simpler. */
-  static Formula simplify(Order order, Workbench bench, Formula formula) {
+  static Formula simplify(EventOrder order, Workbench bench, Formula formula) {
     List<Term> sums =
-        Parts.within(formula).stream()
+        Subformulas.within(formula).stream()
             .filter(Spans::isNonLinear)
-            .flatMap(whole -> Parts.of(whole).stream())
+            .flatMap(whole -> Subformulas.of(whole).stream())
             .filter(Spans::isWideSum)
             .map(Term.class::cast)
             .limit(MOST_SUMS)
@@ -67,34 +67,36 @@ final class Spans {
 
   /** Whether this is a linear sum of more than two processes' values, or of messages. */
   static boolean isWideSum(Object part) {
-    return part instanceof Flight
+    return part instanceof InFlightSum
         || part instanceof Term.Sum sum
-            && sum.addends().stream().allMatch(Linears::isLinear)
-            && (sum.addends().size() > 2 || Parts.of(sum).stream().anyMatch(Spans::isWideSum));
+            && sum.addends().stream().allMatch(Linearizer::isLinear)
+            && (sum.addends().size() > 2
+                || Subformulas.of(sum).stream().anyMatch(Spans::isWideSum));
   }
 
   private void measure(Term sum) {
-    Range span = spans.get(sum);
+    TermRange span = spans.get(sum);
     if (span == null) {
       OptionalLong least = extreme(sum, Relation.AT_MOST);
       OptionalLong greatest = extreme(sum, Relation.AT_LEAST);
       if (least.isEmpty() || greatest.isEmpty()) {
         return;
       }
-      span = new Range(least.getAsLong(), greatest.getAsLong());
+      span = new TermRange(least.getAsLong(), greatest.getAsLong());
       spans.put(sum, span);
     }
     informed.terms().confine(sum, span);
   }
 
   private OptionalLong extreme(Term sum, Relation direction) {
-    Linear linear = bench.linears.of(new Formula.Compare(direction, sum, Terms.ZERO)).orElse(null);
-    if (linear == null || !Sums.accepts(linear)) {
+    LinearConstraint linear =
+        bench.linears.of(new Formula.Compare(direction, sum, TermFactory.ZERO)).orElse(null);
+    if (linear == null || !SumSolver.accepts(linear)) {
       return OptionalLong.empty();
     }
     bench.spend(Workbench.PASSES_PER_FLOW);
     return OptionalLong.of(
-        new Evaluation(bench.trace, bench.sums.heaviestCut(order, linear)).valueOf(sum));
+        new FormulaEvaluator(bench.trace, bench.sums.heaviestCut(order, linear)).valueOf(sum));
   }
 
   private Formula fold(Formula formula) {
@@ -121,8 +123,8 @@ final class Spans {
   }
 
   private Formula split(Formula formula) {
-    for (Map.Entry<Term, Range> entry : spans.entrySet()) {
-      Range span = entry.getValue();
+    for (Map.Entry<Term, TermRange> entry : spans.entrySet()) {
+      TermRange span = entry.getValue();
       if (span.greatest() - span.least() < MOST_VALUES_SPLIT) {
         return bench.normaliser.normalise(
             bench.formulas.any(

@@ -2,9 +2,9 @@ package io.cutcheck.detect.plan;
 
 import io.cutcheck.detect.formula.Footprint;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
-import io.cutcheck.detect.formula.Linear;
-import io.cutcheck.detect.formula.Steps;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.LinearConstraint;
+import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.query.Relation;
 import java.util.List;
 import java.util.Optional;
@@ -18,7 +18,7 @@ final class Sufficient {
   private static final int MOST_PARTS = 20_000;
 
   private final Workbench bench;
-  private final Formulas formulas;
+  private final FormulaFactory formulas;
 
   Sufficient(Workbench bench) {
     this.bench = bench;
@@ -37,8 +37,8 @@ final class Sufficient {
               cut,
               parts.stream().filter(part -> bench.isTrue(part, cut)).findFirst().orElseThrow());
       case Formula.Compare _ -> {
-        ToLongFunction<Steps> value = steps -> steps.valueAt(cut[steps.process()]);
-        Optional<Linear> linear = bench.linears.of(formula);
+        ToLongFunction<StepFunction> value = steps -> steps.valueAt(cut[steps.process()]);
+        Optional<LinearConstraint> linear = bench.linears.of(formula);
         yield linear.isPresent()
             ? each(
                 linear.get().parts(),
@@ -67,7 +67,8 @@ final class Sufficient {
         .orElse(Formula.FALSE);
   }
 
-  private Formula each(List<Steps> values, Relation relation, ToLongFunction<Steps> bound) {
+  private Formula each(
+      List<StepFunction> values, Relation relation, ToLongFunction<StepFunction> bound) {
     return formulas.all(
         values.stream()
             .map(steps -> formulas.compare(relation, steps, bound.applyAsLong(steps)))

@@ -1,13 +1,13 @@
 package io.cutcheck.detect.plan;
 
-import io.cutcheck.detect.formula.Flight;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
-import io.cutcheck.detect.formula.Linears;
-import io.cutcheck.detect.formula.Range;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.InFlightSum;
+import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
-import io.cutcheck.detect.formula.Terms;
+import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.formula.TermRange;
 import io.cutcheck.detect.pair.Intervals;
 import io.cutcheck.query.Relation;
 import java.util.ArrayList;
@@ -32,7 +32,7 @@ final class Weaker {
 
   private final Way way;
   private final Workbench bench;
-  private final Terms terms;
+  private final TermFactory terms;
   private final Map<Formula, Formula> done = new IdentityHashMap<>();
 
   Weaker(Way way, Workbench bench) {
@@ -74,7 +74,7 @@ final class Weaker {
   private Formula comparison(Formula.Compare comparison) {
     if (!(comparison.left() instanceof Term.Sum sum
             && comparison.right() instanceof Term.Constant(long bound))
-        || sum.addends().stream().allMatch(Linears::isLinear)
+        || sum.addends().stream().allMatch(Linearizer::isLinear)
         || !terms.areModest(sum, comparison.right())) {
       return comparison;
     }
@@ -87,7 +87,7 @@ final class Weaker {
   private Formula localParts(int sign, Term.Sum sum, long bound) {
     List<Addend> addends = new ArrayList<>();
     for (Addend addend : sum.addends()) {
-      if (Linears.isLinear(addend)) {
+      if (Linearizer.isLinear(addend)) {
         addends.add(addend);
       } else if (addend.term()
               instanceof Term.Choice(Formula condition, Term.Constant then, Term.Constant otherwise)
@@ -111,9 +111,9 @@ final class Weaker {
 
   /** A linear term that is never negative, and at least 1 where the condition holds; or null. */
   private static Term atLeastOneIf(Formula condition) {
-    for (Formula part : Formulas.conjuncts(condition)) {
+    for (Formula part : FormulaFactory.conjuncts(condition)) {
       if (Intervals.canHold(part)) {
-        return part instanceof Formula.Local local ? local.holds() : Flight.someIn(part);
+        return part instanceof Formula.Local local ? local.holds() : InFlightSum.someIn(part);
       }
     }
     return null;
@@ -123,14 +123,14 @@ final class Weaker {
     long unhelped = sign * sum.constant();
     List<Formula> helps = new ArrayList<>();
     for (Addend addend : sum.addends()) {
-      Range range = terms.rangeOf(addend.term()).times(sign * addend.factor());
-      unhelped += Linears.isLinear(addend) ? range.greatest() : range.least();
+      TermRange range = terms.rangeOf(addend.term()).times(sign * addend.factor());
+      unhelped += Linearizer.isLinear(addend) ? range.greatest() : range.least();
     }
     if (unhelped >= sign * bound) {
       return null;
     }
     for (Addend addend : sum.addends()) {
-      if (!Linears.isLinear(addend)) {
+      if (!Linearizer.isLinear(addend)) {
         helps.add(bench.normaliser.offWorst(sign, addend));
       }
     }

@@ -1,10 +1,10 @@
 package io.cutcheck.detect.plan;
 
-import io.cutcheck.detect.formula.Evaluation;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Formulas;
-import io.cutcheck.detect.formula.Linears;
-import io.cutcheck.detect.sum.Sums;
+import io.cutcheck.detect.formula.FormulaEvaluator;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.Linearizer;
+import io.cutcheck.detect.sum.SumSolver;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Flow;
 import io.cutcheck.trace.Trace;
@@ -23,9 +23,9 @@ final class Workbench {
   static final int WORK_PER_PART = 1_000;
 
   final Trace trace;
-  final Sums sums;
-  final Formulas formulas;
-  final Linears linears;
+  final SumSolver sums;
+  final FormulaFactory formulas;
+  final Linearizer linears;
   final Normaliser normaliser;
 
   /** Flows are large, so they are collected only when a proof is wanted. */
@@ -35,13 +35,13 @@ final class Workbench {
   private int passes;
   private long events;
 
-  Workbench(Trace trace, Sums sums, boolean proving, Meter meter) {
-    this.formulas = new Formulas(meter);
+  Workbench(Trace trace, SumSolver sums, boolean proving, Meter meter) {
+    this.formulas = new FormulaFactory(meter);
     this.normaliser = new Normaliser(formulas);
     this.trace = trace;
     this.sums = sums;
     this.proving = proving;
-    this.linears = new Linears(trace, formulas);
+    this.linears = new Linearizer(trace, formulas);
   }
 
   void spend(int count) {
@@ -71,7 +71,7 @@ final class Workbench {
   }
 
   boolean isTrue(Formula formula, int[] cut) {
-    Evaluation evaluation = new Evaluation(trace, cut);
+    FormulaEvaluator evaluation = new FormulaEvaluator(trace, cut);
     boolean value = evaluation.isTrue(formula);
     formulas.meter().charge(4 * evaluation.work());
     return value;

@@ -2,17 +2,17 @@ package io.cutcheck.detect.search;
 
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.order.Order;
-import io.cutcheck.detect.search.boxes.Seeker;
-import io.cutcheck.detect.search.ledger.Ledger;
-import io.cutcheck.detect.search.ledger.Tally;
-import io.cutcheck.detect.search.levels.Levels;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.search.boxes.WitnessFinder;
+import io.cutcheck.detect.search.ledger.UnitLedger;
+import io.cutcheck.detect.search.ledger.WorkTotals;
+import io.cutcheck.detect.search.levels.LevelSearch;
+import io.cutcheck.detect.search.program.InputHistories;
 import io.cutcheck.detect.search.program.Program;
-import io.cutcheck.detect.search.program.Tracks;
 import io.cutcheck.detect.search.program.ValueSets;
-import io.cutcheck.detect.search.walk.Beam;
-import io.cutcheck.detect.search.walk.Hunt;
-import io.cutcheck.detect.search.walk.Sweeps;
+import io.cutcheck.detect.search.walk.BeamSearch;
+import io.cutcheck.detect.search.walk.SimulatedAnnealing;
+import io.cutcheck.detect.search.walk.WitnessSweeps;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.meter.Meter;
 import java.util.Locale;
@@ -37,34 +37,36 @@ public final class Search {
 
   private Search() {}
 
-  public static Decision possibly(Order order, Formula formula, Budget given, Workers workers) {
+  public static Decision possibly(
+      EventOrder order, Formula formula, Budget given, Workers workers) {
     long budget = given.remaining();
     Program whole = Program.compile(order, formula, given.planning().safePoint());
     Program program = whole.projected();
-    Tracks tracks = new Tracks(program);
+    InputHistories tracks = new InputHistories(program);
     if (ValueSets.ruleOut(tracks)) {
       return new Decision.NeverHeld(METHOD, "no values that its terms can have make it true");
     }
     BoxSearch search =
         new BoxSearch(
             program.space(),
-            () -> new Seeker(program, tracks),
+            () -> new WitnessFinder(program, tracks),
             program::fingerprint,
             program.safePoint());
-    try (Crew crew = workers.hire(search)) {
+    try (WorkerSession crew = workers.hire(search)) {
       long walking = stepsForWalking(whole, HUNT_EFFORT, budget);
-      Optional<int[]> hunted = walking == 0 ? Optional.empty() : Hunt.witness(whole, walking);
+      Optional<int[]> hunted =
+          walking == 0 ? Optional.empty() : SimulatedAnnealing.witness(whole, walking);
       if (hunted.isPresent()) {
         return new Decision.Held(METHOD, hunted.get());
       }
-      Ledger.Result result = search.drive(crew, budget - walking);
+      UnitLedger.Result result = search.drive(crew, budget - walking);
       given.chargeSearch(walking + search.ledger().tally().steps());
       return switch (result) {
-        case Ledger.Witness(int[] positions) ->
+        case UnitLedger.Witness(int[] positions) ->
             new Decision.Held(METHOD, program.space().cutAt(positions));
-        case Ledger.AllCovered _ ->
+        case UnitLedger.AllCovered _ ->
             new Decision.NeverHeld(METHOD, "the whole space: " + work(search.ledger().tally()));
-        case Ledger.OutOfBudget _ ->
+        case UnitLedger.OutOfBudget _ ->
             incomplete(
                 search.ledger().share(),
                 "of the way: " + work(search.ledger().tally()),
@@ -74,33 +76,35 @@ public final class Search {
   }
 
   /** The order must be that of a whole run. */
-  public static Decision definitely(Order order, Formula formula, Budget given, Workers workers) {
+  public static Decision definitely(
+      EventOrder order, Formula formula, Budget given, Workers workers) {
     long budget = given.remaining();
     Program whole = Program.compile(order, formula, given.planning().safePoint());
     Program program = whole.projected();
     long walking = stepsForWalking(whole, BEAM_EFFORT, budget);
-    Levels levels = new Levels(program, budget - walking);
-    try (Crew crew = workers.hire(levels)) {
+    LevelSearch levels = new LevelSearch(program, budget - walking);
+    try (WorkerSession crew = workers.hire(levels)) {
       Optional<Supplier<Schedule>> walked =
-          walking == 0 ? Optional.empty() : Beam.avoid(program, walking);
+          walking == 0 ? Optional.empty() : BeamSearch.avoid(program, walking);
       if (walked.isPresent()) {
         return new Decision.Avoidable(METHOD, walked.get());
       }
-      Levels.Result result = levels.search(crew, workers.spill());
+      LevelSearch.Result result = levels.search(crew, workers.spill());
       given.chargeSearch(walking + levels.steps());
       return switch (result) {
-        case Levels.Unavoidable _ ->
+        case LevelSearch.Unavoidable _ ->
             new Decision.Held(
                 METHOD,
-                Sweeps.plain(whole, Meter.of(Long.MAX_VALUE, whole.safePoint())).orElseThrow());
-        case Levels.Avoided avoided -> new Decision.Avoidable(METHOD, avoided.schedule());
-        case Levels.OutOfBudget(int done, int all, long cuts) ->
+                WitnessSweeps.plain(whole, Meter.of(Long.MAX_VALUE, whole.safePoint()))
+                    .orElseThrow());
+        case LevelSearch.Avoided avoided -> new Decision.Avoidable(METHOD, avoided.schedule());
+        case LevelSearch.OutOfBudget(int done, int all, long cuts) ->
             incomplete((double) done / all, text(LEVELS_DONE, done, all, cuts), given.steps());
       };
     }
   }
 
-  private static String work(Tally tally) {
+  private static String work(WorkTotals tally) {
     return text(
         "%,d cuts visited and %,d boxes of cuts ruled out by bounds, in %,d steps",
         tally.cuts(), tally.dropped(), tally.steps());

@@ -13,7 +13,7 @@ public interface Workers {
     long fingerprint();
   }
 
-  Crew hire(Task task);
+  WorkerSession hire(Task task);
 
   default Spill spill() {
     return Spill.inMemory();
@@ -26,14 +26,14 @@ public interface Workers {
 
   /** So many threads, shared by all searches. They end by themselves when there is no work. */
   static Workers threads(int count) {
-    return count == 1 ? inline() : new Threads(count);
+    return count == 1 ? inline() : new ThreadWorkers(count);
   }
 
   default Workers spillingTo(Spill spill) {
     Workers workers = this;
     return new Workers() {
       @Override
-      public Crew hire(Task task) {
+      public WorkerSession hire(Task task) {
         return workers.hire(task);
       }
 

@@ -3,32 +3,32 @@ package io.cutcheck.detect.closure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.detect.order.Edges;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Implications;
-import io.cutcheck.detect.order.Order;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import java.util.SplittableRandom;
 
 /** A random closure problem, and the plainest checks of answers to it. */
-record WeightedOrder(Order order, long[] weights, Tuning tuning) {
+record WeightedOrder(EventOrder order, long[] weights, ClosureTuning tuning) {
   static WeightedOrder random(Trace trace, SplittableRandom random) {
-    Order order = Order.of(trace);
+    EventOrder order = EventOrder.of(trace);
     for (int slices = random.nextInt(3); slices > 0; slices--) {
       order = order.slice(implications(order, random)).orElse(order);
     }
-    Tuning small =
-        new Tuning(
+    ClosureTuning small =
+        new ClosureTuning(
             random.nextInt(4),
             1 << random.nextInt(9),
             1 << random.nextInt(7),
             random.nextInt(40),
             random.nextInt(4));
     return new WeightedOrder(
-        order, weights(trace, random), random.nextInt(4) == 0 ? Tuning.DEFAULT : small);
+        order, weights(trace, random), random.nextInt(4) == 0 ? ClosureTuning.DEFAULT : small);
   }
 
-  private static Implications implications(Order order, SplittableRandom random) {
+  private static Implications implications(EventOrder order, SplittableRandom random) {
     Trace trace = order.trace();
     Events events = trace.events();
     Implications implications = new Implications(events);
@@ -68,8 +68,8 @@ record WeightedOrder(Order order, long[] weights, Tuning tuning) {
     return weights;
   }
 
-  Closure closure() {
-    return new Closure(order, weights, tuning);
+  MaximumClosure closure() {
+    return new MaximumClosure(order, weights, tuning);
   }
 
   boolean isCut(int[] cut) {

@@ -16,8 +16,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Neither threads nor checkpoints may show in a decision. */
 class DeterminismTest {
   private static final String SUM = "sum(p.x for p in procs)";
-  private static final Trace WIDE = Case.silentRun(1, 7, 8);
-  private static final Trace NARROW = Case.silentRun(2, 6, 6);
+  private static final Trace WIDE = BoundQuery.silentRun(1, 7, 8);
+  private static final Trace NARROW = BoundQuery.silentRun(2, 6, 6);
 
   @ParameterizedTest
   @CsvSource({
@@ -28,7 +28,8 @@ class DeterminismTest {
         + " and proc(\"n0\").x % 1009 + SUM % 2 > 1 or SUM % 1009 == 5, held"
   })
   void theSameOnAnyWorkersAndFromAnyCheckpoint(String run, String text, String end) {
-    Case question = Case.of(run.equals("wide") ? WIDE : NARROW, text.replace("SUM", SUM));
+    BoundQuery question =
+        BoundQuery.of(run.equals("wide") ? WIDE : NARROW, text.replace("SUM", SUM));
     Keeping keeping = new Keeping();
     Decision decision;
     long budget = 1_000;
@@ -37,11 +38,11 @@ class DeterminismTest {
       budget *= 3;
       incomplete++;
       decision = question.search(budget, Workers.inline());
-      String fresh = Case.told(decision);
-      assertThat(Case.told(question.search(budget, Workers.threads(7)))).isEqualTo(fresh);
-      assertThat(Case.told(question.search(budget, keeping))).isEqualTo(fresh);
+      String fresh = BoundQuery.told(decision);
+      assertThat(BoundQuery.told(question.search(budget, Workers.threads(7)))).isEqualTo(fresh);
+      assertThat(BoundQuery.told(question.search(budget, keeping))).isEqualTo(fresh);
     } while (decision instanceof Decision.Incomplete);
-    assertThat(Case.told(decision)).startsWith(end);
+    assertThat(BoundQuery.told(decision)).startsWith(end);
     assertThat(incomplete).isGreaterThan(3);
     assertThat(keeping.resumed).isEqualTo(incomplete);
   }
@@ -50,10 +51,10 @@ class DeterminismTest {
   void aCountIsTheSameOnAnyWorkersAndWithinAnyBudget() {
     Trace trace = RandomRuns.of(3, 8, 500).trace();
     for (long budget : new long[] {1, 1_000_000, 30_000_000}) {
-      Cuts alone = Cuts.count(trace, budget, Workers.inline());
-      assertThat(Cuts.count(trace, budget, Workers.threads(5))).isEqualTo(alone);
+      CutCount alone = CutCount.count(trace, budget, Workers.inline());
+      assertThat(CutCount.count(trace, budget, Workers.threads(5))).isEqualTo(alone);
     }
-    assertThat(Cuts.count(trace, 1, Workers.inline()).complete()).isFalse();
+    assertThat(CutCount.count(trace, 1, Workers.inline()).complete()).isFalse();
   }
 
   /** Keeps the checkpoint at which each budget ran out. */
@@ -62,8 +63,8 @@ class DeterminismTest {
     private int resumed;
 
     @Override
-    public Crew hire(Task task) {
-      return new Crew() {
+    public WorkerSession hire(Task task) {
+      return new WorkerSession() {
         @Override
         public Supplier<byte[]> submit(byte[] unit) {
           return () -> task.run(unit);

@@ -3,8 +3,8 @@ package io.cutcheck.detect.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.detect.Decision;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Implications;
-import io.cutcheck.detect.order.Order;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.meter.Meter;
@@ -46,11 +46,12 @@ class SearchTest {
       RandomQueries queries = new RandomQueries(seed);
       for (int round = 0; round < 30; round++) {
         String text = queries.next();
-        Case question = Case.of(trace, text);
+        BoundQuery question = BoundQuery.of(trace, text);
         String recipe = run + ": " + text;
         Decision decision = question.search(Budget.DEFAULT_STEPS, Workers.inline());
         searched.merge(question.confirm(decision, truth, recipe), 1, Integer::sum);
-        Trials trials = new Trials(Order.of(trace), question.formula(), Meter.unlimited());
+        ScheduleTrials trials =
+            new ScheduleTrials(EventOrder.of(trace), question.formula(), Meter.unlimited());
         (question.query().modality() == Modality.POSSIBLY ? trials.witness() : trials.avoid())
             .ifPresent(
                 found -> tried.merge(question.confirm(found, truth, recipe), 1, Integer::sum));
@@ -82,7 +83,7 @@ class SearchTest {
         implications.atMost(0, events.countOf(0) - 1);
         obeys = obeys.and(cut -> cut[0] >= 1 && cut[0] < events.countOf(0));
       }
-      Optional<Order> slice = Order.of(trace).slice(implications);
+      Optional<EventOrder> slice = EventOrder.of(trace).slice(implications);
       if (slice.isPresent()) {
         withGroups += slice.get().hasGroups() ? 1 : 0;
         compareOnSlice(run, slice.get(), obeys, new RandomQueries(seed));
@@ -92,12 +93,12 @@ class SearchTest {
   }
 
   private static void compareOnSlice(
-      RandomRun run, Order slice, Predicate<int[]> obeys, RandomQueries queries) {
+      RandomRun run, EventOrder slice, Predicate<int[]> obeys, RandomQueries queries) {
     BruteForce truth = new BruteForce(slice.trace());
     List<int[]> cuts = truth.cuts().stream().filter(obeys).toList();
     for (int round = 0; round < 15; round++) {
       String text = "possibly " + queries.predicate();
-      Case question = Case.of(slice.trace(), text);
+      BoundQuery question = BoundQuery.of(slice.trace(), text);
       Predicate<int[]> isWitness = obeys.and(cut -> truth.isWitness(question.query(), cut));
       Decision decision =
           Search.possibly(
@@ -111,7 +112,7 @@ class SearchTest {
         assertThat(decision).isInstanceOf(Decision.NeverHeld.class);
         assertThat(cuts).as(run + ": " + text).noneMatch(isWitness);
       }
-      new Trials(slice, question.formula(), Meter.unlimited())
+      new ScheduleTrials(slice, question.formula(), Meter.unlimited())
           .witness()
           .ifPresent(held -> assertThat(held.witness()).as(run + ": " + text).matches(isWitness));
     }
@@ -131,8 +132,8 @@ class SearchTest {
           sum += trace.variables().get("big").valueAt(process, needle[process]);
         }
         String term = round % 2 == 0 ? "%s == %d" : "abs(%s - %d) < 1";
-        Case question =
-            Case.of(trace, "possibly " + term.formatted("sum(p.big for p in procs)", sum));
+        BoundQuery question =
+            BoundQuery.of(trace, "possibly " + term.formatted("sum(p.big for p in procs)", sum));
         assertThat(question.search(Long.MAX_VALUE, Workers.inline()))
             .as("seed %d, round %d", seed, round)
             .isInstanceOfSatisfying(
@@ -157,7 +158,7 @@ class SearchTest {
       BruteForce truth = new BruteForce(trace);
       for (String predicate : predicates) {
         for (String modality : List.of("possibly ", "definitely ")) {
-          Case question = Case.of(trace, modality + predicate.replace('\'', '"'));
+          BoundQuery question = BoundQuery.of(trace, modality + predicate.replace('\'', '"'));
           Decision decision = question.search(Long.MAX_VALUE, Workers.inline());
           question.confirm(decision, truth, "seed " + seed + ": " + modality + predicate);
         }
@@ -183,14 +184,14 @@ class SearchTest {
 
   @Test
   void rulesOutByStridesAndValuesWithoutVisitingCuts() {
-    Trace trace = Case.silentRun(1, 40, 50);
+    Trace trace = BoundQuery.silentRun(1, 40, 50);
     for (String predicate :
         List.of(
             "sum(2 * p.x for p in procs) == 7",
             "sum(p.x // 3 * 3 for p in procs) % 3 == 1",
             "sum(p.x % 2 * 10 for p in procs) * sum(p.x % 2 * 3 + 1 for p in procs) == 10",
             "count(p.x > 0 for p in procs) * count(p.x % 2 == 0 for p in procs) == 43")) {
-      assertThat(Case.of(trace, "possibly " + predicate).search(100_000, Workers.inline()))
+      assertThat(BoundQuery.of(trace, "possibly " + predicate).search(100_000, Workers.inline()))
           .as(predicate)
           .isInstanceOf(Decision.NeverHeld.class);
     }
@@ -201,15 +202,17 @@ class SearchTest {
     for (int seed = 1; seed <= 300 * SCALE; seed++) {
       RandomRun run = runOf(seed);
       Trace trace = run.trace();
-      assertThat(Cuts.count(trace, Long.MAX_VALUE, Workers.inline()))
+      assertThat(CutCount.count(trace, Long.MAX_VALUE, Workers.inline()))
           .as(run.toString())
-          .isEqualTo(new Cuts(BigInteger.valueOf(new BruteForce(trace).cuts().size()), true));
+          .isEqualTo(new CutCount(BigInteger.valueOf(new BruteForce(trace).cuts().size()), true));
     }
   }
 
   @Test
   void countsPastSixtyFourBits() {
-    assertThat(Cuts.count(Case.silentRun(1, 40, 50), Long.MAX_VALUE, Workers.inline()).count())
+    assertThat(
+            CutCount.count(BoundQuery.silentRun(1, 40, 50), Long.MAX_VALUE, Workers.inline())
+                .count())
         .isEqualTo(BigInteger.valueOf(51).pow(40));
   }
 }

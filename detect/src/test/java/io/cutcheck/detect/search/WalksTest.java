@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.detect.Decision;
-import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.search.program.Program;
-import io.cutcheck.detect.search.walk.Beam;
-import io.cutcheck.detect.search.walk.Hunt;
+import io.cutcheck.detect.search.walk.BeamSearch;
+import io.cutcheck.detect.search.walk.SimulatedAnnealing;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.meter.SafePoint;
@@ -34,17 +34,18 @@ class WalksTest {
       BruteForce truth = new BruteForce(trace);
       RandomQueries queries = new RandomQueries(seed);
       for (int round = 0; round < 20; round++) {
-        Case question = Case.of(trace, queries.next());
+        BoundQuery question = BoundQuery.of(trace, queries.next());
         Program program =
-            Program.compile(Order.of(trace), question.formula(), SafePoint.ON_INTERRUPT);
+            Program.compile(EventOrder.of(trace), question.formula(), SafePoint.ON_INTERRUPT);
         if (program.relevantMoves() == 0) {
           continue;
         }
         boolean possibly = question.query().modality() == Modality.POSSIBLY;
         Optional<Decision> walked =
             possibly
-                ? Hunt.witness(program, STEPS).map(cut -> new Decision.Held("hunt", cut))
-                : Beam.avoid(program.projected(), STEPS)
+                ? SimulatedAnnealing.witness(program, STEPS)
+                    .map(cut -> new Decision.Held("hunt", cut))
+                : BeamSearch.avoid(program.projected(), STEPS)
                     .map(schedule -> new Decision.Avoidable("beam", schedule));
         walked.ifPresent(it -> question.confirm(it, truth, run + ": " + question.query().text()));
         found += walked.isPresent() ? 1 : 0;
@@ -57,10 +58,10 @@ class WalksTest {
 
   @Test
   void anInterruptEndsASearchWithoutADecision() {
-    Trace trace = Case.silentRun(1, 30, 30);
+    Trace trace = BoundQuery.silentRun(1, 30, 30);
     for (String query :
         new String[] {"possibly SUM == 5", "definitely SUM % 1009 == 5 or SUM % 2 == 1"}) {
-      Case question = Case.of(trace, query.replace("SUM", "sum(p.x for p in procs)"));
+      BoundQuery question = BoundQuery.of(trace, query.replace("SUM", "sum(p.x for p in procs)"));
       Thread.currentThread().interrupt();
       try {
         assertThatThrownBy(() -> question.search(Long.MAX_VALUE, Workers.inline()))

@@ -37,14 +37,16 @@ class WallTest {
           IntStream.range(0, gap.length)
               .mapToLong(process -> trace.variables().get("mark").valueAt(process, gap[process]))
               .sum();
-      Case question = Case.of(trace, WALL.formatted(half, mark));
+      BoundQuery question = BoundQuery.of(trace, WALL.formatted(half, mark));
       assertThat(question.search(Long.MAX_VALUE, Workers.threads(3)))
           .as("round %d", round)
           .isInstanceOfSatisfying(
               Decision.Avoidable.class,
               way -> assertThat(truth.avoids(question.query(), way.schedule().get())).isTrue());
     }
-    assertThat(Case.of(trace, WALL.formatted(half, 1)).search(Long.MAX_VALUE, Workers.threads(3)))
+    assertThat(
+            BoundQuery.of(trace, WALL.formatted(half, 1))
+                .search(Long.MAX_VALUE, Workers.threads(3)))
         .isInstanceOf(Decision.Held.class);
   }
 

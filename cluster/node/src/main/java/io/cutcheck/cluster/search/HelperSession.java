@@ -7,7 +7,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.Gate;
 import io.cutcheck.cluster.jobs.Priority;
 import io.cutcheck.cluster.jobs.Worker;
-import io.cutcheck.detect.search.Crew;
+import io.cutcheck.detect.search.WorkerSession;
 import io.cutcheck.detect.search.Workers.Task;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
@@ -98,7 +98,7 @@ final class HelperSession {
   }
 
   /** Never gives the search a crew: the search itself is the owner's. */
-  private Crew serve(Task rebuilt) {
+  private WorkerSession serve(Task rebuilt) {
     if (rebuilt.fingerprint() == invitation.fingerprint()) {
       task = rebuilt;
       for (int core = 1; core < gate.cores(); core++) {

@@ -2,7 +2,7 @@ package io.cutcheck.cluster.search;
 
 import io.cutcheck.cluster.jobs.QuestionContext;
 import io.cutcheck.cluster.jobs.CheckpointStore;
-import io.cutcheck.detect.search.Crew.Checkpoint;
+import io.cutcheck.detect.search.WorkerSession.Checkpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -6,8 +6,8 @@ import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.jobs.Priority;
 import io.cutcheck.cluster.jobs.Worker;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.detect.search.Crew;
-import io.cutcheck.detect.search.Progress;
+import io.cutcheck.detect.search.WorkerSession;
+import io.cutcheck.detect.search.SearchProgress;
 import io.cutcheck.detect.search.Workers.Task;
 import java.time.Duration;
 import java.util.Locale;
@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  * it waits, so the search ends even if nobody helps. Others are called in only once it has run for
  * about as long as they would need to get ready.
  */
-final class SearchCoordinator implements Crew {
+final class SearchCoordinator implements WorkerSession {
   private static final long ROUND_NANOS = Duration.ofMillis(50).toNanos();
   private static final long LEAST_NANOS_ALONE = Duration.ofMillis(200).toNanos();
   private static final long NANOS_ALONE_AN_EVENT = 1000;
@@ -94,7 +94,7 @@ final class SearchCoordinator implements Crew {
   }
 
   @Override
-  public void passed(Supplier<Progress> progress, Supplier<Optional<Checkpoint>> checkpoint) {
+  public void passed(Supplier<SearchProgress> progress, Supplier<Optional<Checkpoint>> checkpoint) {
     spreadWhenDue();
     long now = System.nanoTime();
     if (now - shownAtNanos >= ROUND_NANOS) {
@@ -169,7 +169,7 @@ final class SearchCoordinator implements Crew {
     board.finish(entry, task.run(entry.unit()));
   }
 
-  private String inWords(Progress progress) {
+  private String inWords(SearchProgress progress) {
     int nodes = helpers.working() + 1;
     return String.format(
         Locale.ROOT,

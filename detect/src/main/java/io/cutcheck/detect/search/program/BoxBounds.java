@@ -1,6 +1,6 @@
 package io.cutcheck.detect.search.program;
 
-import io.cutcheck.detect.search.space.Box;
+import io.cutcheck.detect.search.space.SearchBox;
 import java.util.Arrays;
 
 /**
@@ -10,9 +10,9 @@ import java.util.Arrays;
 public final class BoxBounds {
   private static final int STEPS_PER_TRACK_LOOKUP = 8;
 
-  private final Tracks tracks;
-  private final Nodes nodes;
-  private final Bounds bounds;
+  private final InputHistories tracks;
+  private final ProgramNodes nodes;
+  private final NodeBounds bounds;
   private final int[] seenLows;
   private final int[] seenHighs;
   private final Span trackSpans;
@@ -20,10 +20,10 @@ public final class BoxBounds {
   private final boolean[] live;
   private long work;
 
-  public BoxBounds(Tracks tracks) {
+  public BoxBounds(InputHistories tracks) {
     this.tracks = tracks;
     this.nodes = tracks.program().nodes();
-    this.bounds = new Bounds(nodes);
+    this.bounds = new NodeBounds(nodes);
     this.seenLows = new int[tracks.program().space().lanes()];
     this.seenHighs = new int[seenLows.length];
     this.trackSpans = new Span(tracks.count());
@@ -33,20 +33,20 @@ public final class BoxBounds {
   }
 
   /** The result is good until the next call. */
-  public Bounds over(Box box) {
+  public NodeBounds over(SearchBox box) {
     for (int lane = 0; lane < seenLows.length; lane++) {
       if (seenLows[lane] != box.low(lane) || seenHighs[lane] != box.high(lane)) {
         look(lane, box.low(lane), box.high(lane));
       }
     }
     for (int node = 0; node < nodes.count(); node++) {
-      inputSpans.set(node, Range.of(nodes.constant(node)), nodes.constant(node), 0);
+      inputSpans.set(node, NodeRange.of(nodes.constant(node)), nodes.constant(node), 0);
     }
     for (int track = 0; track < tracks.count(); track++) {
       inputSpans.add(tracks.get(track).input(), trackSpans, track);
     }
     for (int node = 0; node < nodes.count(); node++) {
-      if (nodes.op(node) == Op.INPUT) {
+      if (nodes.op(node) == NodeOperator.INPUT) {
         bounds.setInput(
             node, inputSpans.range(node), inputSpans.samples[node], inputSpans.strides[node]);
       }
@@ -69,8 +69,8 @@ public final class BoxBounds {
   }
 
   /** A cheap test that every true cut of the box passes. */
-  public Filter filter() {
-    return Filter.of(nodes, bounds);
+  public LinearFilter filter() {
+    return LinearFilter.of(nodes, bounds);
   }
 
   public long work() {
@@ -81,9 +81,9 @@ public final class BoxBounds {
     seenLows[lane] = low;
     seenHighs[lane] = high;
     for (int index = tracks.first(lane); index < tracks.first(lane + 1); index++) {
-      Track track = tracks.get(index);
+      InputHistory track = tracks.get(index);
       int from = track.indexAt(low);
-      Range range = track.range(from, track.indexAt(high));
+      NodeRange range = track.range(from, track.indexAt(high));
       trackSpans.set(index, range, track.total(from), range.isSingle() ? 0 : track.stride());
       work += STEPS_PER_TRACK_LOOKUP;
     }
@@ -97,7 +97,7 @@ public final class BoxBounds {
       if (!live[node]) {
         continue;
       }
-      if (nodes.op(node) == Op.CHOICE && bounds.isFixed(nodes.operand(node, 0))) {
+      if (nodes.op(node) == NodeOperator.CHOICE && bounds.isFixed(nodes.operand(node, 0))) {
         live[nodes.operand(node, bounds.sample(nodes.operand(node, 0)) != 0 ? 1 : 2)] = true;
       } else {
         for (int slot = nodes.firstOperand(node); slot < nodes.firstOperand(node + 1); slot++) {
@@ -121,11 +121,11 @@ public final class BoxBounds {
       strides = new long[size];
     }
 
-    Range range(int index) {
-      return new Range(lows[index], highs[index]);
+    NodeRange range(int index) {
+      return new NodeRange(lows[index], highs[index]);
     }
 
-    void set(int index, Range range, long sample, long stride) {
+    void set(int index, NodeRange range, long sample, long stride) {
       lows[index] = range.low();
       highs[index] = range.high();
       samples[index] = sample;
@@ -137,7 +137,7 @@ public final class BoxBounds {
           index,
           range(index).plus(other.range(otherIndex)),
           samples[index] + other.samples[otherIndex],
-          Strides.gcd(other.strides[otherIndex], strides[index]));
+          Congruences.gcd(other.strides[otherIndex], strides[index]));
     }
   }
 }

@@ -1,21 +1,21 @@
 package io.cutcheck.detect.search.program;
 
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.order.Order;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.search.space.EventProjection;
 import io.cutcheck.detect.search.space.Fingerprint;
-import io.cutcheck.detect.search.space.Projection;
-import io.cutcheck.detect.search.space.Space;
+import io.cutcheck.detect.search.space.SearchSpace;
 import io.cutcheck.query.meter.SafePoint;
 import java.util.stream.IntStream;
 
 /** A formula on a space: its nodes, and what each move does to their inputs. Immutable. */
 public final class Program {
-  private final Space space;
-  private final Nodes nodes;
-  private final Effects effects;
+  private final SearchSpace space;
+  private final ProgramNodes nodes;
+  private final MoveEffects effects;
   private final SafePoint safePoint;
 
-  Program(Space space, Nodes nodes, Effects effects, SafePoint safePoint) {
+  Program(SearchSpace space, ProgramNodes nodes, MoveEffects effects, SafePoint safePoint) {
     this.safePoint = safePoint;
     this.space = space;
     this.nodes = nodes;
@@ -23,14 +23,14 @@ public final class Program {
   }
 
   /** Every event of the order is a move. */
-  public static Program compile(Order order, Formula formula, SafePoint safePoint) {
-    return new Compiler(order, safePoint).compile(formula);
+  public static Program compile(EventOrder order, Formula formula, SafePoint safePoint) {
+    return new ProgramCompiler(order, safePoint).compile(formula);
   }
 
   /** A program just compiled, on only the events that have an effect, where that pays. */
   public Program projected() {
     int[] relevant = IntStream.range(0, space.moves()).filter(effects::any).toArray();
-    Space smaller = Projection.of(space.order(), relevant, safePoint);
+    SearchSpace smaller = EventProjection.of(space.order(), relevant, safePoint);
     return new Program(
         smaller, nodes, effects.renumbered(smaller.moves(), smaller::eventOf), safePoint);
   }
@@ -40,11 +40,11 @@ public final class Program {
     return safePoint;
   }
 
-  public Space space() {
+  public SearchSpace space() {
     return space;
   }
 
-  public Effects effects() {
+  public MoveEffects effects() {
     return effects;
   }
 
@@ -86,7 +86,7 @@ public final class Program {
     return hash.value();
   }
 
-  Nodes nodes() {
+  ProgramNodes nodes() {
     return nodes;
   }
 }

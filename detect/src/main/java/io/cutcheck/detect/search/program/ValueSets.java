@@ -13,7 +13,7 @@ public final class ValueSets {
   private static final long MAX_WORK = 1 << 24;
   private static final long[] EITHER = {0, 1};
 
-  private final Nodes nodes;
+  private final ProgramNodes nodes;
 
   /** Null where a node may have too many values to list. */
   private final long[][] sets;
@@ -21,31 +21,31 @@ public final class ValueSets {
   private final long[] scratch;
   private long work;
 
-  private ValueSets(Nodes nodes) {
+  private ValueSets(ProgramNodes nodes) {
     this.nodes = nodes;
     this.sets = new long[nodes.count()][];
     this.scratch = new long[nodes.count()];
   }
 
   /** Whether the formula is false whatever values its inputs take. */
-  public static boolean ruleOut(Tracks tracks) {
+  public static boolean ruleOut(InputHistories tracks) {
     ValueSets values = new ValueSets(tracks.program().nodes());
     values.listInputs(tracks);
     values.listOthers();
     return Arrays.equals(values.sets[values.nodes.root()], new long[] {0});
   }
 
-  private void listInputs(Tracks tracks) {
+  private void listInputs(InputHistories tracks) {
     Arrays.setAll(sets, node -> new long[] {nodes.constant(node)});
     for (int index = 0; index < tracks.count(); index++) {
-      Track track = tracks.get(index);
+      InputHistory track = tracks.get(index);
       if (sets[track.input()] != null) {
         sets[track.input()] = combine(sets[track.input()], totals(track), Long::sum);
       }
     }
   }
 
-  private static long[] totals(Track track) {
+  private static long[] totals(InputHistory track) {
     LongOpenHashSet totals = new LongOpenHashSet();
     for (int index = 0; index <= track.size() && totals.size() <= MAX_VALUES; index++) {
       totals.add(track.total(index));

@@ -1,0 +1,15 @@
+package io.cutcheck.detect.closure;
+
+/**
+ * Sizes that change the time taken, and which of several witnesses is found, but no verdict.
+ *
+ * @param glanceEvents how much of the sweep is tried for a witness before anything is built
+ * @param boxEvents the size up to which a box may always grow
+ * @param windowStep how many new nodes each window takes in
+ * @param windowOverlap how many nodes it keeps of the one before
+ * @param repairStepsPerNode how long the windows' flow is repaired before it is thrown away
+ */
+record ClosureTuning(
+    int glanceEvents, int boxEvents, int windowStep, int windowOverlap, int repairStepsPerNode) {
+  static final ClosureTuning DEFAULT = new ClosureTuning(1 << 16, 1 << 14, 4096, 2048, 8);
+}

@@ -1,0 +1,48 @@
+package io.cutcheck.detect.closure;
+
+/** A set of small numbers. Unlike {@link java.util.BitSet} it never grows, so needs no branch. */
+final class RankedBitSet {
+  private final long[] words;
+
+  RankedBitSet(int limit) {
+    words = new long[(limit >> 6) + 1];
+  }
+
+  void add(int number) {
+    words[number >> 6] |= 1L << number;
+  }
+
+  /** 1 for a member, otherwise 0. */
+  int bit(int number) {
+    return (int) (words[number >> 6] >>> number) & 1;
+  }
+
+  /** The members, counted from 0 in ascending order. Add no more after this. */
+  Numbering numbering() {
+    int[] before = new int[words.length + 1];
+    for (int word = 0; word < words.length; word++) {
+      before[word + 1] = before[word] + Long.bitCount(words[word]);
+    }
+    return new Numbering(words, before);
+  }
+
+  /** Small enough to stay in the cache, which a table of an int for each number would not. */
+  static final class Numbering {
+    private final long[] words;
+    private final int[] before;
+
+    private Numbering(long[] words, int[] before) {
+      this.words = words;
+      this.before = before;
+    }
+
+    int count() {
+      return before[words.length];
+    }
+
+    /** The place of the last member that is not greater than the number. */
+    int floor(int number) {
+      return before[number >> 6] + Long.bitCount(words[number >> 6] << ~number) - 1;
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.cutcheck.detect.closure;
+
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.Timeline;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * For each tick of an order's {@link Timeline}, a weight that no cut of that tick exceeds.
+ *
+ * <p>Given the tick, each process is confined to a range of states. Letting each take the heaviest
+ * of its range, whatever the others do, forgets only the causal paths that avoid the hub. Both ends
+ * of a range move only forward, so this is a sliding-window maximum. Cost: one pass, with no graph.
+ */
+final class TickCeiling {
+  private static final int BATCH = 2048;
+
+  private final Timeline timeline;
+
+  /** While it is being built: the change from the tick before. */
+  private final long[] heights;
+
+  // The states of one process that may yet be its heaviest: weights fall as their last ticks rise.
+  private long[] weights = new long[16];
+  private int[] lastTicks = new int[16];
+  private int front;
+  private int back;
+  private long current;
+
+  TickCeiling(EventOrder order, long[] weightOfEvent) {
+    timeline = order.timeline();
+    heights = new long[timeline.lastTick() + 2];
+    EventBox box = EventBox.of(order);
+    int[] batch = new int[BATCH];
+    for (int process = 0; process < box.processCount(); process++) {
+      addProcess(order.ranks(), weightOfEvent, box.from(process), box.to(process), batch);
+    }
+    for (int tick = 0; tick < timeline.lastTick(); tick++) {
+      heights[tick + 1] += heights[tick];
+    }
+  }
+
+  long at(int tick) {
+    return heights[tick];
+  }
+
+  /** The first tick where the ceiling is highest. */
+  int highestTick() {
+    int highest = 0;
+    for (int tick = 1; tick <= timeline.lastTick(); tick++) {
+      highest = heights[tick] > heights[highest] ? tick : highest;
+    }
+    return highest;
+  }
+
+  /** The lowest tick in each of so many equal stretches, lowest first. */
+  List<Integer> lowestTicks(int count) {
+    int width = timeline.lastTick() / count + 1;
+    List<Integer> lowest = new ArrayList<>();
+    for (int tick = 0; tick <= timeline.lastTick(); tick++) {
+      if (tick % width == 0) {
+        lowest.add(tick);
+      } else if (heights[tick] < heights[lowest.getLast()]) {
+        lowest.set(lowest.size() - 1, tick);
+      }
+    }
+    lowest.sort(Comparator.comparingLong(this::at));
+    return lowest;
+  }
+
+  private void addProcess(int[] groupOf, long[] weightOfEvent, int from, int to, int[] batch) {
+    front = 0;
+    back = 0;
+    current = 0;
+    long weight = 0;
+    int firstTick = 0;
+    int group = EventOrder.BEFORE;
+    for (int start = from; start < to; start += BATCH) {
+      int count = weighty(weightOfEvent, start, Math.min(to, start + BATCH), batch);
+      for (int i = 0; i < count; i++) {
+        int event = batch[i];
+        if (groupOf[event] != group) { // No cut stops within a group.
+          offer(weight, firstTick, timeline.until(event));
+        }
+        weight += weightOfEvent[event];
+        firstTick = timeline.since(event);
+        group = groupOf[event];
+      }
+    }
+    offer(weight, firstTick, timeline.lastTick());
+    expire(timeline.lastTick() + 1);
+  }
+
+  /** Collects the events that weigh anything, without a branch to mispredict. */
+  private static int weighty(long[] weightOfEvent, int from, int to, int[] batch) {
+    int count = 0;
+    for (int event = from; event < to; event++) {
+      batch[count] = event;
+      count += (int) ((weightOfEvent[event] | -weightOfEvent[event]) >>> 63);
+    }
+    return count;
+  }
+
+  /** The process can have this weight from the one tick to the other. */
+  private void offer(long weight, int firstTick, int lastTick) {
+    expire(firstTick);
+    while (front < back && weights[back - 1] <= weight) {
+      back--;
+    }
+    if (front == back) {
+      front = 0;
+      back = 0;
+      change(firstTick, weight);
+    } else if (lastTicks[back - 1] == lastTick) {
+      return;
+    }
+    if (back == weights.length) {
+      makeRoom();
+    }
+    weights[back] = weight;
+    lastTicks[back++] = lastTick;
+  }
+
+  private void makeRoom() {
+    int size = back - front;
+    weights = Arrays.copyOfRange(weights, front, back + size + 16);
+    lastTicks = Arrays.copyOfRange(lastTicks, front, back + size + 16);
+    front = 0;
+    back = size;
+  }
+
+  private void expire(int tick) {
+    while (front < back && lastTicks[front] < tick) {
+      if (++front < back) {
+        change(lastTicks[front - 1] + 1, weights[front]);
+      }
+    }
+  }
+
+  private void change(int tick, long weight) {
+    heights[tick] += weight - current;
+    current = weight;
+  }
+}

@@ -1,0 +1,96 @@
+package io.cutcheck.detect.formula;
+
+import io.cutcheck.query.Relation;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The total weight of those of some messages that are in flight. No weight is 0. */
+public final class InFlightSum implements Term {
+  private final int[] messages;
+  private final long[] weights;
+  private final TermRange range;
+  private final long lightest;
+  private final long heaviest;
+
+  /** Kept by {@link Linearizer}, for the next query that asks about these messages. */
+  final List<StepFunction> parts;
+
+  /** Takes the arrays over. No message may occur twice. */
+  public InFlightSum(int[] messages, long[] weights) {
+    this.parts = new ArrayList<>(0);
+    this.messages = messages;
+    this.weights = weights;
+    long least = 0;
+    long greatest = 0;
+    long smallest = Long.MAX_VALUE;
+    long largest = Long.MIN_VALUE;
+    for (long weight : weights) {
+      largest = Math.max(largest, weight);
+      smallest = Math.min(smallest, weight);
+      least += Math.min(weight, 0);
+      greatest += Math.max(weight, 0);
+    }
+    this.lightest = smallest;
+    this.heaviest = largest;
+    this.range = new TermRange(least, greatest);
+  }
+
+  private InFlightSum(InFlightSum original) {
+    this.parts = original.parts;
+    this.messages = original.messages;
+    this.weights = original.weights;
+    this.range = original.range;
+    this.lightest = original.lightest;
+    this.heaviest = original.heaviest;
+  }
+
+  /** A new term with the same insides. Plans go by identity, and must not show what was kept. */
+  public InFlightSum alias() {
+    return new InFlightSum(this);
+  }
+
+  public int size() {
+    return messages.length;
+  }
+
+  public int message(int entry) {
+    return messages[entry];
+  }
+
+  public long weight(int entry) {
+    return weights[entry];
+  }
+
+  public long heaviest() {
+    return heaviest;
+  }
+
+  public long lightest() {
+    return lightest;
+  }
+
+  /** The messages of which the formula says that one is in flight, or null if it says otherwise. */
+  public static InFlightSum someIn(Formula formula) {
+    return tested(formula, Relation.AT_LEAST);
+  }
+
+  /** The messages of which the formula says that none is in flight, or null. */
+  public static InFlightSum noneIn(Formula formula) {
+    return tested(formula, Relation.LESS);
+  }
+
+  private static InFlightSum tested(Formula formula, Relation wanted) {
+    return formula
+                instanceof
+                Formula.Compare(Relation relation, InFlightSum flight, Term.Constant bound)
+            && relation == wanted
+            && bound.value() == 1
+            && flight.lightest > 0
+        ? flight
+        : null;
+  }
+
+  public TermRange range() {
+    return range;
+  }
+}

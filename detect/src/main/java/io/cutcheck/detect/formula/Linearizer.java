@@ -1,0 +1,185 @@
+package io.cutcheck.detect.formula;
+
+import io.cutcheck.detect.formula.Term.Addend;
+import io.cutcheck.query.Relation;
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.Trace;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Recognises comparisons of linear sums, and collects each sum into one part a process. */
+public final class Linearizer {
+  private record Collected(List<StepFunction> parts, long constant) {}
+
+  private interface Changes {
+    void add(int event, long amount);
+  }
+
+  private final Trace trace;
+  private final FormulaFactory formulas;
+  private final TermFactory terms;
+  private final Map<Term, Collected> collected = new IdentityHashMap<>();
+
+  public Linearizer(Trace trace, FormulaFactory formulas) {
+    this.trace = trace;
+    this.formulas = formulas;
+    this.terms = formulas.terms();
+  }
+
+  public static boolean isLinear(Addend addend) {
+    return addend.term() instanceof StepFunction || addend.term() instanceof InFlightSum;
+  }
+
+  public Optional<LinearConstraint> of(Formula formula) {
+    if (!(formula instanceof Formula.Compare(Relation relation, Term left, Term right))
+        || relation == Relation.NOT_EQUAL
+        || !terms.areModest(left, right)) {
+      return Optional.empty();
+    }
+    long bound = right instanceof Term.Constant(long value) ? value : 0;
+    Term sum = right instanceof Term.Constant ? left : terms.minus(left, right);
+    Collected whole = collect(sum);
+    if (whole == null) {
+      return Optional.empty();
+    }
+    List<StepFunction> parts = whole.parts;
+    bound -= whole.constant;
+    if (relation == Relation.LESS || relation == Relation.AT_MOST) {
+      parts = parts.stream().map(part -> (StepFunction) terms.times(-1, part)).toList();
+      bound = -bound;
+    }
+    boolean strict = relation == Relation.LESS || relation == Relation.GREATER;
+    return Optional.of(
+        new LinearConstraint(parts, strict ? bound + 1 : bound, relation == Relation.EQUAL));
+  }
+
+  /** Null if the sum is not linear. */
+  private Collected collect(Term sum) {
+    List<Addend> addends = TermFactory.addends(sum);
+    List<StepFunction> parts = new ArrayList<>(addends.size());
+    for (Addend addend : addends) {
+      if (addend.term() instanceof StepFunction steps) {
+        parts.add(steps);
+      } else if (!isLinear(addend)) {
+        return null;
+      }
+    }
+    return parts.size() == addends.size()
+        ? new Collected(parts, TermFactory.constantOf(sum))
+        : collected.computeIfAbsent(sum, this::spread);
+  }
+
+  private Collected spread(Term sum) {
+    long constant = TermFactory.constantOf(sum);
+    long size = 0;
+    for (Addend addend : TermFactory.addends(sum)) {
+      constant += addend.term() instanceof StepFunction steps ? steps.value(0) : 0;
+      size +=
+          addend.term() instanceof StepFunction steps
+              ? steps.size()
+              : ((InFlightSum) addend.term()).size();
+    }
+    formulas.meter().charge(size);
+    List<StepFunction> parts = sum instanceof InFlightSum flight ? flight.parts : new ArrayList<>();
+    if (parts.isEmpty()) {
+      List<StepFunction> all = size > trace.events().count() / 64 ? dense(sum) : sparse(sum);
+      parts.addAll(all.stream().filter(part -> part.size() > 1).toList());
+    }
+    parts.forEach(part -> formulas.memory().keep(12 + part.size()));
+    return new Collected(parts, constant);
+  }
+
+  private List<StepFunction> dense(Term sum) {
+    Events events = trace.events();
+    long[] weights = new long[events.count()];
+    for (Addend addend : TermFactory.addends(sum)) {
+      if (addend.term() instanceof InFlightSum flight && flight.parts.isEmpty()) {
+        addChanges(flight, addend.factor(), weights);
+        continue;
+      }
+      for (StepFunction part :
+          addend.term() instanceof InFlightSum flight
+              ? flight.parts
+              : List.of((StepFunction) addend.term())) {
+        part.addChanges(addend.factor(), weights, events.first(part.process()));
+      }
+    }
+    StepFunction.Builder builder = new StepFunction.Builder();
+    List<StepFunction> parts = new ArrayList<>();
+    for (int process = 0; process < events.processCount(); process++) {
+      parts.add(
+          StepFunction.accumulating(
+              process, weights, events.first(process), events.first(process + 1), builder));
+    }
+    return parts;
+  }
+
+  private void addChanges(InFlightSum flight, long factor, long[] weights) {
+    Messages messages = trace.messages();
+    for (int entry = 0; entry < flight.size(); entry++) {
+      int message = flight.message(entry);
+      weights[messages.sendEvent(message)] += factor * flight.weight(entry);
+      if (messages.receiveEvent(message) != Messages.LOST) {
+        weights[messages.receiveEvent(message)] -= factor * flight.weight(entry);
+      }
+    }
+  }
+
+  private List<StepFunction> sparse(Term sum) {
+    Events events = trace.events();
+    Int2LongMap weights = new Int2LongOpenHashMap();
+    forEachChange(sum, (event, amount) -> weights.put(event, weights.get(event) + amount));
+    int[] changing = weights.keySet().toIntArray();
+    Arrays.sort(changing);
+    List<StepFunction> parts = new ArrayList<>();
+    for (int from = 0, to = 0; from < changing.length; from = to) {
+      int process = events.processOf(changing[from]);
+      while (to < changing.length && events.processOf(changing[to]) == process) {
+        to++;
+      }
+      StepFunction.Builder part = new StepFunction.Builder().start(process, to - from);
+      long total = 0;
+      for (int i = from; i < to; i++) {
+        total += weights.get(changing[i]);
+        part.set(events.numberOf(changing[i]), total);
+      }
+      parts.add(part.build());
+    }
+    return parts;
+  }
+
+  private void forEachChange(Term sum, Changes changes) {
+    for (Addend addend : TermFactory.addends(sum)) {
+      if (addend.term() instanceof StepFunction steps) {
+        forEachChange(steps, changes);
+      } else {
+        forEachChange((InFlightSum) addend.term(), addend.factor(), changes);
+      }
+    }
+  }
+
+  private void forEachChange(StepFunction steps, Changes changes) {
+    int beforeFirst = trace.events().first(steps.process()) - 1;
+    for (int step = 1; step < steps.size(); step++) {
+      changes.add(beforeFirst + steps.start(step), steps.value(step) - steps.value(step - 1));
+    }
+  }
+
+  private void forEachChange(InFlightSum flight, long factor, Changes changes) {
+    Messages messages = trace.messages();
+    for (int entry = 0; entry < flight.size(); entry++) {
+      int message = flight.message(entry);
+      changes.add(messages.sendEvent(message), factor * flight.weight(entry));
+      if (messages.receiveEvent(message) != Messages.LOST) {
+        changes.add(messages.receiveEvent(message), -factor * flight.weight(entry));
+      }
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.cutcheck.detect.formula;
+
+import io.cutcheck.query.meter.Meter;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Arithmetic on terms about at most one process. Results are remembered, so that the same local
+ * condition is one object wherever it occurs, and is worked out once and not for every pair.
+ */
+final class LocalArithmetic {
+  /** The {@link #processOf} a constant. */
+  static final int NONE = -1;
+
+  /** The {@link #processOf} all that is not about a single process. */
+  static final int SEVERAL = -2;
+
+  private record Key(
+      LocalOperation operation, StepFunction left, StepFunction right, long constant) {
+    // Written out because the generated ones are slow until the compiler has warmed up.
+    @Override
+    public int hashCode() {
+      int operands = left.hashCode() * 31 + (right == null ? 0 : right.hashCode());
+      return (operands * 31 + Long.hashCode(constant)) * 31 + operation.ordinal();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Key key
+          && operation == key.operation
+          && left == key.left
+          && right == key.right
+          && constant == key.constant;
+    }
+  }
+
+  private final Map<Key, Term> results = new HashMap<>();
+  private final StepFunction.Builder builder = new StepFunction.Builder();
+  private final MemoryLimit memory;
+
+  private final Meter meter;
+
+  LocalArithmetic(MemoryLimit memory, Meter meter) {
+    this.meter = meter;
+    this.memory = memory;
+  }
+
+  static int processOf(Term term) {
+    return term instanceof StepFunction steps
+        ? steps.process()
+        : term instanceof Term.Constant ? NONE : SEVERAL;
+  }
+
+  static int processOf(Formula formula) {
+    return formula instanceof Formula.Local local
+        ? local.holds().process()
+        : formula instanceof Formula.Truth ? NONE : SEVERAL;
+  }
+
+  /** The process of something made from parts about these two. */
+  static int shared(int process, int other) {
+    return process == NONE ? other : other == NONE || other == process ? process : SEVERAL;
+  }
+
+  static boolean canCombine(Term left, Term right) {
+    return shared(processOf(left), processOf(right)) != SEVERAL;
+  }
+
+  Term apply(LocalOperation operation, Term left, Term right) {
+    if (!(left instanceof StepFunction steps)) {
+      return right instanceof Term.Constant(long value)
+          ? new Term.Constant(operation.applyAsLong(((Term.Constant) left).value(), value))
+          : apply(operation.exchanged(), right, left);
+    }
+    Key key =
+        right instanceof Term.Constant(long value)
+            ? new Key(operation, steps, null, value)
+            : new Key(operation, steps, (StepFunction) right, 0);
+    Term result = results.get(key);
+    if (result == null) {
+      StepFunction combined =
+          key.right == null
+              ? steps.with(key.constant, operation, builder)
+              : steps.with(key.right, operation, builder);
+      meter.charge(steps.size() + (key.right == null ? 0 : key.right.size()));
+      memory.keep(24 + combined.size());
+      result = TermFactory.of(combined);
+      results.put(key, result);
+    }
+    return result;
+  }
+}

@@ -1,0 +1,178 @@
+package io.cutcheck.detect.formula;
+
+import java.util.Arrays;
+import java.util.function.LongBinaryOperator;
+
+/**
+ * A value that depends on the state of one process, as a step function. Step 0 starts at state 0,
+ * and neighbouring steps differ in value.
+ */
+public final class StepFunction implements Term {
+  private final int process;
+  private final int[] starts;
+  private final long[] values;
+  private final TermRange range;
+
+  /** Takes the arrays over. */
+  public StepFunction(int process, int[] starts, long[] values) {
+    this.process = process;
+    this.starts = starts;
+    this.values = values;
+    long least = values[0];
+    long greatest = values[0];
+    for (long value : values) {
+      least = Math.min(least, value);
+      greatest = Math.max(greatest, value);
+    }
+    this.range = new TermRange(least, greatest);
+  }
+
+  /** The running total of a stretch of changes, one for each event of the process. */
+  static StepFunction accumulating(int process, long[] changes, int from, int to, Builder result) {
+    result.start(process, to - from);
+    long total = 0;
+    for (int event = from; event < to; event++) {
+      total += changes[event];
+      result.set(event - from + 1, total);
+    }
+    return result.build();
+  }
+
+  /** Adds each step's height, times the factor, to the event that makes it. */
+  void addChanges(long factor, long[] changes, int firstEvent) {
+    for (int step = 1; step < starts.length; step++) {
+      changes[firstEvent - 1 + starts[step]] += factor * (values[step] - values[step - 1]);
+    }
+  }
+
+  public int process() {
+    return process;
+  }
+
+  public int size() {
+    return starts.length;
+  }
+
+  /** The first state of the step. */
+  public int start(int step) {
+    return starts[step];
+  }
+
+  public long value(int step) {
+    return values[step];
+  }
+
+  public int stepAt(int state) {
+    int found = Arrays.binarySearch(starts, state);
+    return found >= 0 ? found : -found - 2;
+  }
+
+  public long valueAt(int state) {
+    return values[stepAt(state)];
+  }
+
+  public boolean sameAs(StepFunction other) {
+    return process == other.process
+        && Arrays.equals(starts, other.starts)
+        && Arrays.equals(values, other.values);
+  }
+
+  public TermRange range() {
+    return range;
+  }
+
+  /** Whether no step goes down. */
+  public boolean neverFalls() {
+    int step = 1;
+    while (step < values.length && values[step] > values[step - 1]) {
+      step++;
+    }
+    return step == values.length;
+  }
+
+  /** Whether no step is higher than 1. */
+  public boolean movesByOne() {
+    int step = 1;
+    while (step < values.length
+        && Math.max(values[step], values[step - 1]) - 1
+            == Math.min(values[step], values[step - 1])) {
+      step++;
+    }
+    return step == values.length;
+  }
+
+  public boolean neverRises() {
+    int step = 1;
+    while (step < values.length && values[step] < values[step - 1]) {
+      step++;
+    }
+    return step == values.length;
+  }
+
+  StepFunction with(long right, LongBinaryOperator operator, Builder result) {
+    result.start(process, size());
+    for (int step = 0; step < values.length; step++) {
+      result.set(starts[step], operator.applyAsLong(values[step], right));
+    }
+    return result.build();
+  }
+
+  StepFunction with(StepFunction right, LongBinaryOperator operator, Builder result) {
+    result.start(process, size() + right.size());
+    for (int mine = 0, theirs = 0, state = 0; state != Integer.MAX_VALUE; ) {
+      result.set(state, operator.applyAsLong(values[mine], right.values[theirs]));
+      int myEnd = end(mine);
+      int theirEnd = right.end(theirs);
+      state = Math.min(myEnd, theirEnd);
+      mine += myEnd == state ? 1 : 0;
+      theirs += theirEnd == state ? 1 : 0;
+    }
+    return result.build();
+  }
+
+  /** The first state after the step, or {@link Integer#MAX_VALUE} for the last step. */
+  public int end(int step) {
+    return step + 1 < starts.length ? starts[step + 1] : Integer.MAX_VALUE;
+  }
+
+  /**
+   * Collects values in ascending order of state. Before the first of them the value is 0. One
+   * builder can make many, each in the same room.
+   */
+  public static final class Builder {
+    private int process;
+    private int[] starts = {};
+    private long[] values = {};
+    private int last;
+    private long current;
+
+    /** Forgets all, and makes room for so many states. */
+    public Builder start(int ofProcess, int mostStates) {
+      if (starts.length <= mostStates) {
+        starts = new int[mostStates + 1];
+        values = new long[mostStates + 1];
+      }
+      process = ofProcess;
+      last = 0;
+      values[0] = current = 0;
+      return this;
+    }
+
+    /** Call this at most once for a state. */
+    public void set(int state, long value) {
+      if (state == 0) {
+        values[0] = value;
+      } else {
+        starts[last + 1] = state;
+        values[last + 1] = value;
+        last += Long.signum(value ^ current) & 1; // no branch to mispredict
+      }
+      current = value;
+    }
+
+    public StepFunction build() {
+      return new StepFunction(
+          process, Arrays.copyOf(starts, last + 1), Arrays.copyOf(values, last + 1));
+    }
+  }
+}

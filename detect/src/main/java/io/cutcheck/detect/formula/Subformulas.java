@@ -1,0 +1,59 @@
+package io.cutcheck.detect.formula;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Walks formulas and terms alike. */
+public final class Subformulas {
+  private Subformulas() {}
+
+  /** The formulas and terms that this formula or term is made of. */
+  public static List<?> of(Object whole) {
+    return switch (whole) {
+      case Formula.Local local -> List.of(local.holds());
+      case Formula.Compare(_, Term left, Term right) -> List.of(left, right);
+      case Formula.All all -> all.parts();
+      case Formula.Any any -> any.parts();
+      case Term.Sum sum -> sum.addends().stream().map(Term.Addend::term).toList();
+      case Term.Product(Term left, Term right) -> List.of(left, right);
+      case Term.Quotient quotient -> List.of(quotient.dividend());
+      case Term.Remainder remainder -> List.of(remainder.dividend());
+      case Term.Extreme extreme ->
+          extreme.options().stream().flatMap(it -> Stream.of(it.guard(), it.value())).toList();
+      case Term.Choice choice -> List.of(choice.condition(), choice.then(), choice.otherwise());
+      default -> List.of();
+    };
+  }
+
+  /** All that tells this formula or term from another of its class with the same parts. */
+  public static Object numbersOf(Object whole) {
+    return switch (whole) {
+      case Formula.Compare compare -> compare.relation();
+      case Term.Sum sum ->
+          List.of(sum.constant(), sum.addends().stream().map(Term.Addend::factor).toList());
+      case Term.Quotient quotient -> quotient.divisor();
+      case Term.Remainder remainder -> remainder.divisor();
+      case Term.Extreme extreme -> extreme.greatest();
+      case Formula.Local _, Formula.All _, Formula.Any _, Term.Product _, Term.Choice _ -> 0;
+      default -> whole;
+    };
+  }
+
+  /** The whole and everything in it, each once, in an order that depends only on their shape. */
+  public static List<Object> within(Object whole) {
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<Object> all = new ArrayList<>(List.of(whole));
+    for (int next = 0; next < all.size(); next++) {
+      for (Object part : of(all.get(next))) {
+        if (seen.add(part)) {
+          all.add(part);
+        }
+      }
+    }
+    return all;
+  }
+}

@@ -1,0 +1,136 @@
+package io.cutcheck.detect.interval;
+
+import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.Schedule;
+import io.cutcheck.query.proof.Gate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/**
+ * A conjunction of local conditions is unavoidable exactly if there are true intervals, one for
+ * each process, of which each starts before every other ends (Garg and Waldecker 1996). An interval
+ * that can end before another's candidate starts is in no such set, so the candidates only move on.
+ *
+ * <p>No clocks are needed. An end that precedes a start in the topological order is eliminated at
+ * once; only when none does are the futures of the starts explored, and the earliest end is tried
+ * first, so that no process explores the same stretch twice.
+ */
+public final class IntervalOverlap {
+  public sealed interface Result {}
+
+  public record Unavoidable(Gate gate) implements Result {}
+
+  public record Avoided(Supplier<Schedule> schedule) implements Result {}
+
+  private final CandidateInterval[] tracks;
+  private CandidateInterval exhausted;
+
+  private IntervalOverlap(EventOrder order, List<StepFunction> conditions) {
+    this.tracks =
+        conditions.stream()
+            .map(holds -> new CandidateInterval(holds, order))
+            .toArray(CandidateInterval[]::new);
+  }
+
+  /**
+   * The order is that of a whole run. The conditions are of different processes, and not constant.
+   * The consumer is told how many events were explored.
+   */
+  public static Result of(EventOrder order, List<StepFunction> conditions, LongConsumer explored) {
+    IntervalOverlap overlap = new IntervalOverlap(order, conditions);
+    overlap.settle();
+    explored.accept(overlap.explored());
+    CandidateInterval last = overlap.exhausted;
+    return last == null
+        ? new Unavoidable(overlap.gate())
+        : new Avoided(() -> AvoidingSchedule.schedule(order, last.lastGap()));
+  }
+
+  /** The first few of the gates, for the same arguments as {@link #of}. */
+  public static List<Gate> gates(EventOrder order, List<StepFunction> conditions, int most) {
+    IntervalOverlap overlap = new IntervalOverlap(order, conditions);
+    List<Gate> gates = new ArrayList<>();
+    while (gates.size() < most
+        && overlap.explored() <= (long) most * order.openCount()
+        && overlap.settle()) {
+      gates.add(overlap.gate());
+      CandidateInterval endsFirst = overlap.tracks[0];
+      overlap.eliminate(endsFirst, endsFirst);
+    }
+    return gates;
+  }
+
+  private long explored() {
+    return Arrays.stream(tracks).mapToLong(track -> track.explored).sum();
+  }
+
+  /** Whether there are candidates left when none can be eliminated. */
+  private boolean settle() {
+    do {
+      eliminateByRank();
+    } while (exhausted == null && eliminateByFuture());
+    return exhausted == null;
+  }
+
+  private void eliminateByRank() {
+    CandidateInterval latest = tracks[0];
+    for (CandidateInterval track : tracks) {
+      latest = track.startRank > latest.startRank ? track : latest;
+    }
+    for (int i = 0, quiet = 0; quiet < tracks.length && exhausted == null; ) {
+      CandidateInterval track = tracks[i];
+      if (track.endRank < latest.startRank) {
+        eliminate(track, latest);
+        if (track.startRank > latest.startRank) {
+          latest = track;
+          quiet = 0;
+        }
+      } else {
+        quiet++;
+        i = (i + 1) % tracks.length;
+      }
+    }
+  }
+
+  private boolean eliminateByFuture() {
+    CandidateInterval[] byStart = tracks.clone();
+    Arrays.sort(
+        byStart, Comparator.comparingInt((CandidateInterval track) -> track.startRank).reversed());
+    Arrays.sort(tracks, Comparator.comparingInt(track -> track.endRank));
+    for (CandidateInterval ending : tracks) {
+      for (CandidateInterval starting : byStart) {
+        if (starting != ending && !starting.startsBeforeEndOf(ending)) {
+          eliminate(ending, starting);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void eliminate(CandidateInterval track, CandidateInterval by) {
+    track.eliminateBy(by);
+    if (track.isExhausted()) {
+      exhausted = track;
+    }
+  }
+
+  private Gate gate() {
+    return new Gate(
+        Arrays.stream(tracks)
+            .filter(t -> t.startRank != EventOrder.BEFORE)
+            .map(CandidateInterval::start)
+            .sorted()
+            .toList(),
+        Arrays.stream(tracks)
+            .filter(t -> t.endRank != EventOrder.AFTER)
+            .map(CandidateInterval::end)
+            .sorted()
+            .toList());
+  }
+}

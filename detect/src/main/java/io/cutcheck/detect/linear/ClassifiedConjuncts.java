@@ -1,0 +1,102 @@
+package io.cutcheck.detect.linear;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.InFlightSum;
+import io.cutcheck.detect.formula.LinearConstraint;
+import io.cutcheck.detect.formula.Linearizer;
+import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.Implications;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The parts of a conjunction, sorted into regular, linear, post-linear and other ones. */
+public final class ClassifiedConjuncts {
+  private final EventOrder order;
+  private final List<StepFunction> locals = new ArrayList<>();
+  private final List<InFlightSum> quiet = new ArrayList<>();
+  private final List<LinearConstraint> chases = new ArrayList<>();
+  private final List<LinearConstraint> linear = new ArrayList<>();
+  private final List<LinearConstraint> postLinear = new ArrayList<>();
+  private final List<Formula> irregular = new ArrayList<>();
+
+  public ClassifiedConjuncts(List<Formula> parts, EventOrder order, Linearizer linears) {
+    this.order = order;
+    for (Formula part : parts) {
+      if (part instanceof Formula.Local(StepFunction holds)) {
+        locals.add(holds);
+      } else if (InFlightSum.noneIn(part) != null) {
+        quiet.add(InFlightSum.noneIn(part));
+      } else {
+        addSum(part, linears.of(part).filter(sum -> !sum.exact()).orElse(null));
+      }
+    }
+  }
+
+  private void addSum(Formula part, LinearConstraint sum) {
+    if (sum != null && SliceEdges.isChase(sum)) {
+      chases.add(sum);
+      return;
+    }
+    irregular.add(part);
+    if (sum != null && StateElimination.accepts(sum, true)) {
+      linear.add(sum);
+    } else if (sum != null && StateElimination.accepts(sum, false)) {
+      postLinear.add(sum);
+    }
+  }
+
+  public boolean hasRegularParts() {
+    return !locals.isEmpty() || !quiet.isEmpty() || !chases.isEmpty();
+  }
+
+  public boolean hasLinearParts() {
+    return hasRegularParts() || !linear.isEmpty();
+  }
+
+  public boolean hasPostLinearParts() {
+    return !postLinear.isEmpty();
+  }
+
+  /** What is left to decide on the {@link #slice}. */
+  public List<Formula> irregularParts() {
+    return irregular;
+  }
+
+  /** The least cut at which the regular and linear parts hold. */
+  public Optional<int[]> leastCut() {
+    return firstCut(true, linear);
+  }
+
+  /** The greatest cut at which the regular and post-linear parts hold. */
+  public Optional<int[]> greatestCut() {
+    return firstCut(false, postLinear);
+  }
+
+  /** The cuts from the given one on at which the regular parts hold. */
+  public Optional<EventOrder> slice(int[] least) {
+    Implications implications = quietEdges();
+    locals.forEach(holds -> SliceEdges.addLocal(holds, order.events(), implications));
+    chases.forEach(chase -> SliceEdges.addChase(chase, order.events(), implications));
+    for (int process = 0; process < least.length; process++) {
+      implications.atLeast(process, least[process]);
+    }
+    return order.slice(implications);
+  }
+
+  private Optional<int[]> firstCut(boolean rising, List<LinearConstraint> sums) {
+    List<LinearConstraint> rules = new ArrayList<>();
+    locals.forEach(holds -> rules.add(new LinearConstraint(List.of(holds), 1, false)));
+    rules.addAll(chases);
+    rules.addAll(sums);
+    return StateElimination.firstCut(
+        order.frontier(rising, quietEdges()), order.events().processCount(), rules);
+  }
+
+  private Implications quietEdges() {
+    Implications implications = new Implications(order.events());
+    quiet.forEach(flight -> SliceEdges.addQuiet(flight, order.trace(), implications));
+    return implications;
+  }
+}

@@ -1,0 +1,198 @@
+package io.cutcheck.detect.order;
+
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Trace;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
+
+/**
+ * The cuts in question: those from {@link #least} to {@link #greatest} that hold, with each event,
+ * all that it {@link #needs}. For a whole run the edges are its messages; a slice has more, and
+ * they may form cycles. The events of a cycle are a <em>group</em>, in a cut together or not at
+ * all. Both bounds are such cuts themselves, and the events between them are the <em>open</em>
+ * ones.
+ */
+public final class EventOrder {
+  public static final int BEFORE = -1;
+  public static final int AFTER = Integer.MAX_VALUE;
+
+  private final Trace trace;
+  private final Edges needs;
+  private final int[] least;
+  private final int[] greatest;
+  private final int[] sweep;
+  private final BitSet joinsNext;
+  private final BitSet tiedToSuccessor;
+  private Edges neededBy;
+  private int[] ranks;
+  private Timeline timeline;
+
+  private EventOrder(Trace trace, Edges needs, int[] sweep) {
+    this.trace = trace;
+    this.needs = needs;
+    this.least = new int[trace.events().processCount()];
+    this.greatest = trace.events().fullCut();
+    this.sweep = sweep;
+    this.joinsNext = new BitSet();
+    this.tiedToSuccessor = new BitSet();
+    this.ranks = trace.ranks();
+  }
+
+  private EventOrder(EventOrder parent, Edges needs, int[] least, int[] greatest) {
+    StrongComponents groups = new StrongComponents(parent, needs, least, greatest);
+    this.trace = parent.trace;
+    this.needs = needs;
+    this.least = least;
+    this.greatest = greatest;
+    this.sweep = groups.sweep;
+    this.joinsNext = groups.joinsNext;
+    this.tiedToSuccessor = groups.tiedToSuccessor;
+  }
+
+  /** All consistent cuts of the run. */
+  public static EventOrder of(Trace trace) {
+    return new EventOrder(trace, Edges.toSends(trace.messages()), trace.order());
+  }
+
+  /** The slice: those of these cuts that also obey the implications, if there is one. */
+  public Optional<EventOrder> slice(Implications implications) {
+    MovingCut low = frontier(true, implications);
+    if (!low.settle()) {
+      return Optional.empty();
+    }
+    MovingCut high = frontier(false, implications);
+    high.settle();
+    return Optional.of(new EventOrder(this, implications.joinedWith(needs), low.cut(), high.cut()));
+  }
+
+  /** A frontier that rises from the least cut, or falls from the greatest, obeying these too. */
+  public MovingCut frontier(boolean rising, Implications implications) {
+    Edges edges = rising ? needs : neededBy();
+    int[] low = new int[least.length];
+    int[] high = new int[least.length];
+    Arrays.setAll(low, process -> Math.max(least[process], implications.least[process]));
+    Arrays.setAll(high, process -> Math.min(greatest[process], implications.greatest[process]));
+    MovingCut frontier =
+        new MovingCut(events(), edges, rising, rising ? least : greatest, rising ? high : low);
+    for (int process = 0; process < low.length; process++) {
+      if (low[process] > high[process]) {
+        frontier.moveTo(process, rising ? Integer.MAX_VALUE : -1);
+      }
+      frontier.moveTo(process, rising ? low[process] : high[process]);
+    }
+    if (implications.hasEdges()) {
+      frontier.alsoFollow(implications.edges(rising));
+    }
+    return frontier;
+  }
+
+  public MovingCut rising() {
+    return frontierAt(true, least);
+  }
+
+  /** A frontier that rises or falls from this cut. */
+  public MovingCut frontierAt(boolean rising, int[] cut) {
+    return new MovingCut(
+        events(), rising ? needs : neededBy(), rising, cut, rising ? greatest : least);
+  }
+
+  /** The least cut that holds these events; a negative one stands for none. */
+  public int[] leastCutWith(int... wanted) {
+    MovingCut frontier = rising();
+    Arrays.stream(wanted).filter(event -> event >= 0).forEach(frontier::pass);
+    if (!frontier.settle()) {
+      throw new IllegalArgumentException("no cut holds " + Arrays.toString(wanted));
+    }
+    return frontier.cut();
+  }
+
+  public Trace trace() {
+    return trace;
+  }
+
+  public Events events() {
+    return trace.events();
+  }
+
+  /** From each event to those it needs besides its predecessor. Either end may not be open. */
+  public Edges needs() {
+    return needs;
+  }
+
+  /** {@link #needs}, turned round. */
+  public synchronized Edges neededBy() {
+    if (neededBy == null) {
+      neededBy = sweep == trace.order() ? Edges.toReceives(trace) : needs.reversed();
+    }
+    return neededBy;
+  }
+
+  public synchronized Timeline timeline() {
+    if (timeline == null) {
+      timeline = new Timeline(this);
+    }
+    return timeline;
+  }
+
+  public int[] least() {
+    return least.clone();
+  }
+
+  public int[] greatest() {
+    return greatest.clone();
+  }
+
+  public boolean isOpen(int event) {
+    return !events().isIn(event, least) && events().isIn(event, greatest);
+  }
+
+  /** Whether some cut has the process in exactly this state. */
+  public boolean allows(int process, int state) {
+    return state == least[process]
+        || state > least[process]
+            && state <= greatest[process]
+            && !tiedToSuccessor.get(events().event(process, state));
+  }
+
+  public int openCount() {
+    return sweep.length;
+  }
+
+  /**
+   * The open event at this rank of a topological order. A group's events are neighbours in it, and
+   * each process's events ascend.
+   */
+  public int eventAt(int rank) {
+    return sweep[rank];
+  }
+
+  public boolean hasGroups() {
+    return !joinsNext.isEmpty();
+  }
+
+  /** Whether the least cut and the events up to this rank, itself included, make a cut. */
+  public boolean endsGroup(int rank) {
+    return !joinsNext.get(rank);
+  }
+
+  /**
+   * For each event, the last rank of its group: {@link #BEFORE} for one in the least cut, and
+   * {@link #AFTER} for one outside the greatest. The array is shared: only read it.
+   */
+  public synchronized int[] ranks() {
+    if (ranks == null) {
+      ranks = new int[events().count()];
+      for (int process = 0; process < least.length; process++) {
+        int first = events().first(process);
+        Arrays.fill(ranks, first, first + least[process], BEFORE);
+        Arrays.fill(ranks, first + greatest[process], events().first(process + 1), AFTER);
+      }
+      for (int rank = sweep.length - 1, last = rank; rank >= 0; rank--) {
+        last = endsGroup(rank) ? rank : last;
+        ranks[sweep[rank]] = last;
+      }
+    }
+    return ranks;
+  }
+}

@@ -1,0 +1,94 @@
+package io.cutcheck.detect.order;
+
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Messages;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+
+/**
+ * Picks a chain of open events, each needed by the next, that much news passes through. Any chain
+ * makes a correct {@link Timeline}; a well-connected one makes a sharp one.
+ *
+ * <p>The critical path follows the action when a token goes round or the busiest process crashes,
+ * but a process that only listens captures it. So it competes with each single process. News must
+ * flow both ways, so a chain counts as its sends or its receipts, whichever are fewer.
+ */
+final class HubChain {
+  private static final int NONE = -1;
+
+  private HubChain() {}
+
+  static int[] of(EventOrder order) {
+    Events events = order.events();
+    Messages messages = order.trace().messages();
+    int[] least = order.least();
+    int[] greatest = order.greatest();
+    int[] path = criticalPath(order);
+    int most = traffic(messages, path);
+    int busiest = NONE;
+    for (int process = 0; process < least.length; process++) {
+      int from = events.first(process) + least[process];
+      int to = events.first(process) + greatest[process];
+      int traffic = Math.min(sends(messages, from, to), receipts(messages, from, to));
+      if (traffic > most) {
+        most = traffic;
+        busiest = process;
+      }
+    }
+    return busiest == NONE
+        ? path
+        : stretch(events.first(busiest) + least[busiest], greatest[busiest] - least[busiest]);
+  }
+
+  private static int[] stretch(int first, int count) {
+    int[] events = new int[count];
+    for (int i = 0; i < count; i++) {
+      events[i] = first + i;
+    }
+    return events;
+  }
+
+  /** Walks back from the end of the sweep, always to the latest event that is needed. */
+  private static int[] criticalPath(EventOrder order) {
+    IntArrayList path = new IntArrayList();
+    int[] ranks = order.ranks();
+    int event = order.openCount() == 0 ? NONE : order.eventAt(order.openCount() - 1);
+    for (; event != NONE; event = latestNeeded(order, ranks, event)) {
+      path.add(event);
+    }
+    return IntArrays.reverse(path.toIntArray());
+  }
+
+  /** Within a group it takes only steps along a process, so it can't go round in a circle. */
+  private static int latestNeeded(EventOrder order, int[] ranks, int event) {
+    int rank = order.events().numberOf(event) > 1 ? ranks[event - 1] : EventOrder.BEFORE;
+    int latest = rank == EventOrder.BEFORE ? NONE : event - 1;
+    Edges needs = order.needs();
+    for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
+      int target = needs.target(edge);
+      if (ranks[target] > rank && ranks[target] < ranks[event]) {
+        rank = ranks[target];
+        latest = target;
+      }
+    }
+    return latest;
+  }
+
+  private static int traffic(Messages messages, int[] chain) {
+    int sends = 0;
+    int receipts = 0;
+    for (int event : chain) {
+      sends += sends(messages, event, event + 1);
+      receipts += receipts(messages, event, event + 1);
+    }
+    return Math.min(sends, receipts);
+  }
+
+  private static int sends(Messages messages, int from, int to) {
+    return messages.firstSent(to) - messages.firstSent(from);
+  }
+
+  private static int receipts(Messages messages, int from, int to) {
+    return messages.firstReceipt(to) - messages.firstReceipt(from);
+  }
+}

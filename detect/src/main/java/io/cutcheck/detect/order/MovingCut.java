@@ -1,0 +1,119 @@
+package io.cutcheck.detect.order;
+
+import io.cutcheck.trace.Events;
+
+/**
+ * A cut that only ever moves one way, and drags along whatever it must to stay a cut. Rising, it
+ * pulls in what its new events need; falling, it drops what needs the events that it gave up. Each
+ * edge is looked at once, so all its moves together cost one pass over the graph.
+ */
+public final class MovingCut {
+  /** What {@link #settleNext} returns when no process has moved. */
+  public static final int SETTLED = -1;
+
+  private final Events events;
+  private final Edges edges;
+  private final boolean rising;
+  private final int[] settled;
+  private final int[] wanted;
+  private final int[] limit;
+  private final int[] queue;
+  private Edges added;
+  private int head;
+  private int waiting;
+  private boolean stuck;
+
+  MovingCut(Events events, Edges edges, boolean rising, int[] start, int[] limit) {
+    this.events = events;
+    this.edges = edges;
+    this.rising = rising;
+    this.settled = start.clone();
+    this.wanted = start.clone();
+    this.limit = limit;
+    this.queue = new int[start.length];
+  }
+
+  public boolean isRising() {
+    return rising;
+  }
+
+  /** Whether a move went past the far bound: then no cut lies this way. */
+  public boolean isStuck() {
+    return stuck;
+  }
+
+  public int state(int process) {
+    return wanted[process];
+  }
+
+  /** Moves the process to this state, unless it is there or past it already. */
+  public void moveTo(int process, int state) {
+    if (rising ? state <= wanted[process] : state >= wanted[process]) {
+      return;
+    }
+    if (rising ? state > limit[process] : state < limit[process]) {
+      stuck = true;
+      return;
+    }
+    if (wanted[process] == settled[process]) {
+      int tail = head + waiting++;
+      queue[tail < queue.length ? tail : tail - queue.length] = process;
+    }
+    wanted[process] = state;
+  }
+
+  /** Moves just past the event: rising, so that it is in; falling, so that it is out. */
+  public void pass(int event) {
+    int process = events.processOf(event);
+    moveTo(process, event - events.first(process) + (rising ? 1 : 0));
+  }
+
+  /** Follows the edges of one process that has moved, and returns it. */
+  public int settleNext() {
+    if (waiting == 0 || stuck) {
+      return SETTLED;
+    }
+    int process = queue[head];
+    head = head + 1 == queue.length ? 0 : head + 1;
+    waiting--;
+    int from = events.first(process) + Math.min(settled[process], wanted[process]);
+    int to = events.first(process) + Math.max(settled[process], wanted[process]);
+    settled[process] = wanted[process];
+    follow(edges, from, to);
+    if (added != null) {
+      follow(added, from, to);
+    }
+    return process;
+  }
+
+  /** Follows all edges, and says whether that ended at a cut. */
+  public boolean settle() {
+    while (waiting > 0 && !stuck) {
+      settleNext();
+    }
+    return !stuck;
+  }
+
+  public int[] cut() {
+    return wanted.clone();
+  }
+
+  /** Obeys a second set of edges, those of the events that lie behind the start included. */
+  void alsoFollow(Edges more) {
+    added = more;
+    for (int process = 0; process < settled.length; process++) {
+      int at = events.first(process) + settled[process];
+      if (rising) {
+        follow(added, events.first(process), at);
+      } else {
+        follow(added, at, events.first(process + 1));
+      }
+    }
+  }
+
+  private void follow(Edges these, int fromEvent, int toEvent) {
+    for (int edge = these.first(fromEvent), end = these.first(toEvent); edge < end; edge++) {
+      pass(these.target(edge));
+    }
+  }
+}

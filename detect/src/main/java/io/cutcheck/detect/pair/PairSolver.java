@@ -1,0 +1,181 @@
+package io.cutcheck.detect.pair;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.InFlightSum;
+import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.Relation;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Decides a whole disjunction of two-sided cases at once, however many pairs it has. */
+public final class PairSolver {
+  private static final long CLOCK_BYTES = 128L << 20;
+  private static final long WORDS_PER_MESSAGE = 3;
+  private static final long WORK_PER_MESSAGE = 4;
+
+  public sealed interface Result {}
+
+  public record Found(int[] cut) implements Result {}
+
+  public enum Absent implements Result {
+    BY_CHAIN,
+    BY_SWEEP,
+    NOT_KNOWN
+  }
+
+  /** When to turn from walks to clocks, and how much memory those may take. */
+  record Limits(long walkSteps, long clockBytes) {}
+
+  private final EventOrder order;
+  private final FormulaFactory formulas;
+  private final Limits limits;
+
+  public PairSolver(EventOrder order, FormulaFactory formulas) {
+    this(order, formulas, new Limits(order.openCount(), CLOCK_BYTES));
+  }
+
+  PairSolver(EventOrder order, FormulaFactory formulas, Limits limits) {
+    this.order = order;
+    this.formulas = formulas;
+    this.limits = limits;
+  }
+
+  public Result find(List<PairCondition> cases) {
+    Set<InFlightSum> flights = flightsOf(cases);
+    if (guardsExcludeEachOther(cases, flights)) {
+      return Absent.BY_CHAIN;
+    }
+    long words = WORDS_PER_MESSAGE * sizeOf(flights);
+    formulas.memory().keep(words);
+    formulas.memory().release(words); // it only has to fit while the sweep lasts
+    ThresholdMatcher thresholds = new ThresholdMatcher(order);
+    RelationMatcher relations = new RelationMatcher(order);
+    for (PairCondition twoSided : cases) {
+      switch (twoSided) {
+        case PairCondition.Plain(Formula first, Formula second) ->
+            thresholds.link(halfOf(first, thresholds), halfOf(second, thresholds), false);
+        case PairCondition.Related related -> add(related, thresholds, relations);
+      }
+    }
+    Result result = new IntervalSweep(thresholds).run(limits);
+    if (result instanceof Found || relations.valuesNeverMatch()) {
+      return result;
+    }
+    Result related = new IntervalSweep(relations).run(limits);
+    return related == Absent.BY_SWEEP ? result : related; // either sweep may have given up
+  }
+
+  /** If no two guards ever hold at once, it doesn't matter what else the cases ask. */
+  private boolean guardsExcludeEachOther(List<PairCondition> cases, Set<InFlightSum> flights) {
+    Set<StepFunction> locals = new LinkedHashSet<>();
+    for (PairCondition twoSided : cases) {
+      if (twoSided instanceof PairCondition.Related related) {
+        if (related.firstGuard() == null || related.secondGuard() == null) {
+          return false;
+        }
+        locals.add(related.firstGuard());
+        locals.add(related.secondGuard());
+      } else if (twoSided instanceof PairCondition.Plain(Formula first, Formula second)) {
+        if (InFlightSum.someIn(first) instanceof InFlightSum flight
+            && flight == InFlightSum.someIn(second)) {
+          return false; // one message would do for both
+        }
+        for (Formula guard : List.of(first, second)) {
+          if (guard instanceof Formula.Local(StepFunction holds)) {
+            locals.add(holds);
+          }
+        }
+      }
+    }
+    Formula any = formulas.any(locals.stream().<Formula>map(Formula.Local::new).toList());
+    if (any instanceof Formula.Truth(boolean value) && value) {
+      return false;
+    }
+    Intervals intervals = new Intervals(order); // a case never has two guards of one process
+    if (!locals.isEmpty()) {
+      FormulaFactory.disjuncts(any).forEach(intervals::add);
+    }
+    BitSet messages = new BitSet();
+    flights.forEach(flight -> messagesOf(flight).forEach(messages::set));
+    messages.stream().forEach(intervals::addMessage);
+    return ExclusionCheck.cutInTwo(intervals).isEmpty()
+        && (messages.cardinality() == sizeOf(flights)
+            || cases.stream().noneMatch(this::oneMessageIsBothHalves));
+  }
+
+  private boolean oneMessageIsBothHalves(PairCondition twoSided) {
+    if (twoSided instanceof PairCondition.Plain(Formula first, Formula second)
+        && InFlightSum.someIn(first) instanceof InFlightSum one
+        && InFlightSum.someIn(second) instanceof InFlightSum other) {
+      formulas.meter().charge(WORK_PER_MESSAGE * (one.size() + other.size()));
+      return messagesOf(other).anyMatch(IntOpenHashSet.toSet(messagesOf(one))::contains);
+    }
+    return false;
+  }
+
+  private static IntStream messagesOf(InFlightSum flight) {
+    return IntStream.range(0, flight.size()).map(flight::message);
+  }
+
+  private static long sizeOf(Set<InFlightSum> flights) {
+    return flights.stream().mapToLong(InFlightSum::size).sum();
+  }
+
+  private static Set<InFlightSum> flightsOf(List<PairCondition> cases) {
+    Set<InFlightSum> flights = new HashSet<>();
+    for (PairCondition twoSided : cases) {
+      if (twoSided instanceof PairCondition.Plain(Formula first, Formula second)) {
+        flights.add(InFlightSum.someIn(first));
+        flights.add(InFlightSum.someIn(second));
+      }
+    }
+    flights.remove(null);
+    return flights;
+  }
+
+  private static ThresholdMatcher.Half halfOf(Formula guard, ThresholdMatcher thresholds) {
+    return guard instanceof Formula.Local(StepFunction holds)
+        ? thresholds.states(holds, null, true)
+        : thresholds.messages(InFlightSum.someIn(guard));
+  }
+
+  private void add(
+      PairCondition.Related related, ThresholdMatcher thresholds, RelationMatcher relations) {
+    if (related.relations().size() == 1
+        && related.relations().getFirst()
+            instanceof Formula.Compare(Relation relation, StepFunction left, StepFunction right)
+        && relation != Relation.EQUAL
+        && relation != Relation.NOT_EQUAL) {
+      boolean leftHigh = relation == Relation.GREATER || relation == Relation.AT_LEAST;
+      thresholds.link(
+          thresholds.states(related.firstGuard(), left, leftHigh),
+          thresholds.states(related.secondGuard(), right, !leftHigh),
+          relation == Relation.GREATER || relation == Relation.LESS);
+    } else {
+      relations.link(
+          side(related, related.first(), related.firstGuard(), relations),
+          side(related, related.second(), related.secondGuard(), relations),
+          formulas.all(related.relations()));
+    }
+  }
+
+  private static int side(
+      PairCondition.Related related, int process, StepFunction guard, RelationMatcher relations) {
+    List<StepFunction> values =
+        related.values().stream().filter(value -> value.process() == process).distinct().toList();
+    for (Formula part : related.relations()) {
+      if (part instanceof Formula.Compare(Relation relation, StepFunction left, StepFunction right)
+          && relation == Relation.EQUAL) {
+        return relations.side(process, guard, values, left.process() == process ? left : right);
+      }
+    }
+    return relations.side(process, guard, values, null);
+  }
+}

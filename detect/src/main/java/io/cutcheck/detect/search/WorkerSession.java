@@ -1,0 +1,35 @@
+package io.cutcheck.detect.search;
+
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * The workers of one search, called from that search's thread alone. Whatever a crew does, in what
+ * order it runs units and which checkpoints it keeps, changes only the time that the search takes.
+ */
+public interface WorkerSession extends AutoCloseable {
+  /** The state of a search after so many steps. It serves any budget of at least that many. */
+  record Checkpoint(long steps, byte[] state) {}
+
+  /**
+   * Has the unit run; the result waits for its outcome. The search waits in the order in which it
+   * submits, and has a few hundred units out at most.
+   */
+  Supplier<byte[]> submit(byte[] unit);
+
+  /** The state of this very question at an earlier checkpoint, within the budget. */
+  default Optional<byte[]> checkpoint(long budget) {
+    return Optional.empty();
+  }
+
+  /** Called often. A checkpoint can be had during the call, unless it would be too large. */
+  default void passed(
+      Supplier<SearchProgress> progress, Supplier<Optional<Checkpoint>> checkpoint) {}
+
+  /** The budget has run out, and a larger one could go on from here. */
+  default void suspend(Supplier<Optional<Checkpoint>> checkpoint) {}
+
+  /** No outcome is wanted any more. */
+  @Override
+  default void close() {}
+}

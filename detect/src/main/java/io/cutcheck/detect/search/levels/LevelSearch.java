@@ -1,0 +1,175 @@
+package io.cutcheck.detect.search.levels;
+
+import io.cutcheck.detect.search.SearchProgress;
+import io.cutcheck.detect.search.Spill;
+import io.cutcheck.detect.search.WorkerSession;
+import io.cutcheck.detect.search.WorkerSession.Checkpoint;
+import io.cutcheck.detect.search.Workers;
+import io.cutcheck.detect.search.ledger.WireWriter;
+import io.cutcheck.detect.search.levels.LevelExpander.Successors;
+import io.cutcheck.detect.search.program.Monotonicity;
+import io.cutcheck.detect.search.program.Program;
+import io.cutcheck.detect.search.walk.FalseCutWalker;
+import io.cutcheck.detect.search.walk.LazyScheduler;
+import io.cutcheck.query.Schedule;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Supplier;
+
+/**
+ * The search of Cooper and Marzullo (1991), on fewer cuts: harmless moves are made at once, so a
+ * level is all false cuts that can be reached with so many risky moves. If a level is empty, every
+ * schedule has met a true cut; the last level can only be the greatest cut.
+ */
+public final class LevelSearch implements Workers.Task {
+  /** Of units and checkpoints. */
+  private static final long FORMAT = 1;
+
+  private static final int MAX_UNITS_AT_ONCE = 128;
+  private static final long MAX_CHECKPOINT_BYTES = 1 << 25;
+
+  private final Program program;
+  private final BitSet risky;
+  private final int last;
+  private final CutEncoding layout;
+  private final LevelExpander expansion;
+  private final long budget;
+  private LevelStore frontiers;
+  private int level;
+  private long steps;
+  private long cuts;
+
+  public LevelSearch(Program program, long budget) {
+    this.program = program;
+    this.risky = new Monotonicity(program).risky();
+    this.last = risky.cardinality();
+    this.layout = new CutEncoding(program.space());
+    this.expansion = new LevelExpander(program, risky, layout);
+    this.budget = budget;
+  }
+
+  public sealed interface Result {}
+
+  public record Unavoidable() implements Result {}
+
+  public record Avoided(Supplier<Schedule> schedule) implements Result {}
+
+  /** So many levels were finished, of all, and so many false cuts were on them. */
+  public record OutOfBudget(int levels, int allLevels, long cuts) implements Result {}
+
+  @Override
+  public byte[] run(byte[] unit) {
+    return expansion.run(LevelPart.of(unit, layout.words())).toBytes();
+  }
+
+  @Override
+  public long fingerprint() {
+    return ~program.fingerprint() + FORMAT;
+  }
+
+  public Result search(WorkerSession crew, Spill spill) {
+    // A checkpoint has no way back, so a schedule that was found from one is searched again.
+    return search(crew, spill, crew.checkpoint(budget))
+        .or(() -> search(crew, spill, Optional.empty()))
+        .orElseThrow();
+  }
+
+  private Optional<Result> search(WorkerSession crew, Spill spill, Optional<byte[]> checkpoint) {
+    try (Spill.Shelf shelf = spill.open()) {
+      frontiers = new LevelStore(layout.lanes(), layout.words(), shelf);
+      checkpoint.ifPresentOrElse(this::resume, this::start);
+      frontiers.advance();
+      while (level < last && frontiers.bytes() > 0) {
+        if (!expand(crew)) {
+          crew.suspend(this::checkpoint);
+          return Optional.of(new OutOfBudget(level, last, cuts));
+        }
+      }
+      if (frontiers.bytes() == 0) {
+        return Optional.of(new Unavoidable());
+      }
+      return frontiers.newest() == last ? Optional.of(wayBack()) : Optional.empty();
+    }
+  }
+
+  public long steps() {
+    return steps;
+  }
+
+  private void start() {
+    level = 0;
+    steps = 0;
+    cuts = 0;
+    FalseCutWalker stepper = new FalseCutWalker(program, risky);
+    if (stepper.start()) {
+      CutRows rows = new CutRows(layout.words());
+      rows.add(layout.write(stepper.walker(), new long[layout.words()]));
+      PackedCuts.pack(rows).forEach(frontiers::add);
+    }
+  }
+
+  /** Goes on to the next level, if the budget pays for all of this one. */
+  private boolean expand(WorkerSession crew) {
+    Iterator<LevelPart> parts = frontiers.parts();
+    Queue<Supplier<Successors>> running = new ArrayDeque<>();
+    long spent = steps;
+    long seen = cuts;
+    while (parts.hasNext() || !running.isEmpty()) {
+      program.safePoint().reach();
+      crew.passed(this::progress, this::checkpoint);
+      while (parts.hasNext() && running.size() < MAX_UNITS_AT_ONCE) {
+        LevelPart part = parts.next();
+        boolean alone = running.isEmpty() && !parts.hasNext();
+        running.add(alone ? () -> expansion.run(part) : submit(crew, part));
+      }
+      Successors successors = running.remove().get();
+      if (successors.steps() > budget - spent) {
+        return false;
+      }
+      spent += successors.steps();
+      seen += successors.cuts();
+      successors.chunks().forEach(frontiers::add);
+    }
+    frontiers.advance();
+    level++;
+    steps = spent;
+    cuts = seen;
+    return true;
+  }
+
+  private Supplier<Successors> submit(WorkerSession crew, LevelPart part) {
+    Supplier<byte[]> outcome = crew.submit(part.toBytes());
+    return () -> Successors.of(outcome.get(), layout.words());
+  }
+
+  private Result wayBack() {
+    int[] lanes = new PathRecovery(frontiers, layout, new FalseCutWalker(program, risky)).lanes();
+    return new Avoided(() -> LazyScheduler.replay(program, risky, lanes));
+  }
+
+  private SearchProgress progress() {
+    return new SearchProgress(steps, BigInteger.valueOf(cuts), (double) level / last);
+  }
+
+  private Optional<Checkpoint> checkpoint() {
+    if (frontiers.bytes() > MAX_CHECKPOINT_BYTES) {
+      return Optional.empty();
+    }
+    WireWriter wire = new WireWriter().put(level).put(steps).put(cuts);
+    frontiers.chunks(frontiers.newest()).forEach(chunk -> wire.put(chunk.bytes()));
+    return Optional.of(new Checkpoint(steps, wire.toBytes()));
+  }
+
+  private void resume(byte[] checkpoint) {
+    ByteBuffer in = ByteBuffer.wrap(checkpoint);
+    level = (int) in.getLong();
+    steps = in.getLong();
+    cuts = in.getLong();
+    PackedCuts.readAll(in, layout.words()).forEach(frontiers::add);
+  }
+}

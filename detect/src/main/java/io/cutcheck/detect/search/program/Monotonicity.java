@@ -1,0 +1,111 @@
+package io.cutcheck.detect.search.program;
+
+import java.util.BitSet;
+
+/**
+ * Which way each move can change the formula, wherever it is made. A move that can't make it true
+ * is <em>harmless</em>: if any schedule avoids the formula, one that makes this move as early as
+ * possible does too.
+ */
+public final class Monotonicity {
+  private static final int RAISES = 1;
+  private static final int LOWERS = 2;
+  private static final int BOTH = RAISES | LOWERS;
+
+  private final ProgramNodes nodes;
+  private final MoveEffects effects;
+  private final int moves;
+  private final NodeBounds bounds;
+
+  /** What a rise of each node may do to the formula. */
+  private final byte[] leanings;
+
+  public Monotonicity(Program program) {
+    nodes = program.nodes();
+    effects = program.effects();
+    moves = program.space().moves();
+    bounds = NodeBounds.overall(nodes);
+    leanings = new byte[nodes.count()];
+    leanings[nodes.root()] = RAISES;
+    for (int node = nodes.root(); node >= 0; node--) {
+      if (bounds.isFixed(node)) {
+        leanings[node] = 0;
+      } else if (leanings[node] != 0) {
+        if (mayWrap(node)) {
+          leanings[node] = BOTH;
+        }
+        passDown(node);
+      }
+    }
+  }
+
+  /** The moves that are not harmless. */
+  public BitSet risky() {
+    BitSet risky = new BitSet(moves);
+    for (int move = 0; move < moves; move++) {
+      if (mayMakeTrue(move)) {
+        risky.set(move);
+      }
+    }
+    return risky;
+  }
+
+  public boolean mayMakeTrue(int move) {
+    return (leaning(move) & RAISES) != 0;
+  }
+
+  public boolean mayMakeFalse(int move) {
+    return (leaning(move) & LOWERS) != 0;
+  }
+
+  private int leaning(int move) {
+    int leaning = 0;
+    for (int effect = effects.first(move); effect < effects.first(move + 1); effect++) {
+      leaning |= signed(leanings[effects.input(effect)], effects.amount(effect));
+    }
+    return leaning;
+  }
+
+  /** An amount's sign means nothing if the input's values are too far apart for a long. */
+  private boolean mayWrap(int node) {
+    return nodes.op(node) == NodeOperator.INPUT && !bounds.range(node).isNarrow();
+  }
+
+  private void passDown(int node) {
+    int leaning = leanings[node];
+    for (int slot = nodes.firstOperand(node); slot < nodes.firstOperand(node + 1); slot++) {
+      int index = slot - nodes.firstOperand(node);
+      int passed =
+          switch (nodes.op(node)) {
+            case INPUT, QUOTIENT, GREATEST, LEAST -> leaning;
+            case SUM -> signed(leaning, nodes.factorAt(slot));
+            case PRODUCT -> compared(leaning, other(node, index), NodeRange.of(0));
+            case REMAINDER -> BOTH;
+            case CHOICE -> index > 0 ? leaning : compared(leaning, at(node, 1), at(node, 2));
+            case LESS, AT_MOST -> signed(leaning, index == 0 ? -1 : 1);
+            case EQUAL -> compared(leaning, other(node, index), at(node, index));
+            case NOT_EQUAL -> compared(leaning, at(node, index), other(node, index));
+          };
+      leanings[nodes.operandAt(slot)] |= (byte) passed;
+    }
+  }
+
+  private NodeRange at(int node, int index) {
+    return bounds.range(nodes.operand(node, index));
+  }
+
+  private NodeRange other(int node, int index) {
+    return at(node, 1 - index);
+  }
+
+  /** The leaning if one range is never below the other, and its opposite if never above. */
+  private static int compared(int leaning, NodeRange one, NodeRange other) {
+    return one.low() >= other.high()
+        ? leaning
+        : one.high() <= other.low() ? signed(leaning, -1) : BOTH;
+  }
+
+  private static int signed(int leaning, long sign) {
+    return sign >= 0 || leaning == 0 || leaning == BOTH ? leaning : BOTH - leaning;
+  }
+}

@@ -1,0 +1,51 @@
+package io.cutcheck.detect.search.program;
+
+/** The values from {@code low} to {@code high}. What would overflow becomes {@link #ALL}. */
+record NodeRange(long low, long high) {
+  static final NodeRange ALL = new NodeRange(Long.MIN_VALUE, Long.MAX_VALUE);
+
+  static NodeRange of(long value) {
+    return new NodeRange(value, value);
+  }
+
+  static boolean sumOverflows(long a, long b) {
+    long sum = a + b;
+    return ((a ^ sum) & (b ^ sum)) < 0;
+  }
+
+  static boolean productOverflows(long a, long b) {
+    return Math.multiplyHigh(a, b) != (a * b) >> 63;
+  }
+
+  boolean isSingle() {
+    return low == high;
+  }
+
+  /** Whether the difference of any two values fits 64 bits. */
+  boolean isNarrow() {
+    return high - low >= 0;
+  }
+
+  NodeRange plus(NodeRange other) {
+    return sumOverflows(low, other.low) || sumOverflows(high, other.high)
+        ? ALL
+        : new NodeRange(low + other.low, high + other.high);
+  }
+
+  NodeRange times(long factor) {
+    if (productOverflows(low, factor) || productOverflows(high, factor)) {
+      return ALL;
+    }
+    long one = low * factor;
+    long other = high * factor;
+    return new NodeRange(Math.min(one, other), Math.max(one, other));
+  }
+
+  NodeRange times(NodeRange other) {
+    return times(other.low).span(times(other.high));
+  }
+
+  NodeRange span(NodeRange other) {
+    return new NodeRange(Math.min(low, other.low), Math.max(high, other.high));
+  }
+}

@@ -1,0 +1,178 @@
+package io.cutcheck.detect.search.program;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.InFlightSum;
+import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.Term.Addend;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.search.space.SearchSpace;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.SafePoint;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Turns a formula into nodes. All steps and flights of one sum become one input, so a move changes
+ * the sum with one addition, and "all" and "any" become sums that count.
+ */
+final class ProgramCompiler {
+  /** A leaf that is used more often than this is shared, so that its effects are not copied. */
+  private static final int MAX_COPIES = 4;
+
+  /** Once there are so many effects, every leaf is shared. */
+  private static final int MAX_EFFECTS_TO_COPY = 4 << 20;
+
+  private static final int STEPS_PER_PART = 20;
+
+  private final EventOrder order;
+  private final ProgramNodes.Builder nodes = new ProgramNodes.Builder();
+  private final InputCompiler inputs;
+  private final Map<Object, Integer> compiled = new IdentityHashMap<>();
+  private final Map<Term, Integer> copies = new IdentityHashMap<>();
+  private final Long2IntOpenHashMap constants = new Long2IntOpenHashMap();
+
+  private final Meter meter;
+
+  ProgramCompiler(EventOrder order, SafePoint safePoint) {
+    this.meter = Meter.of(Long.MAX_VALUE, safePoint);
+    this.order = order;
+    this.inputs = new InputCompiler(order, nodes);
+  }
+
+  Program compile(Formula formula) {
+    int root = node(formula);
+    if (root != nodes.next() - 1) {
+      nodes.sum(0, IntArrayList.of(root), LongArrayList.of(1));
+    }
+    return new Program(SearchSpace.of(order), nodes.build(), inputs.effects(), meter.safePoint());
+  }
+
+  private int node(Object part) {
+    meter.poll(STEPS_PER_PART);
+    Integer known = compiled.get(part);
+    if (known == null) {
+      known = part instanceof Formula formula ? formula(formula) : term((Term) part);
+      compiled.put(part, known);
+    }
+    return known;
+  }
+
+  private int formula(Formula formula) {
+    return switch (formula) {
+      case Formula.Truth truth -> constant(truth.value() ? 1 : 0);
+      case Formula.Local local -> node(local.holds());
+      case Formula.Compare compare -> compare(compare);
+      case Formula.All all -> atLeast(all.parts().size(), all.parts());
+      case Formula.Any any -> atLeast(1, any.parts());
+    };
+  }
+
+  private int compare(Formula.Compare compare) {
+    int left = node(compare.left());
+    int right = node(compare.right());
+    return switch (compare.relation()) {
+      case EQUAL -> nodes.add(NodeOperator.EQUAL, 0, left, right);
+      case NOT_EQUAL -> nodes.add(NodeOperator.NOT_EQUAL, 0, left, right);
+      case LESS -> nodes.add(NodeOperator.LESS, 0, left, right);
+      case AT_MOST -> nodes.add(NodeOperator.AT_MOST, 0, left, right);
+      case GREATER -> nodes.add(NodeOperator.LESS, 0, right, left);
+      case AT_LEAST -> nodes.add(NodeOperator.AT_MOST, 0, right, left);
+    };
+  }
+
+  private int atLeast(int wanted, List<Formula> parts) {
+    Addends count = new Addends();
+    for (Formula part : parts) {
+      count.add(1, part instanceof Formula.Local local ? local.holds() : part);
+    }
+    return nodes.add(NodeOperator.AT_MOST, 0, constant(wanted), count.plus(0));
+  }
+
+  private int term(Term term) {
+    return switch (term) {
+      case Term.Constant constant -> constant(constant.value());
+      case StepFunction _, InFlightSum _ -> inputs.add(0, List.of(new Addend(1, term)));
+      case Term.Sum sum -> {
+        Addends addends = new Addends();
+        sum.addends().forEach(addend -> addends.add(addend.factor(), addend.term()));
+        yield addends.plus(sum.constant());
+      }
+      case Term.Product product ->
+          nodes.add(NodeOperator.PRODUCT, 0, node(product.left()), node(product.right()));
+      case Term.Quotient quotient ->
+          nodes.add(NodeOperator.QUOTIENT, quotient.divisor(), node(quotient.dividend()));
+      case Term.Remainder remainder ->
+          nodes.add(NodeOperator.REMAINDER, remainder.divisor(), node(remainder.dividend()));
+      case Term.Choice choice ->
+          choice(node(choice.condition()), node(choice.then()), node(choice.otherwise()));
+      case Term.Extreme extreme -> extreme(extreme);
+    };
+  }
+
+  private int extreme(Term.Extreme extreme) {
+    if (extreme.options().isEmpty()) {
+      return constant(0);
+    }
+    List<Formula> guards = extreme.options().stream().map(Term.Option::guard).toList();
+    int best = tournament(extreme.greatest(), extreme.options());
+    return guards.contains(Formula.TRUE) ? best : choice(atLeast(1, guards), best, constant(0));
+  }
+
+  /** A balanced tree, so that a change to one option costs a logarithm. */
+  private int tournament(boolean greatest, List<Term.Option> options) {
+    if (options.size() > 1) {
+      int half = options.size() / 2;
+      int left = tournament(greatest, options.subList(0, half));
+      int right = tournament(greatest, options.subList(half, options.size()));
+      return nodes.add(greatest ? NodeOperator.GREATEST : NodeOperator.LEAST, 0, left, right);
+    }
+    Term.Option option = options.getFirst();
+    int value = node(option.value());
+    return Formula.TRUE.equals(option.guard())
+        ? value
+        : choice(node(option.guard()), value, constant(greatest ? Long.MIN_VALUE : Long.MAX_VALUE));
+  }
+
+  private int choice(int condition, int then, int otherwise) {
+    return nodes.add(NodeOperator.CHOICE, 0, condition, then, otherwise);
+  }
+
+  private int constant(long value) {
+    return constants.computeIfAbsent(value, (long _) -> nodes.input(value, NodeRange.of(value)));
+  }
+
+  /** A sum in the making. */
+  private final class Addends {
+    private final List<Addend> leaves = new ArrayList<>();
+    private final IntArrayList others = new IntArrayList();
+    private final LongArrayList factors = new LongArrayList();
+
+    void add(long factor, Object part) {
+      if ((part instanceof StepFunction || part instanceof InFlightSum)
+          && inputs.effectCount() < MAX_EFFECTS_TO_COPY
+          && copies.merge((Term) part, 1, Integer::sum) <= MAX_COPIES) {
+        leaves.add(new Addend(factor, (Term) part));
+      } else {
+        others.add(node(part));
+        factors.add(factor);
+      }
+    }
+
+    int plus(long constant) {
+      if (others.isEmpty()) {
+        return inputs.add(constant, leaves);
+      }
+      if (!leaves.isEmpty()) {
+        others.add(inputs.add(0, leaves));
+        factors.add(1);
+      }
+      return nodes.sum(constant, others, factors);
+    }
+  }
+}

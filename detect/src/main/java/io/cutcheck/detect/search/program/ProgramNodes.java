@@ -1,0 +1,174 @@
+package io.cutcheck.detect.search.program;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The graph of a compiled formula. Operands come before their users, and the last node is the
+ * formula. Each use of an operand has a <em>slot</em>.
+ */
+final class ProgramNodes {
+  private final NodeOperator[] ops;
+  private final long[] constants;
+  private final NodeRange[] ranges;
+  private final int[] firstOperand;
+  private final int[] operands;
+  private final long[] factors;
+  private final int[] firstUse;
+  private final int[] users;
+  private final long[] useFactors;
+  private final int[] heights;
+
+  private ProgramNodes(Builder builder) {
+    ops = builder.ops.toArray(NodeOperator[]::new);
+    constants = builder.constants.toLongArray();
+    ranges = builder.ranges.toArray(NodeRange[]::new);
+    firstOperand = builder.firstOperand.toIntArray();
+    operands = builder.operands.toIntArray();
+    factors = builder.factors.toLongArray();
+    firstUse = new int[ops.length + 1];
+    users = new int[operands.length];
+    useFactors = new long[operands.length];
+    heights = new int[ops.length];
+    Arrays.stream(operands).forEach(operand -> firstUse[operand]++);
+    for (int node = 0; node < ops.length; node++) {
+      firstUse[node + 1] += firstUse[node];
+    }
+    for (int node = 0; node < ops.length; node++) {
+      for (int slot = firstOperand[node]; slot < firstOperand[node + 1]; slot++) {
+        int use = --firstUse[operands[slot]];
+        users[use] = node;
+        useFactors[use] = factors[slot];
+        heights[node] = Math.max(heights[node], heights[operands[slot]] + 1);
+      }
+    }
+  }
+
+  int count() {
+    return ops.length;
+  }
+
+  int root() {
+    return ops.length - 1;
+  }
+
+  NodeOperator op(int node) {
+    return ops[node];
+  }
+
+  /** An input's value at the least cut, a sum's constant, or a divisor. */
+  long constant(int node) {
+    return constants[node];
+  }
+
+  /** Holds every value of an input. */
+  NodeRange range(int input) {
+    return ranges[input];
+  }
+
+  int firstOperand(int node) {
+    return firstOperand[node];
+  }
+
+  int operandAt(int slot) {
+    return operands[slot];
+  }
+
+  long factorAt(int slot) {
+    return factors[slot];
+  }
+
+  int operand(int node, int index) {
+    return operands[firstOperand[node] + index];
+  }
+
+  int firstUse(int node) {
+    return firstUse[node];
+  }
+
+  int user(int use) {
+    return users[use];
+  }
+
+  long useFactor(int use) {
+    return useFactors[use];
+  }
+
+  /** The longest way down to an input. */
+  int height(int node) {
+    return heights[node];
+  }
+
+  /** The value of a node that is no input, from those of its operands. */
+  long compute(int node, long[] values) {
+    int slot = firstOperand[node];
+    long left = values[operands[slot]];
+    return switch (ops[node]) {
+      case INPUT -> throw new IllegalArgumentException("an input has no operands");
+      case SUM -> sum(node, values);
+      case PRODUCT -> left * values[operands[slot + 1]];
+      case QUOTIENT -> Math.floorDiv(left, constants[node]);
+      case REMAINDER -> Math.floorMod(left, constants[node]);
+      case GREATEST -> Math.max(left, values[operands[slot + 1]]);
+      case LEAST -> Math.min(left, values[operands[slot + 1]]);
+      case CHOICE -> values[operands[left != 0 ? slot + 1 : slot + 2]];
+      case LESS -> left < values[operands[slot + 1]] ? 1 : 0;
+      case AT_MOST -> left <= values[operands[slot + 1]] ? 1 : 0;
+      case EQUAL -> left == values[operands[slot + 1]] ? 1 : 0;
+      case NOT_EQUAL -> left != values[operands[slot + 1]] ? 1 : 0;
+    };
+  }
+
+  private long sum(int node, long[] values) {
+    long sum = constants[node];
+    for (int slot = firstOperand[node]; slot < firstOperand[node + 1]; slot++) {
+      sum += factors[slot] * values[operands[slot]];
+    }
+    return sum;
+  }
+
+  static final class Builder {
+    private final List<NodeOperator> ops = new ArrayList<>();
+    private final LongArrayList constants = new LongArrayList();
+    private final List<NodeRange> ranges = new ArrayList<>();
+    private final IntArrayList firstOperand = IntArrayList.of(0);
+    private final IntArrayList operands = new IntArrayList();
+    private final LongArrayList factors = new LongArrayList();
+
+    /** The number that the next node gets. */
+    int next() {
+      return ops.size();
+    }
+
+    int input(long initial, NodeRange range) {
+      int node = add(NodeOperator.INPUT, initial);
+      ranges.set(node, range);
+      return node;
+    }
+
+    int sum(long constant, IntArrayList addends, LongArrayList addendFactors) {
+      operands.addAll(addends);
+      factors.addAll(addendFactors);
+      return add(NodeOperator.SUM, constant);
+    }
+
+    int add(NodeOperator op, long constant, int... more) {
+      for (int operand : more) {
+        operands.add(operand);
+        factors.add(0);
+      }
+      ops.add(op);
+      constants.add(constant);
+      ranges.add(NodeRange.ALL);
+      firstOperand.add(operands.size());
+      return ops.size() - 1;
+    }
+
+    ProgramNodes build() {
+      return new ProgramNodes(this);
+    }
+  }
+}

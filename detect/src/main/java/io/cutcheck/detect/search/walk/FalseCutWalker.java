@@ -1,0 +1,93 @@
+package io.cutcheck.detect.search.walk;
+
+import io.cutcheck.detect.order.Edges;
+import io.cutcheck.detect.search.program.Program;
+import io.cutcheck.detect.search.space.SearchSpace;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import java.util.function.IntConsumer;
+
+/**
+ * Walks through false cuts only, one risky move at a time, and after each makes every harmless move
+ * that it can. The space must have no cycles.
+ */
+public final class FalseCutWalker {
+  private final SearchSpace space;
+  private final Edges neededBy;
+  private final BitSet risky;
+  private final int[] greatest;
+  private final CutWalker walker;
+  private final IntConsumer onMove;
+  private final IntArrayList woken = new IntArrayList();
+
+  /**
+   * @param risky the moves that may make the formula true
+   */
+  public FalseCutWalker(Program program, BitSet risky) {
+    this(program, risky, _ -> {});
+  }
+
+  FalseCutWalker(Program program, BitSet risky, IntConsumer onMove) {
+    this.space = program.space();
+    this.neededBy = space.neededBy();
+    this.risky = risky;
+    this.greatest = space.greatest();
+    this.walker = new CutWalker(program);
+    this.onMove = onMove;
+  }
+
+  public CutWalker walker() {
+    return walker;
+  }
+
+  /** Makes the first harmless moves, unless the least cut is true. */
+  public boolean start() {
+    if (walker.isTrue()) {
+      return false;
+    }
+    for (int lane = 0; lane < greatest.length; lane++) {
+      woken.push(lane);
+    }
+    runHarmless();
+    return true;
+  }
+
+  /** Makes the lane's next move, unless that is not allowed yet or leads to a true cut. */
+  public boolean step(int lane) {
+    int move = walker.position(lane);
+    if (move == greatest[lane] || !walker.allows(move)) {
+      return false;
+    }
+    int mark = walker.mark();
+    walker.place(lane, move + 1);
+    if (walker.isTrue()) {
+      walker.undo(mark);
+      return false;
+    }
+    made(move);
+    woken.push(lane);
+    runHarmless();
+    return true;
+  }
+
+  private void runHarmless() {
+    while (!woken.isEmpty()) {
+      int lane = woken.popInt();
+      int move = walker.position(lane);
+      for (; move < greatest[lane] && !risky.get(move) && walker.allows(move); move++) {
+        walker.place(lane, move + 1);
+        made(move);
+      }
+    }
+  }
+
+  private void made(int move) {
+    onMove.accept(move);
+    for (int edge = neededBy.first(move); edge < neededBy.first(move + 1); edge++) {
+      int waiting = neededBy.target(edge);
+      if (walker.position(space.laneOf(waiting)) == waiting) {
+        woken.push(space.laneOf(waiting));
+      }
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.cutcheck.detect.search.walk;
+
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.search.program.Monotonicity;
+import io.cutcheck.detect.search.program.Program;
+import io.cutcheck.detect.search.space.SearchSpace;
+import io.cutcheck.query.Schedule;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Looks greedily for a schedule that avoids a formula. Harmless events run at once, risky ones in a
+ * planned order, and one that would make the formula true waits until others have made it safe.
+ */
+public final class GreedyScheduler {
+  private static final long WORK_PER_EVENT = 64;
+  private static final long LEAST_WORK = 1 << 22;
+
+  private final SearchSpace space;
+  private final FalseCutWalker stepper;
+  private final int[] due;
+  private final IntArrayList waiting = new IntArrayList();
+  private final IntArrayList stepped = new IntArrayList();
+  private long tries;
+
+  private GreedyScheduler(Program program, BitSet risky) {
+    space = program.space();
+    stepper = new FalseCutWalker(program, risky);
+    due = space.least();
+  }
+
+  /** The program must not be projected. Each attempt that fails tells at which cut it ended. */
+  public static Optional<Supplier<Schedule>> avoid(Program program, Consumer<int[]> deadEnds) {
+    Monotonicity leanings = new Monotonicity(program);
+    BitSet risky = leanings.risky();
+    EventOrder order = program.space().order();
+    int[] lanes = new GreedyScheduler(program, risky).follow(asSwept(order, risky), deadEnds);
+    if (lanes == null) {
+      lanes =
+          new GreedyScheduler(program, risky).follow(asNeeded(order, risky, leanings), deadEnds);
+    }
+    return Optional.ofNullable(lanes)
+        .map(found -> () -> LazyScheduler.replay(program, risky, found));
+  }
+
+  /** As {@link #avoid}, with a topological order of all events for its plan. */
+  public static Optional<Supplier<Schedule>> along(Program program, int[] events) {
+    BitSet risky = new Monotonicity(program).risky();
+    IntArrayList plan = IntArrayList.toList(Arrays.stream(events).filter(risky::get));
+    return Optional.ofNullable(new GreedyScheduler(program, risky).follow(plan, _ -> {}))
+        .map(found -> () -> LazyScheduler.replay(program, risky, found));
+  }
+
+  private static IntArrayList asSwept(EventOrder order, BitSet risky) {
+    IntArrayList plan = new IntArrayList();
+    for (int rank = 0; rank < order.openCount(); rank++) {
+      if (risky.get(order.eventAt(rank))) {
+        plan.add(order.eventAt(rank));
+      }
+    }
+    return plan;
+  }
+
+  /** Each risky event as late as it can be: when one that leads away from true needs it. */
+  private static IntArrayList asNeeded(EventOrder order, BitSet risky, Monotonicity leanings) {
+    IntArrayList plan = new IntArrayList();
+    LazyScheduler lazy =
+        new LazyScheduler(
+            order,
+            event -> {
+              if (risky.get(event)) {
+                plan.add(event);
+              }
+            });
+    for (int rank = 0; rank < order.openCount(); rank++) {
+      if (leanings.mayMakeFalse(order.eventAt(rank))) {
+        lazy.runThrough(order.eventAt(rank));
+      }
+    }
+    lazy.finish();
+    return plan;
+  }
+
+  /** The lanes that were stepped, or null if no way was found. */
+  private int[] follow(IntArrayList plan, Consumer<int[]> deadEnds) {
+    if (!stepper.start()) {
+      return null;
+    }
+    CutWalker walker = stepper.walker();
+    long limit = LEAST_WORK + WORK_PER_EVENT * space.moves();
+    for (int index = 0; index < plan.size() && walker.work() + tries < limit; index++) {
+      int move = plan.getInt(index);
+      int lane = space.laneOf(move);
+      boolean waits = isBehind(lane);
+      due[lane] = move + 1;
+      if (!waits && step(lane)) {
+        while (retry() && walker.work() + tries < limit) {
+          waiting.removeIf((int other) -> !isBehind(other));
+        }
+      } else if (!waits) {
+        waiting.add(lane);
+      }
+    }
+    int[] cut = walker.positions();
+    if (Arrays.equals(cut, space.greatest())) {
+      return stepped.toIntArray();
+    }
+    Arrays.setAll(cut, process -> cut[process] - space.order().events().first(process));
+    deadEnds.accept(cut);
+    return null;
+  }
+
+  private boolean retry() {
+    boolean moved = false;
+    for (int index = 0; index < waiting.size(); index++) {
+      moved |= step(waiting.getInt(index));
+    }
+    return moved;
+  }
+
+  private boolean isBehind(int lane) {
+    return stepper.walker().position(lane) < due[lane];
+  }
+
+  private boolean step(int lane) {
+    tries++;
+    boolean moved = stepper.step(lane);
+    if (moved) {
+      stepped.add(lane);
+      stepper.walker().forget();
+    }
+    return moved;
+  }
+}

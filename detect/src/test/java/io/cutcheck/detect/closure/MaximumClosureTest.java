@@ -1,0 +1,132 @@
+package io.cutcheck.detect.closure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.ortools.Loader;
+import com.google.ortools.graph.MaxFlow;
+import io.cutcheck.detect.order.Edges;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.testkit.BruteForce;
+import io.cutcheck.testkit.RandomRun;
+import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.trace.Trace;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import net.jqwik.api.EdgeCasesMode;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.PropertyDefaults;
+import net.jqwik.api.ShrinkingMode;
+
+@PropertyDefaults(shrinking = ShrinkingMode.OFF, edgeCases = EdgeCasesMode.NONE)
+class MaximumClosureTest {
+  @Property(tries = 3000)
+  void findsTheLeastHeaviestCutThatBruteForceFinds(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Trace trace =
+        (random.nextInt(20) == 0 ? RandomRuns.small(seed) : RandomRuns.tiny(seed)).trace();
+    WeightedOrder problem = WeightedOrder.random(trace, random);
+    List<int[]> cuts = new BruteForce(trace).cuts().stream().filter(problem::isCut).toList();
+    long maximum = cuts.stream().mapToLong(problem::weightOf).max().orElseThrow();
+    int[] least = cuts.stream().filter(c -> problem.weightOf(c) == maximum).findFirst().get();
+
+    assertThat(problem.closure().heaviestCut()).isEqualTo(least);
+    assertAnswers(problem, maximum, random);
+  }
+
+  @Property(tries = 300)
+  void agreesWithOrTools(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    assertAgreesWithOrTools(WeightedOrder.random(RandomRuns.medium(seed).trace(), random), random);
+  }
+
+  @Property(tries = 6)
+  void agreesWithOrToolsAtTheRealBoxAndWindowSizes(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Trace trace = RandomRuns.of(seed, random.nextInt(2, 40), 80_000).trace();
+    WeightedOrder problem = WeightedOrder.random(trace, random);
+    assertAgreesWithOrTools(
+        new WeightedOrder(problem.order(), problem.weights(), ClosureTuning.DEFAULT), random);
+  }
+
+  @Example
+  void aRunWithoutEventsHasOnlyTheEmptyCut() {
+    Trace trace = new RandomRun("no events", Map.of("n0.jsonl", "{\"end\":0}\n")).trace();
+    WeightedOrder problem =
+        new WeightedOrder(EventOrder.of(trace), new long[0], ClosureTuning.DEFAULT);
+    assertAnswers(problem, 0, new SplittableRandom(0));
+  }
+
+  private static void assertAnswers(WeightedOrder problem, long maximum, SplittableRandom random) {
+    MaximumClosure asked = problem.closure();
+    long[] bounds = {
+      maximum,
+      maximum + 1,
+      maximum - 1,
+      maximum / 2,
+      maximum * 2 + 1,
+      Long.MIN_VALUE,
+      Long.MAX_VALUE
+    };
+    int first = random.nextInt(bounds.length);
+    for (int i = 0; i < bounds.length; i++) {
+      long bound = bounds[(first + i) % bounds.length];
+      Optional<int[]> cut = asked.cutWeighingAtLeast(bound);
+      assertThat(cut.isPresent())
+          .as("a cut of %d, at most %d", bound, maximum)
+          .isEqualTo(bound <= maximum);
+      if (cut.isPresent()) {
+        assertThat(problem.isCut(cut.get())).isTrue();
+        assertThat(problem.weightOf(cut.get())).isGreaterThanOrEqualTo(bound);
+        assertThat(problem.closure().cutWeighingAtLeast(bound).orElseThrow())
+            .as("the same cut, with no earlier questions")
+            .isEqualTo(cut.get());
+      } else {
+        assertThat(problem.boundProvedBy(asked.flow(bound))).isLessThan(bound);
+      }
+      if (random.nextInt(4) == 0) {
+        assertThat(asked.maximum()).isEqualTo(maximum);
+      }
+    }
+    assertThat(asked.maximum()).isEqualTo(maximum);
+    assertThatIllegalArgumentException().isThrownBy(() -> asked.flow(maximum));
+  }
+
+  /** Picard's reduction, with a node for each event and no contraction. */
+  private static void assertAgreesWithOrTools(WeightedOrder problem, SplittableRandom random) {
+    Loader.loadNativeLibraries();
+    EventOrder order = problem.order();
+    Edges needs = order.needs();
+    int source = order.events().count();
+    int sink = source + 1;
+    long unlimited = 1L << 62;
+    long positive = 0;
+    MaxFlow flow = new MaxFlow();
+    flow.addArcWithCapacity(source, sink, 0);
+    for (int rank = 0; rank < order.openCount(); rank++) {
+      int event = order.eventAt(rank);
+      long weight = problem.weights()[event];
+      positive += Math.max(0, weight);
+      flow.addArcWithCapacity(source, event, Math.max(0, weight));
+      flow.addArcWithCapacity(event, sink, Math.max(0, -weight));
+      if (order.events().numberOf(event) > 1) {
+        flow.addArcWithCapacity(event, event - 1, unlimited);
+      }
+      for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
+        flow.addArcWithCapacity(event, needs.target(edge), unlimited);
+      }
+    }
+    assertThat(flow.solve(source, sink)).isEqualTo(MaxFlow.Status.OPTIMAL);
+    long maximum = positive - flow.getOptimalFlow();
+    flow.delete();
+
+    int[] heaviest = problem.closure().heaviestCut();
+    assertThat(problem.isCut(heaviest)).isTrue();
+    assertThat(problem.weightOf(heaviest)).isEqualTo(maximum);
+    assertAnswers(problem, maximum, random);
+  }
+}
