@@ -1,5 +1,6 @@
 package io.cutcheck.testkit;
 
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Schedule;
@@ -8,12 +9,18 @@ import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** The contract's meaning, by visiting every consistent cut. For small lattices only. */
 public final class BruteForce {
@@ -21,11 +28,23 @@ public final class BruteForce {
 
   private final Trace trace;
   private final Events events;
+  private final ClockSkew skew;
+  private final Map<Integer, int[]> pasts = new ConcurrentHashMap<>();
   private List<int[]> cuts;
 
   public BruteForce(Trace trace) {
+    this(trace, ClockSkew.UNBOUNDED);
+  }
+
+  public BruteForce(Trace trace, ClockSkew skew) {
     this.trace = trace;
     this.events = trace.events();
+    this.skew = skew;
+  }
+
+  /** Whether any schedule keeps to the bound on skew. If not, every query is invalid. */
+  public boolean hasSchedule() {
+    return Arrays.equals(cuts().getLast(), events.fullCut());
   }
 
   /** Every consistent cut, smaller ones first. */
@@ -54,12 +73,51 @@ public final class BruteForce {
         return false;
       }
     }
-    return true;
+    return !skew.isBounded() || eventsOutside(cut, latestTimeIn(cut)).findAny().isEmpty();
+  }
+
+  private Optional<BigDecimal> latestTimeIn(int[] cut) {
+    return IntStream.range(0, events.count())
+        .filter(event -> trace.timestamps().has(event) && events.isIn(event, cut))
+        .mapToObj(trace.timestamps()::exact)
+        .max(Comparator.naturalOrder());
+  }
+
+  /** The events that the cut lacks, although by the clocks they precede this time. */
+  private IntStream eventsOutside(int[] cut, Optional<BigDecimal> time) {
+    if (!skew.isBounded() || time.isEmpty()) {
+      return IntStream.empty();
+    }
+    BigDecimal limit = time.get().subtract(skew.bound().orElseThrow());
+    return IntStream.range(0, events.count())
+        .filter(event -> trace.timestamps().has(event) && !events.isIn(event, cut))
+        .filter(event -> trace.timestamps().exact(event).compareTo(limit) < 0);
+  }
+
+  /** The least consistent cut that has the event. */
+  private int[] pastOf(int event) {
+    Messages messages = trace.messages();
+    int[] cut = new int[events.processCount()];
+    for (int[] missing = {event}; missing.length > 0; ) {
+      for (int needed : missing) {
+        int process = events.processOf(needed);
+        cut[process] = Math.max(cut[process], events.numberOf(needed));
+      }
+      IntStream sends =
+          IntStream.range(0, messages.count())
+              .filter(m -> messages.receiveEvent(m) != Messages.LOST)
+              .filter(m -> events.isIn(messages.receiveEvent(m), cut))
+              .map(messages::sendEvent)
+              .filter(send -> !events.isIn(send, cut));
+      missing = IntStream.concat(sends, eventsOutside(cut, latestTimeIn(cut))).toArray();
+    }
+    return cut;
   }
 
   /** Whether the query's predicate is true at the cut. This works on a run of any size. */
   public boolean isTrue(Query query, int[] cut) {
-    return new Evaluation(trace, cut).isTrue(query.predicate());
+    return new ReferenceEvaluator(trace, cut, event -> pasts.computeIfAbsent(event, this::pastOf))
+        .isTrue(query.predicate());
   }
 
   /** Whether the cut is consistent and the predicate is true at it. */
@@ -68,6 +126,9 @@ public final class BruteForce {
   }
 
   public Status status(Query query) {
+    if (!hasSchedule()) {
+      return Status.INVALID;
+    }
     if (query.modality() == Modality.POSSIBLY) {
       return cuts().stream().anyMatch(cut -> isTrue(query, cut)) ? Status.HELD : Status.NEVER_HELD;
     }

@@ -2,17 +2,17 @@ package io.cutcheck.testkit;
 
 /** A seeded stream of query texts, all of which fit every run of {@link RandomRuns}. */
 public final class RandomQueries {
-  private final Dice dice;
-  private final Expressions free;
+  private final RandomChoices random;
+  private final RandomExpressions free;
 
   public RandomQueries(long seed) {
-    dice = new Dice(seed);
-    free = new Expressions(dice);
+    random = new RandomChoices(seed);
+    free = new RandomExpressions(random);
   }
 
   /** Any query, with either modality. */
   public String next() {
-    return dice.of("possibly ", "definitely ") + predicate();
+    return random.of("possibly ", "definitely ") + predicate();
   }
 
   /** A query of one class, in one of several spellings. */
@@ -22,38 +22,38 @@ public final class RandomQueries {
 
   /** Any predicate: half are drawn from the grammar, half from the classes. */
   public String predicate() {
-    if (dice.chance(.5)) {
-      return free.truth(dice.between(2, 3));
+    if (random.chance(.5)) {
+      return free.truth(random.between(2, 3));
     }
     String first = ofAnyClass();
-    return dice.make(
+    return random.make(
         () -> first,
         () -> first,
         () -> "not (" + first + ")",
-        () -> "(%s) %s (%s)".formatted(first, dice.of("and", "or"), ofAnyClass()));
+        () -> "(%s) %s (%s)".formatted(first, random.of("and", "or"), ofAnyClass()));
   }
 
   /** A predicate of one class, without its modality. */
   public String predicate(QueryClass kind) {
     return switch (kind) {
-      case LOCAL -> dice.make(() -> free.local(free.named()), this::anyLocal);
+      case LOCAL -> random.make(() -> free.local(free.named()), this::anyLocal);
       case CONJUNCTIVE, DEFINITELY_CONJUNCTIVE -> conjunction();
-      case LINEAR -> dice.make(this::channel, () -> conjunction() + " and " + channel());
-      case DISJUNCTIVE -> conjunction() + " or " + dice.make(this::conjunction, this::sum);
+      case LINEAR -> random.make(this::channel, () -> conjunction() + " and " + channel());
+      case DISJUNCTIVE -> conjunction() + " or " + random.make(this::conjunction, this::sum);
       case TWO_INTERVALS -> twoIntervals();
       case PAIR -> pair();
       case SUM -> sum();
       case SUM_EQUALS ->
-          dice.make(this::unitTerm, this::unitTerm, this::term) + " == " + dice.between(0, 6);
+          random.make(this::unitTerm, this::unitTerm, this::term) + " == " + random.between(0, 6);
       case SLICED ->
           regular()
               + " and "
-              + dice.make(this::sum, this::pair, this::twoIntervals, this::nonlinear);
-      case DEFINITELY_DISJUNCTIVE -> dice.make(this::anyLocal, () -> bothLocals("or"));
+              + random.make(this::sum, this::pair, this::twoIntervals, this::nonlinear);
+      case DEFINITELY_DISJUNCTIVE -> random.make(this::anyLocal, () -> bothLocals("or"));
       case DEFINITELY_STABLE -> stable();
-      case DEFINITELY_SUM -> dice.make(() -> "", () -> regular() + " and ") + sum();
+      case DEFINITELY_SUM -> random.make(() -> "", () -> regular() + " and ") + sum();
       case DEFINITELY_BAND -> band();
-      case DEFINITELY_PAIR -> dice.make(this::pair, this::twoIntervals, this::anyTwo);
+      case DEFINITELY_PAIR -> random.make(this::pair, this::twoIntervals, this::anyTwo);
       case PIVOTED -> pivoted();
       case SPANNED -> spanned();
       case SEARCH -> nonlinear();
@@ -62,25 +62,26 @@ public final class RandomQueries {
 
   private String modality(QueryClass kind) {
     return switch (kind) {
-      case SEARCH -> dice.of("possibly ", "definitely ");
+      case SEARCH -> random.of("possibly ", "definitely ");
       default -> kind.name().startsWith("DEFINITELY") ? "definitely " : "possibly ";
     };
   }
 
   private String ofAnyClass() {
-    return predicate(QueryClass.values()[dice.between(0, QueryClass.values().length - 1)]);
+    return predicate(QueryClass.values()[random.between(0, QueryClass.values().length - 1)]);
   }
 
   private String over() {
-    return " for p in " + free.group() + dice.of("", "", " if p.role == \"replica\"");
+    return " for p in " + free.group() + random.of("", "", " if p.role == \"replica\"");
   }
 
   private String flying() {
-    return " for m in inflight" + (dice.chance(.5) ? " if " + free.messageTest("m") : "");
+    return " for m in inflight" + (random.chance(.5) ? " if " + free.messageTest("m") : "");
   }
 
   private String anyLocal() {
-    return dice.of("any(%s)", "count(%s) > 0", "not all(not %s)")
+    return random
+        .of("any(%s)", "count(%s) > 0", "not all(not %s)")
         .formatted(free.local("p") + over());
   }
 
@@ -90,41 +91,41 @@ public final class RandomQueries {
   }
 
   private String conjunction() {
-    return dice.make(
+    return random.make(
         () -> bothLocals("and"),
         () -> "all(%s%s)".formatted(free.local("p"), over()),
         () -> "all(%s for p in procs if %s)".formatted(free.local("p"), free.local("p")),
-        () -> dice.of("not any(%s)", "count(%s) == 0").formatted(free.local("p") + over()),
-        () -> "min(p.%s%s) >= %d".formatted(dice.of("x", "up"), over(), dice.between(1, 2)));
+        () -> random.of("not any(%s)", "count(%s) == 0").formatted(free.local("p") + over()),
+        () -> "min(p.%s%s) >= %d".formatted(random.of("x", "up"), over(), random.between(1, 2)));
   }
 
   private String quiet() {
-    return dice.of("not any(true%s)", "count(true%s) == 0", "all(false%s)").formatted(flying());
+    return random.of("not any(true%s)", "count(true%s) == 0", "all(false%s)").formatted(flying());
   }
 
   private String channel() {
-    return dice.make(
+    return random.make(
         this::quiet,
         () ->
             "count(src(m) == \"n0\" and dst(m) == \"n1\"%s) %s %d"
-                .formatted(flying(), dice.of(">=", "<="), dice.between(1, 2)));
+                .formatted(flying(), random.of(">=", "<="), random.between(1, 2)));
   }
 
   private String regular() {
-    return dice.make(this::conjunction, this::quiet, () -> conjunction() + " and " + quiet());
+    return random.make(this::conjunction, this::quiet, () -> conjunction() + " and " + quiet());
   }
 
   private String twoIntervals() {
-    String holds = dice.chance(.6) ? "@.lease" : free.local("@");
+    String holds = random.chance(.6) ? "@.lease" : free.local("@");
     String p = holds.replace("@", "p");
     String q = holds.replace("@", "q");
-    return dice.make(
-        () -> "count(%s%s) %s".formatted(p, over(), dice.of(">= 2", "> 1")),
+    return random.make(
+        () -> "count(%s%s) %s".formatted(p, over(), random.of(">= 2", "> 1")),
         () -> "sum(1 for p in procs if %s) >= 2".formatted(p),
         () -> "any(%s and %s for p, q in pairs(%s))".formatted(p, q, free.group()),
         () ->
             "any(%s and %s and p.%3$s == q.%3$s for p, q in pairs(procs))"
-                .formatted(p, q, dice.of("term", "x", "mode")),
+                .formatted(p, q, random.of("term", "x", "mode")),
         () ->
             "any(%s and %s and name(p) != name(q) for q in procs)"
                 .formatted(p, q)
@@ -134,38 +135,38 @@ public final class RandomQueries {
 
   private String pair() {
     String relation =
-        dice.make(
-            () -> "p.up > q.up + " + dice.between(0, 3),
+        random.make(
+            () -> "p.up > q.up + " + random.between(0, 3),
             () -> "p.lease and q.term > p.term",
             () ->
                 "p.x %s q.x %s %d"
-                    .formatted(dice.of("+", "-", "*"), free.relation(), dice.between(-4, 9)),
+                    .formatted(random.of("+", "-", "*"), free.relation(), random.between(-4, 9)),
             () ->
                 "%s and %s and p.x %s q.up"
                     .formatted(free.local("p"), free.local("q"), free.relation()),
             () -> "p.a and p.mode == q.mode and abs(p.x - q.x) > 2");
-    return dice.make(
+    return random.make(
         () -> "any(%s for p, q in pairs(%s))".formatted(relation, free.group()),
         () -> "(" + relation.replace("p.", "proc(\"n0\").").replace("q.", "proc(\"n1\").") + ")",
         () ->
             "max(p.%1$s%2$s) - min(p.%1$s%2$s) > %3$d"
-                .formatted(dice.of("up", "x"), over(), dice.between(1, 5)));
+                .formatted(random.of("up", "x"), over(), random.between(1, 5)));
   }
 
   private String sum() {
     String total =
-        dice.make(
+        random.make(
             this::term,
             this::term,
-            () -> "%s %s %s".formatted(term(), dice.of("+", "-"), term()),
-            () -> "%d * %s - %s".formatted(dice.between(2, 3), term(), term()),
+            () -> "%s %s %s".formatted(term(), random.of("+", "-"), term()),
+            () -> "%d * %s - %s".formatted(random.between(2, 3), term(), term()),
             () -> "sum(p.balance - 10 for p in procs) + sum(m.credits" + flying() + ")");
     return "%s %s %d"
-        .formatted(total, dice.of(">", ">", ">=", "<", "<=", "!="), dice.between(-2, 12));
+        .formatted(total, random.of(">", ">", ">=", "<", "<=", "!="), random.between(-2, 12));
   }
 
   private String term() {
-    return dice.make(
+    return random.make(
         this::unitTerm,
         () -> "sum(m.credits" + flying() + ")",
         () -> "sum(p.x" + over() + ")",
@@ -173,76 +174,78 @@ public final class RandomQueries {
   }
 
   private String unitTerm() {
-    return dice.make(
+    return random.make(
         () -> "count(" + free.local("p") + over() + ")",
         () -> "sum(p.up" + over() + ")",
         () -> "count(true" + flying() + ")");
   }
 
   private String stable() {
-    int least = dice.between(1, 4);
-    return dice.make(
-        () -> "%s(p.up >= %d%s)".formatted(dice.of("all", "any"), least, over()),
+    int least = random.between(1, 4);
+    return random.make(
+        () -> "%s(p.up >= %d%s)".formatted(random.of("all", "any"), least, over()),
         () -> "sum(p.up%s) > %d".formatted(over(), least),
         () -> "count(lost(m)%s) >= %d".formatted(flying(), least));
   }
 
   private String band() {
     String value =
-        dice.make(
+        random.make(
             this::unitTerm,
             this::term,
-            () -> "%s(p.%s%s)".formatted(dice.of("min", "max"), dice.of("up", "x"), over()));
-    int low = dice.between(-1, 4);
-    return dice.make(
-        () -> "%d <= %s and %2$s <= %d".formatted(low, value, low + dice.between(0, 3)),
+            () -> "%s(p.%s%s)".formatted(random.of("min", "max"), random.of("up", "x"), over()));
+    int low = random.between(-1, 4);
+    return random.make(
+        () -> "%d <= %s and %2$s <= %d".formatted(low, value, low + random.between(0, 3)),
         () -> "%s in [%d, %d]".formatted(value, low, low + 1),
         () -> "%s == %d".formatted(value, low),
-        () -> "%s %s %d and %s".formatted(value, dice.of(">", "<"), low, anyLocal()),
+        () -> "%s %s %d and %s".formatted(value, random.of(">", "<"), low, anyLocal()),
         () -> "%s and %s".formatted(conjunction(), anyLocal()));
   }
 
   private String anyTwo() {
     return "any(p.%s %s q.%s + %d for p, q in pairs(procs))"
-        .formatted(dice.of("x", "up"), dice.of(">", "=="), dice.of("x", "up"), dice.between(1, 4));
+        .formatted(
+            random.of("x", "up"), random.of(">", "=="), random.of("x", "up"), random.between(1, 4));
   }
 
   private String pivoted() {
     String related =
-        dice.make(
-            () -> "q.%1$s %2$s p.%1$s".formatted(dice.of("x", "up", "term"), free.relation()),
-            () -> "q.%1$s == p.%1$s".formatted(dice.of("a", "mode", "role")),
-            () -> "abs(q.x - p.up) <= " + dice.between(0, 3),
+        random.make(
+            () -> "q.%1$s %2$s p.%1$s".formatted(random.of("x", "up", "term"), free.relation()),
+            () -> "q.%1$s == p.%1$s".formatted(random.of("a", "mode", "role")),
+            () -> "abs(q.x - p.up) <= " + random.between(0, 3),
             () -> "q.role == p.role and " + free.local("q"));
     String whole =
-        dice.make(
+        random.make(
             () ->
                 "count(%s for q in procs) %s %d"
-                    .formatted(related, free.relation(), dice.between(1, 4)),
-            () -> "sum(q.x for q in procs if %s) > %d".formatted(related, dice.between(0, 8)),
+                    .formatted(related, free.relation(), random.between(1, 4)),
+            () -> "sum(q.x for q in procs if %s) > %d".formatted(related, random.between(0, 8)),
             () -> "all(%s for q in procs)".formatted(related));
-    return dice.make(
+    return random.make(
         () -> "any(%s and %s for p in procs)".formatted(free.local("p"), whole),
         () -> "all(%s for p in procs) and %s".formatted(whole, anyLocal()),
         () -> "all(%s for p in procs(\"n0\")) and %s".formatted(whole, regular()));
   }
 
   private String spanned() {
-    return dice.make(() -> "", () -> "", () -> regular() + " and ")
-        + dice.make(
-            () -> "%s * %s > %d".formatted(term(), term(), dice.between(1, 40)),
-            () -> "%s * %s < %d".formatted(unitTerm(), term(), dice.between(-20, 0)),
-            () -> "%s %% %d == %d".formatted(term(), dice.between(2, 5), dice.between(1, 2)));
+    return random.make(() -> "", () -> "", () -> regular() + " and ")
+        + random.make(
+            () -> "%s * %s > %d".formatted(term(), term(), random.between(1, 40)),
+            () -> "%s * %s < %d".formatted(unitTerm(), term(), random.between(-20, 0)),
+            () -> "%s %% %d == %d".formatted(term(), random.between(2, 5), random.between(1, 2)));
   }
 
   private String nonlinear() {
-    return dice.make(
-        () -> "%s * %s == %d".formatted(term(), term(), dice.between(1, 12)),
+    return random.make(
+        () -> "%s * %s == %d".formatted(term(), term(), random.between(1, 12)),
         () ->
             "(%s + %s) %% %d == %d"
-                .formatted(term(), term(), dice.between(5, 11), dice.between(0, 4)),
+                .formatted(term(), term(), random.between(5, 11), random.between(0, 4)),
         () ->
-            "abs(%s - %s) * max(p.x%s) > %d".formatted(term(), term(), over(), dice.between(4, 30)),
+            "abs(%s - %s) * max(p.x%s) > %d"
+                .formatted(term(), term(), over(), random.between(4, 30)),
         () -> "any(p.a and count(dst(m) == name(p) for m in inflight) > p.up for p in procs)");
   }
 }

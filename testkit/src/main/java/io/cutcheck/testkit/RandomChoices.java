@@ -4,25 +4,25 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 
-/** Seeded choices. */
-final class Dice {
-  private final SplittableRandom random;
+/** Seeded random choices among numbers, list items and makers of text. */
+final class RandomChoices {
+  private final SplittableRandom source;
 
-  Dice(long seed) {
-    random = new SplittableRandom(seed);
+  RandomChoices(long seed) {
+    source = new SplittableRandom(seed);
   }
 
   boolean chance(double probability) {
-    return random.nextDouble() < probability;
+    return source.nextDouble() < probability;
   }
 
   /** Both ends included. */
   int between(int least, int most) {
-    return random.nextInt(least, most + 1);
+    return source.nextInt(least, most + 1);
   }
 
   <T> T from(List<T> choices) {
-    return choices.get(random.nextInt(choices.size()));
+    return choices.get(source.nextInt(choices.size()));
   }
 
   String of(String... choices) {
@@ -32,6 +32,6 @@ final class Dice {
   /** Runs one of the makers. */
   @SafeVarargs
   final String make(Supplier<String>... makers) {
-    return makers[random.nextInt(makers.length)].get();
+    return makers[source.nextInt(makers.length)].get();
   }
 }
