@@ -22,6 +22,8 @@
     <module>verify</module>
     <module>generate</module>
     <module>importer</module>
+    <module>log</module>
+    <module>junit</module>
     <module>check</module>
     <module>view</module>
     <module>cluster</module>
@@ -49,6 +51,11 @@
       <dependency>
         <groupId>io.cutcheck</groupId>
         <artifactId>cutcheck-importer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-log</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -168,6 +175,34 @@
           <configuration>
             <skip>true</skip>
           </configuration>
+        </plugin>
+        <!-- These two are for the libraries that users depend on. -->
+        <plugin>
+          <artifactId>maven-source-plugin</artifactId>
+          <version>3.3.1</version>
+          <executions>
+            <execution>
+              <goals>
+                <goal>jar-no-fork</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
+        <plugin>
+          <artifactId>maven-javadoc-plugin</artifactId>
+          <version>3.11.2</version>
+          <configuration>
+            <doclint>all,-missing</doclint>
+            <quiet>true</quiet>
+            <detectOfflineLinks>false</detectOfflineLinks>
+          </configuration>
+          <executions>
+            <execution>
+              <goals>
+                <goal>jar</goal>
+              </goals>
+            </execution>
+          </executions>
         </plugin>
       </plugins>
     </pluginManagement>

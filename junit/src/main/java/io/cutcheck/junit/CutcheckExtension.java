@@ -1,0 +1,113 @@
+package io.cutcheck.junit;
+
+import static org.junit.platform.commons.support.AnnotationSupport.findAnnotation;
+
+import io.cutcheck.log.RunLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.ExtensionConfigurationException;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
+import org.opentest4j.AssertionFailedError;
+import org.opentest4j.TestAbortedException;
+
+/** Implements {@link Cutcheck}: makes a run for each test, and has it checked afterwards. */
+final class CutcheckExtension implements ParameterResolver, AfterEachCallback {
+  private static final Pattern INVOCATION_NUMBER = Pattern.compile("#(\\d+)]");
+
+  @Override
+  public boolean supportsParameter(ParameterContext parameter, ExtensionContext test) {
+    return parameter.getParameter().getType() == RunLog.class && test.getTestMethod().isPresent();
+  }
+
+  @Override
+  public RunLog resolveParameter(ParameterContext parameter, ExtensionContext test) {
+    return store(test)
+        .getOrComputeIfAbsent(
+            RunLog.class, key -> RunLog.create(emptyFolder(test).resolve("run")), RunLog.class);
+  }
+
+  @Override
+  public void afterEach(ExtensionContext test) throws IOException, InterruptedException {
+    RunLog run = store(test).remove(RunLog.class, RunLog.class);
+    if (run == null) {
+      if (findAnnotation(test.getTestMethod(), Cutcheck.class).isPresent()
+          && test.getExecutionException().isEmpty()) {
+        throw new ExtensionConfigurationException("@Cutcheck needs a parameter of type RunLog");
+      }
+      return;
+    }
+    run.close();
+    if (test.getExecutionException().orElse(null) instanceof TestAbortedException) {
+      return;
+    }
+    CheckProcess program =
+        new CheckProcess(test.getConfigurationParameter("cutcheck.command"), run.folder());
+    SuiteFiles suites = new SuiteFiles(test.getRequiredTestClass(), run.folder().getParent());
+    List<String> failures = new ArrayList<>();
+    int checks = 0;
+    for (Cutcheck annotation : annotations(test)) {
+      for (Path suite : suites.of(annotation)) {
+        program.failure(suite, annotation, ++checks).ifPresent(failures::add);
+      }
+    }
+    if (checks == 0) {
+      throw new ExtensionConfigurationException("@Cutcheck needs a query or a suite");
+    }
+    if (!failures.isEmpty()) {
+      throw new AssertionFailedError(String.join("\n", failures));
+    }
+  }
+
+  /** Those of the method, of its class, and of the classes around that. */
+  private static List<Cutcheck> annotations(ExtensionContext test) {
+    List<Cutcheck> found = new ArrayList<>();
+    findAnnotation(test.getTestMethod(), Cutcheck.class).ifPresent(found::add);
+    for (Object instance : test.getRequiredTestInstances().getAllInstances()) {
+      for (Class<?> type = instance.getClass(); type != null; type = type.getSuperclass()) {
+        findAnnotation(type, Cutcheck.class).ifPresent(found::add);
+      }
+    }
+    return found;
+  }
+
+  private static Path emptyFolder(ExtensionContext test) {
+    boolean gradle = System.getProperty("org.gradle.test.worker") != null;
+    String name =
+        INVOCATION_NUMBER
+            .matcher(test.getUniqueId())
+            .results()
+            .map(number -> "-" + number.group(1))
+            .collect(Collectors.joining("", test.getRequiredTestMethod().getName(), ""));
+    Path folder =
+        Path.of(
+            test.getConfigurationParameter("cutcheck.folder")
+                .orElse(gradle ? "build/cutcheck" : "target/cutcheck"),
+            test.getRequiredTestClass().getName(),
+            name);
+    if (Files.exists(folder)) {
+      try (Stream<Path> old = Files.walk(folder)) {
+        for (Path file : old.sorted(Comparator.reverseOrder()).collect(Collectors.toList())) {
+          Files.delete(file);
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return folder.toAbsolutePath();
+  }
+
+  private static ExtensionContext.Store store(ExtensionContext test) {
+    return test.getStore(ExtensionContext.Namespace.create(CutcheckExtension.class));
+  }
+}

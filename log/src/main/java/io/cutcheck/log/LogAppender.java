@@ -1,0 +1,85 @@
+package io.cutcheck.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** Appends lines to a log file, with one system call each. For one thread at a time. */
+final class LogAppender {
+  static final String SUFFIX = ".jsonl";
+
+  private final Path path;
+
+  /** Not a channel, which would close if a thread that logs were interrupted. */
+  private final FileOutputStream out;
+
+  private final StringBuilder text = new StringBuilder();
+  private RuntimeException failure;
+  private boolean closed;
+
+  LogAppender(Path path, boolean mayExist) {
+    this.path = path;
+    try {
+      Files.createDirectories(path.toAbsolutePath().getParent());
+      if (!mayExist) {
+        Files.createFile(path);
+      }
+      out = new FileOutputStream(path.toFile(), true);
+    } catch (FileAlreadyExistsException e) {
+      throw new IllegalStateException(
+          e.getFile() + " exists; use a new folder or name, or ProcessLog.resume after a restart",
+          e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void append(Map<String, ?> line) {
+    text.setLength(0);
+    MiniJsonWriter.write(line, text);
+    try {
+      out.write(text.append('\n').toString().getBytes(UTF_8));
+    } catch (IOException e) {
+      throw new UncheckedIOException(path + ": " + e.getMessage(), e);
+    }
+  }
+
+  void requireOpen() {
+    requireComplete();
+    if (closed) {
+      throw new IllegalStateException(path + " is closed");
+    }
+  }
+
+  /** Refuses all further lines, the last one too, because an event is missing. */
+  void abandon(RuntimeException why) {
+    if (failure == null && !closed) {
+      failure = why;
+    }
+  }
+
+  void close(Map<String, ?> lastLine) {
+    boolean wasOpen = !closed;
+    closed = true;
+    try (out) {
+      requireComplete();
+      if (wasOpen) {
+        append(lastLine);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void requireComplete() {
+    if (failure != null) {
+      throw new IllegalStateException(path + " lacks an event: " + failure.getMessage(), failure);
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.cutcheck.log;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * An event that is being described, by one thread. All that it does happens at once, when {@link
+ * #log} or {@link #send} is called. An event that has no label and does nothing is left out.
+ */
+public final class PendingEvent {
+  final String label;
+  final Set<String> receipts = new LinkedHashSet<>();
+  final List<Consumer<LoggedState>> updates = new ArrayList<>();
+  final List<Map<String, Object>> sends = new ArrayList<>();
+
+  private final ProcessLog log;
+  private boolean logged;
+
+  PendingEvent(ProcessLog log, String label) {
+    this.log = log;
+    this.label = label;
+  }
+
+  /** Receives the message with this id. A second delivery is logged as a duplicate. */
+  public PendingEvent receive(String id) {
+    receipts.add(requireId(id));
+    return this;
+  }
+
+  /** Gives a variable a value. For a map, only the keys that differ from last time are written. */
+  public PendingEvent set(String variable, Object value) {
+    Object checked = LogValues.scalarOrMap(variable, value);
+    return update(state -> state.set(variable, checked));
+  }
+
+  /** Sets several variables. It is fine to give the whole state each time. */
+  public PendingEvent setAll(Map<String, ?> variables) {
+    variables.forEach(this::set);
+    return this;
+  }
+
+  /** Adds to an integer variable, atomically. */
+  public PendingEvent add(String variable, long amount) {
+    return update(state -> state.add(variable, amount));
+  }
+
+  /** Sets one key of a map. */
+  public PendingEvent put(String map, Object key, Object value) {
+    String text = LogValues.key(map, key);
+    Object checked = LogValues.scalar(map, value);
+    return update(state -> state.put(map, text, checked));
+  }
+
+  /** Removes one key of a map. */
+  public PendingEvent remove(String map, Object key) {
+    String text = LogValues.key(map, key);
+    return update(state -> state.put(map, text, null));
+  }
+
+  /** Puts every variable but those named back to its initial value, or to zero if it had none. */
+  public PendingEvent reset(Set<String> keptVariables) {
+    Set<String> kept = Set.copyOf(keptVariables);
+    return update(state -> state.reset(log.initialState(), kept));
+  }
+
+  /**
+   * Adds a message without ending the event. Use it to send several at once, with ids from {@link
+   * ProcessLog#newMessageId}, or where your protocol has ids that are unique in the run.
+   */
+  public PendingEvent addSend(String id, String to, Map<String, ?> fields) {
+    Map<String, Object> message = new LinkedHashMap<>();
+    message.put("id", requireId(id));
+    message.put("to", LogValues.scalar("to", to));
+    if (!fields.isEmpty()) {
+      Map<String, Object> data = new LinkedHashMap<>();
+      fields.forEach((field, value) -> data.put(field, LogValues.scalar(field, value)));
+      message.put("data", data);
+    }
+    sends.add(message);
+    return this;
+  }
+
+  /** Logs the event with a message that is about to be sent, and returns the id it must carry. */
+  public String send(String to) {
+    return send(to, Map.of());
+  }
+
+  /** As {@link #send(String)}, with fields that queries can read. */
+  public String send(String to, Map<String, ?> fields) {
+    String id = log.newMessageId();
+    addSend(id, to, fields).log();
+    return id;
+  }
+
+  /** Logs the event. */
+  public void log() {
+    requireUnlogged();
+    logged = true;
+    log.write(this);
+  }
+
+  private PendingEvent update(Consumer<LoggedState> update) {
+    requireUnlogged();
+    updates.add(update);
+    return this;
+  }
+
+  private String requireId(String id) {
+    requireUnlogged();
+    if (id == null || id.isEmpty()) {
+      throw new IllegalArgumentException(log.name() + ": a message has no id");
+    }
+    return id;
+  }
+
+  private void requireUnlogged() {
+    if (logged) {
+      throw new IllegalStateException(log.name() + ": this event has been logged already");
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.cutcheck.log;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
+
+/**
+ * The log of one process. Its events get one order, whichever threads log them. Each is handed to
+ * the operating system before the call returns, so killing the process loses none.
+ *
+ * <p>Log a change while you hold the lock that guards it, so that the log's order is the true one.
+ * A value is an integer, a boolean, a string, an enum, or a map from strings or integers to one of
+ * those.
+ */
+public final class ProcessLog implements AutoCloseable {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.:@-]{0,127}");
+
+  private final String name;
+  private final Map<String, Object> initialState;
+  private final LoggedState state = new LoggedState();
+  private final Set<String> received = new HashSet<>();
+  private final AtomicLong messages = new AtomicLong();
+  private final AtomicLong unfinishedEvents = new AtomicLong();
+  private final LogAppender file;
+  private final String idPrefix;
+  private LongSupplier clock = System::currentTimeMillis;
+  private long events;
+
+  private ProcessLog(Path folder, String name, Map<String, ?> initialState, boolean resume) {
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "\"" + name + "\" is no process name: it must match " + NAME);
+    }
+    this.name = name;
+    this.initialState = LogValues.variables(initialState);
+    Path path = folder.resolve(name + LogAppender.SUFFIX);
+    long earlierEvents = resume ? LogRecovery.replay(path, state, received) : -1;
+    file = new LogAppender(path, resume);
+    if (earlierEvents < 0) {
+      idPrefix = name + "#";
+      this.initialState.forEach(state::set);
+      file.append(Map.of("init", state.takeChanges()));
+    } else {
+      events = earlierEvents;
+      idPrefix = name + "#" + (events + 1) + ".";
+      event("restart").reset(Set.of()).log();
+    }
+  }
+
+  /** Starts a new log in the folder of a run, with its variables' values before any event. */
+  public static ProcessLog open(Path folder, String name, Map<String, ?> initialState) {
+    return new ProcessLog(folder, name, initialState, false);
+  }
+
+  /**
+   * As {@link #open}, for a process that may have been killed and started again. If its log exists,
+   * it goes on with an event labelled {@code restart}, after which the state is the one given.
+   */
+  public static ProcessLog resume(Path folder, String name, Map<String, ?> state) {
+    return new ProcessLog(folder, name, state, true);
+  }
+
+  /** The process's name, to which others send. */
+  public String name() {
+    return name;
+  }
+
+  /** Takes each event's {@code ts} from this clock, instead of the time of day in milliseconds. */
+  public synchronized ProcessLog useClock(LongSupplier clock) {
+    this.clock = clock;
+    return this;
+  }
+
+  /** Begins an event that does several things at once. End it with {@code log} or {@code send}. */
+  public PendingEvent event() {
+    return event(null);
+  }
+
+  /** Begins an event with a label, which witnesses show and queries can read. */
+  public PendingEvent event(String label) {
+    unfinishedEvents.incrementAndGet();
+    return new PendingEvent(this, label);
+  }
+
+  /** Logs a variable's value, if it has changed. */
+  public void set(String variable, Object value) {
+    event().set(variable, value).log();
+  }
+
+  /** Logs that a message is about to be sent, and returns the id that it must carry. */
+  public String send(String to) {
+    return event().send(to);
+  }
+
+  /** As {@link #send(String)}, with fields that queries can read. */
+  public String send(String to, Map<String, ?> fields) {
+    return event().send(to, fields);
+  }
+
+  /** Logs that a message has arrived, for the first time or as a duplicate. */
+  public void receive(String id) {
+    event().receive(id).log();
+  }
+
+  /** Logs an event labelled {@code crash}, which resets all but the named, durable variables. */
+  public void crash(String... durableVariables) {
+    event("crash").reset(Set.of(durableVariables)).log();
+  }
+
+  /** Returns an id that no other message of the run has, for {@link PendingEvent#addSend}. */
+  public String newMessageId() {
+    return idPrefix + messages.incrementAndGet();
+  }
+
+  Map<String, Object> initialState() {
+    return initialState;
+  }
+
+  synchronized void write(PendingEvent event) {
+    file.requireOpen();
+    try {
+      Map<String, Object> line = new LinkedHashMap<>();
+      line.put("seq", events + 1);
+      if (event.label != null) {
+        line.put("label", event.label);
+      }
+      addReceipts(event.receipts, line);
+      event.updates.forEach(update -> update.accept(state));
+      Map<String, Object> changes = state.takeChanges();
+      if (!changes.isEmpty()) {
+        line.put("set", changes);
+      }
+      if (!event.sends.isEmpty()) {
+        line.put("send", event.sends);
+      }
+      if (line.size() > 1) {
+        line.put("ts", clock.getAsLong());
+        file.append(line);
+        events++;
+      }
+      unfinishedEvents.decrementAndGet();
+    } catch (RuntimeException e) {
+      // What is remembered now differs from what is written, so later events could be wrong.
+      file.abandon(e);
+      throw e;
+    }
+  }
+
+  private void addReceipts(Set<String> ids, Map<String, Object> line) {
+    List<String> first = new ArrayList<>();
+    List<String> again = new ArrayList<>();
+    ids.forEach(id -> (received.add(id) ? first : again).add(id));
+    if (!first.isEmpty()) {
+      line.put("recv", first);
+    }
+    if (!again.isEmpty()) {
+      line.put("recv_again", again);
+    }
+  }
+
+  /**
+   * Ends the log with its number of events. Logging to it afterwards fails.
+   *
+   * @throws IllegalStateException if an event is missing from it; it then is left unsealed
+   */
+  @Override
+  public synchronized void close() {
+    if (unfinishedEvents.get() > 0) {
+      file.abandon(
+          new IllegalStateException("an event was begun, but never ended with log() or send()"));
+    }
+    file.close(Map.of("end", events));
+  }
+}

@@ -1,0 +1,112 @@
+package io.cutcheck.log;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The folder of one run, with a log for each process. It belongs to the test or harness that starts
+ * the run. A process in another JVM opens its own log in {@link #folder()}, with {@link
+ * ProcessLog#open}. Safe for use by many threads.
+ */
+public final class RunLog implements AutoCloseable {
+  private static final String MANIFEST = "manifest.json";
+
+  private final Path folder;
+  private final Map<String, ProcessLog> logs = new TreeMap<>();
+  private boolean closed;
+
+  private RunLog(Path folder) {
+    this.folder = folder;
+  }
+
+  /**
+   * Starts a run in a folder, which is made if need be.
+   *
+   * @throws IllegalStateException if it holds logs, which would become part of this run
+   */
+  public static RunLog create(Path folder) {
+    try {
+      Files.createDirectories(folder);
+      try (DirectoryStream<Path> old = Files.newDirectoryStream(folder, "*.jsonl*")) {
+        if (old.iterator().hasNext()) {
+          throw new IllegalStateException(folder + " holds an earlier run; name a new folder");
+        }
+      }
+      return new RunLog(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The folder to give to {@code cutcheck check}. */
+  public Path folder() {
+    return folder;
+  }
+
+  /** Returns the log of a process, starting it with no variables if it is new. */
+  public synchronized ProcessLog process(String name) {
+    return logs.containsKey(name) ? logs.get(name) : process(name, Map.of());
+  }
+
+  /** Starts the log of a process, with its variables' values before any event. */
+  public synchronized ProcessLog process(String name, Map<String, ?> initialState) {
+    if (closed) {
+      throw new IllegalStateException("the run in " + folder + " has ended");
+    }
+    ProcessLog log = ProcessLog.open(folder, name, initialState);
+    logs.put(name, log);
+    return log;
+  }
+
+  /** Closes every log, and {@link #seal seals} the run unless one of them lacks an event. */
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    RuntimeException failure = null;
+    for (ProcessLog log : logs.values()) {
+      try {
+        log.close();
+      } catch (IllegalStateException | UncheckedIOException e) {
+        if (failure == null) {
+          failure = e;
+        } else {
+          failure.addSuppressed(e);
+        }
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+    seal(folder);
+  }
+
+  /**
+   * Records how long each log is, so that cutcheck notices if one is later lost or cut short. Call
+   * it once all processes have ended. If one was killed while it wrote a line, that line is
+   * removed.
+   */
+  public static void seal(Path folder) {
+    Map<String, Long> lengths = new TreeMap<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + LogAppender.SUFFIX)) {
+      for (Path file : files) {
+        String name = file.getFileName().toString();
+        lengths.put(
+            name.substring(0, name.length() - LogAppender.SUFFIX.length()),
+            LogRecovery.countEvents(file));
+      }
+      StringBuilder manifest = new StringBuilder();
+      MiniJsonWriter.write(Map.of("processes", lengths), manifest);
+      Files.writeString(folder.resolve(MANIFEST), manifest.append('\n'));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

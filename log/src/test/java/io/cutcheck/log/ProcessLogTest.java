@@ -1,0 +1,144 @@
+package io.cutcheck.log;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Traces;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every run here is read back by cutcheck's own reader. */
+class ProcessLogTest {
+  private static final String AWKWARD = "\"\\u\n\0é😀";
+
+  @TempDir private Path folder;
+
+  @Test
+  void writesOnlyWhatChanged() throws Exception {
+    try (RunLog run = RunLog.create(folder)) {
+      ProcessLog a = run.process("a", Map.of("term", 1)).useClock(() -> 7);
+      a.set("term", 1L);
+      a.event().set("term", 1).set("unit", TimeUnit.DAYS).set("txn", Map.of(1, "open")).log();
+      a.event().put("txn", 2, "open").put("txn", 1, "open").remove("txn", 3).log();
+      a.set("txn", Map.of("2", "open"));
+      a.event().add("term", 2).log();
+      a.crash("term", "unit");
+    }
+    assertThat(lines("a"))
+        .isEqualTo(
+            """
+            {"init":{"term":1}}
+            {"seq":1,"set":{"unit":"DAYS","txn":{"1":"open"}},"ts":7}
+            {"seq":2,"set":{"txn":{"2":"open"}},"ts":7}
+            {"seq":3,"set":{"txn":{"1":null}},"ts":7}
+            {"seq":4,"set":{"term":3},"ts":7}
+            {"seq":5,"label":"crash","set":{"txn":{"2":null}},"ts":7}
+            {"end":5}
+            """);
+    assertThat(read().sealed()).isTrue();
+  }
+
+  @Test
+  void manyThreadsGetOneOrderAndDuplicatesAreMarked() throws Exception {
+    try (RunLog run = RunLog.create(folder);
+        ExecutorService threads = Executors.newFixedThreadPool(8)) {
+      List<Future<?>> tasks = new ArrayList<>();
+      for (int task = 0; task < 2_000; task++) {
+        tasks.add(
+            threads.submit(
+                () -> {
+                  Thread.currentThread().interrupt();
+                  String id = run.process("a").event().add("sent", 1).send("b", Map.of("k", 1));
+                  run.process("b").receive(id);
+                  run.process("b").receive(id);
+                }));
+      }
+      for (Future<?> task : tasks) {
+        task.get();
+      }
+    }
+    Trace trace = read();
+    assertThat(trace.events().count()).isEqualTo(6_000);
+    assertThat(IntStream.rangeClosed(0, 2_000))
+        .allMatch(state -> trace.variables().get("sent").valueAt(0, state) == state);
+  }
+
+  @Test
+  void aKilledProcessResumesItsLog() throws Exception {
+    ProcessLog other = ProcessLog.open(folder, "b", Map.of());
+    String request = other.send("a");
+    ProcessLog first = ProcessLog.resume(folder, "a", Map.of("term", 1));
+    other.receive(
+        first.event().receive(request).set("leader", true).put("m", AWKWARD, AWKWARD).send("b"));
+    Files.writeString(folder.resolve("a.jsonl"), "{\"seq\":2,\"se", APPEND);
+
+    ProcessLog second =
+        ProcessLog.resume(folder, "a", Map.of("term", 2, "m", Map.of(AWKWARD, AWKWARD)));
+    other.receive(second.event().receive(request).send("b"));
+    second.close();
+    ProcessLog.resume(folder, "a", Map.of());
+    Files.writeString(folder.resolve("a.jsonl"), "{\"seq\":5,\"se", APPEND);
+    RunLog.seal(folder);
+
+    assertThat(lines("a").lines().toList().get(2))
+        .contains("restart", "\"leader\":false", "\"term\":2")
+        .doesNotContain("\"m\"");
+    assertThat(read().sealed()).isTrue();
+    assertThat(read().events().count()).isEqualTo(7);
+  }
+
+  @Test
+  void aLogThatIsLostAfterSealingIsNoticed() throws Exception {
+    try (RunLog run = RunLog.create(folder)) {
+      run.process("a").set("x", 1);
+      run.process("b").set("x", 1);
+    }
+    Files.delete(folder.resolve("b.jsonl"));
+    assertThatThrownBy(this::read).isInstanceOf(RejectedRun.class);
+  }
+
+  @Test
+  void aRunThatLacksAnEventIsNeverSealed() throws Exception {
+    RunLog run = RunLog.create(folder);
+    run.process("forgetful").event().set("leader", true);
+    ProcessLog confused = run.process("confused", Map.of("x", 1));
+    assertThatThrownBy(() -> confused.set("x", "one")).hasMessageContaining("another type");
+    assertThatThrownBy(() -> confused.set("y", 1)).hasMessageContaining("lacks an event");
+    assertThatThrownBy(run::close).hasStackTraceContaining("never ended with log()");
+    assertThat(read().sealed()).isFalse();
+  }
+
+  @Test
+  void mistakesAreRefusedWhereTheyAreMade() {
+    RunLog run = RunLog.create(folder);
+    ProcessLog a = run.process("a");
+    assertThatThrownBy(() -> run.process("../a")).hasMessageContaining("no process name");
+    assertThatThrownBy(() -> run.process("a", Map.of())).hasMessageContaining("exists");
+    assertThatThrownBy(() -> RunLog.create(folder)).hasMessageContaining("an earlier run");
+    run.close();
+    assertThatThrownBy(() -> a.set("x", 0.5)).hasMessageContaining("x is a java.lang.Double");
+    assertThatThrownBy(() -> a.send("a")).hasMessageContaining("closed");
+  }
+
+  private String lines(String process) throws Exception {
+    return Files.readString(folder.resolve(process + ".jsonl"));
+  }
+
+  private Trace read() throws Exception {
+    return Traces.read(RunSource.of(folder));
+  }
+}

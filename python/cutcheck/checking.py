@@ -1,0 +1,79 @@
+"""Checks a run with the cutcheck program."""
+
+import importlib.metadata
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import urllib.parse
+from pathlib import Path
+
+# The higher exit codes mean that the program failed, and say nothing about the run.
+_HIGHEST_VERDICT_EXIT = 3
+
+
+class CheckFailed(AssertionError):
+    """A verdict was not as expected, or the logs or the query were refused."""
+
+
+def check(run, *queries, suite=None, expect=None, strict=True, page=None, options=()):
+    """Raises CheckFailed, with the reason, unless every verdict on the run is as expected.
+
+    run: a folder or tar of logs.
+    expect: for the queries. By default "never_held" for possibly, and "held" for definitely.
+    suite: a suite's file, instead of queries.
+    strict: whether a warning, such as that of a likely typo, is a failure.
+    page: where to save a page that shows the witnesses.
+    options: more options for `cutcheck check`, such as ["--skew", "10"].
+    """
+    if bool(queries) == bool(suite):
+        raise ValueError("give either queries or a suite")
+    with tempfile.TemporaryDirectory() as scratch:
+        if queries:
+            suite = Path(scratch, "queries.toml")
+            suite.write_text(_suite_text(queries, expect), encoding="utf-8")
+        command = [find_program(), "check", run, "--suite", suite, *options]
+        command += ["--strict"] if strict else []
+        command += ["--html", page] if page else []
+        done = subprocess.run(
+            [str(word) for word in command],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            encoding="utf-8",
+            errors="replace",
+        )
+    if not 0 <= done.returncode <= _HIGHEST_VERDICT_EXIT:
+        raise OSError(f"{command[0]} failed with exit code {done.returncode}:\n{done.stdout}")
+    if done.returncode:
+        saved = f"\npage: {Path(page).absolute().as_uri()}" if page and Path(page).exists() else ""
+        raise CheckFailed(f"{done.stdout.strip()}{saved}\nlogs: {run}")
+
+
+def _suite_text(queries, expect):
+    expectation = f"expect = {json.dumps(expect)}\n" if expect else ""
+    return "".join(
+        f"[query{number}]\nquery = {json.dumps(query.strip(), ensure_ascii=False)}\n{expectation}"
+        for number, query in enumerate(queries, 1)
+    )
+
+
+def find_program():
+    """Returns $CUTCHECK, or cutcheck on the PATH, or that of the clone this package came from."""
+    found = os.environ.get("CUTCHECK") or shutil.which("cutcheck")
+    if found:
+        return found
+    for package_folder in (Path(__file__).resolve().parents[1], _installed_from()):
+        if package_folder and (package_folder.parent / "cutcheck").is_file():
+            return package_folder.parent / "cutcheck"
+    raise FileNotFoundError("can't find the cutcheck program; put it on the PATH, or set CUTCHECK")
+
+
+def _installed_from():
+    """The folder that was given to `pip install`, which pip records (PEP 610)."""
+    try:
+        origin = importlib.metadata.distribution("cutcheck").read_text("direct_url.json")
+    except importlib.metadata.PackageNotFoundError:
+        return None
+    url = urllib.parse.urlparse(json.loads(origin)["url"] if origin else "")
+    return Path(urllib.parse.unquote(url.path)) if url.scheme == "file" else None

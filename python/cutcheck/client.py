@@ -1,0 +1,150 @@
+"""A client for a cluster's HTTP API."""
+
+import http.client
+import json
+import os
+import tarfile
+import tempfile
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+from pathlib import Path
+
+_WAIT_SECONDS = 20
+_SOCKET_TIMEOUT_SECONDS = 120
+_RETRIED_STATUSES = (429, 502, 503, 504)
+
+
+class ClusterError(Exception):
+    """The cluster refused a call. `problem` is its answer, with `rejected` for inconsistent logs."""
+
+    def __init__(self, status, problem):
+        super().__init__(f"{status}: {json.dumps(problem)}")
+        self.status = status
+        self.problem = problem
+
+
+class Client:
+    """Calls a cluster. Every call is safe to repeat, so a failed one is tried on the next server.
+
+    servers: a URL, several separated by commas, or a list.
+    token: by default $CUTCHECK_TOKEN.
+    timeout: the seconds after which retrying, or waiting for verdicts, raises TimeoutError.
+    ssl_context: for a cluster with its own certificate authority.
+    """
+
+    def __init__(self, servers, *, token=None, timeout=600, ssl_context=None):
+        urls = servers.split(",") if isinstance(servers, str) else servers
+        self._servers = [url.strip().rstrip("/") for url in urls]
+        self._current = 0
+        self._token = token or os.environ.get("CUTCHECK_TOKEN")
+        self._timeout = timeout
+        self._ssl_context = ssl_context
+
+    def put_suite(self, name, toml):
+        """Stores a suite, given as text or as a Path."""
+        body = toml.read_bytes() if isinstance(toml, Path) else toml.encode()
+        self._call("PUT", _url("suites", name), body, "application/toml")
+
+    def upload(self, run, logs, *, suite=None, batch=None):
+        """Stores a folder or tar of logs as a run. Returns once the cluster has it safely."""
+        with tempfile.TemporaryDirectory() as scratch:
+            archive = Path(logs)
+            if archive.is_dir():
+                archive = Path(scratch, "run.tar")
+                with tarfile.open(archive, "w", dereference=True) as tar:
+                    for entry in sorted(Path(logs).iterdir()):
+                        tar.add(entry, f"run/{entry.name}")
+            url = _url("runs", run, suite=suite, batch=batch)
+            self._call("PUT", url, archive, "application/x-tar")
+
+    def check(self, run, suite):
+        """Checks a stored run against a stored suite, and returns the final report."""
+        self._call("PUT", _url("runs", run, "checks", suite))
+        return self.report(run, suite)
+
+    def report(self, run, suite, *, wait=True):
+        """Returns a check's report; with `wait`, once no verdict in it is running."""
+        url = _url("runs", run, "checks", suite, wait=_WAIT_SECONDS if wait else None)
+        return self._poll(lambda: self._call("GET", url), lambda it: it["verdicts"] if wait else [])
+
+    def query(self, run, query, **settings):
+        """Returns the verdict on one query about a stored run. A setting is, for one, skew=10."""
+        url = _url("runs", run, "queries", wait=_WAIT_SECONDS)
+        body = json.dumps({"query": query, **settings}).encode()
+        return self._poll(lambda: self._call("POST", url, body), lambda verdict: [verdict])
+
+    def cancel(self, run, suite):
+        """Stops what is unfinished in a check. Final verdicts stay."""
+        self._call("DELETE", _url("runs", run, "checks", suite))
+
+    def check_batch(self, batch, suite):
+        """Starts to check every run that is now in the batch."""
+        self._call("PUT", _url("batches", batch, "checks", suite))
+
+    def batch_summary(self, batch, suite):
+        """Returns, for each query, how many of the batch's runs have each status, and which."""
+        return self._call("GET", _url("batches", batch, "checks", suite))
+
+    def _poll(self, ask, verdicts_of):
+        deadline = time.monotonic() + self._timeout
+        while True:
+            answer = ask()
+            if all(verdict["status"] != "running" for verdict in verdicts_of(answer)):
+                return answer
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"still running after {self._timeout} s")
+
+    def _call(self, method, url, body=b"", content_type="application/json"):
+        deadline = time.monotonic() + self._timeout
+        while True:
+            pause = 0.2
+            try:
+                return self._send(method, url, body, content_type)
+            except urllib.error.HTTPError as error:
+                failure = ClusterError(error.code, _problem(error))
+                if error.code not in _RETRIED_STATUSES:
+                    raise failure from None
+                asked = error.headers.get("Retry-After", "")
+                pause = int(asked) if asked.isdigit() else 1
+            except FileNotFoundError:
+                raise
+            except (OSError, http.client.HTTPException) as error:
+                failure = error
+            if time.monotonic() + pause > deadline:
+                raise TimeoutError(f"{method} {url}: no server took it: {failure}") from failure
+            self._current = (self._current + 1) % len(self._servers)
+            time.sleep(pause)
+
+    def _send(self, method, url, body, content_type):
+        request = urllib.request.Request(self._servers[self._current] + url, method=method)
+        if self._token:
+            request.add_unredirected_header("Authorization", f"Bearer {self._token}")
+        if body:
+            request.add_header("Content-Type", content_type)
+        if isinstance(body, Path):
+            with body.open("rb") as request.data:
+                request.add_header("Content-Length", str(body.stat().st_size))
+                return self._answer(request)
+        request.data = body or None
+        return self._answer(request)
+
+    def _answer(self, request):
+        with urllib.request.urlopen(
+            request, timeout=_SOCKET_TIMEOUT_SECONDS, context=self._ssl_context
+        ) as response:
+            return json.loads(response.read() or "null")
+
+
+def _url(*segments, **parameters):
+    path = "/".join(urllib.parse.quote(segment, safe="") for segment in segments)
+    query = urllib.parse.urlencode({k: v for k, v in parameters.items() if v is not None})
+    return f"/v1/{path}?{query}" if query else f"/v1/{path}"
+
+
+def _problem(error):
+    try:
+        return json.loads(error.read())
+    except (ValueError, OSError, http.client.HTTPException):
+        return {"detail": str(error.reason)}

@@ -1,0 +1,164 @@
+"""The log of one process."""
+
+import json
+import re
+import threading
+import time
+from pathlib import Path
+
+from .state import LoggedState, scalar, scalar_or_map
+
+_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.:@-]{0,127}")
+_encode = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False).encode
+
+
+def whole_lines(path):
+    """Returns a log's lines, after removing a last one that a killed process left half written."""
+    text = path.read_bytes()
+    length = text.rfind(b"\n") + 1
+    if length < len(text):
+        with path.open("r+b") as file:
+            file.truncate(length)
+    return text[:length].splitlines(keepends=True)
+
+
+class ProcessLog:
+    """Writes one process's events, in one order whichever threads log them.
+
+    Each event is handed to the operating system before the call returns, so killing the process
+    loses none. Log a change while you hold the lock that guards it. A value is an int, a bool, a
+    str, an Enum, or a dict of those. The object may be passed to one child process, which then is
+    its only writer.
+
+    With resume=True an existing log goes on with an event labelled "restart", after which the
+    state is the one given. `clock` gives each event's ts; the default is milliseconds since 1970.
+    """
+
+    def __init__(self, folder, name, state=None, *, resume=False, clock=None):
+        if not _NAME.fullmatch(name):
+            raise ValueError(f"{name!r} is no process name: it must match {_NAME.pattern}")
+        self.name = name
+        self.clock = clock
+        self._initial = {key: scalar_or_map(key, value) for key, value in (state or {}).items()}
+        self._path = Path(folder).absolute() / f"{name}.jsonl"
+        self._state = LoggedState()
+        self._received = set()
+        self._events = 0
+        self._failure = None
+        self._lock = threading.RLock()
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        resumed = resume and self._path.exists() and self._replay()
+        self._file = self._path.open("ab" if resume else "xb", buffering=0)
+        self._size = self._path.stat().st_size
+        if resumed:
+            self.event("restart", set={**self._state.zeros(), **self._initial})
+        else:
+            self._write({"init": self._initial})
+            self._state.apply(self._initial)
+
+    def event(self, label=None, *, receive=(), set=None, put=None, add=None, send=()):
+        """Logs one event, all of which happens at once, and returns the ids of its messages.
+
+        receive: the id of a message, or several. A second delivery is logged as a duplicate.
+        set: variables' values. Only what has changed is written, so it may be the whole state.
+        put: keys of maps, as {"txn": {"t1": "open", "t0": None}}. None removes a key.
+        add: amounts to add to integer variables, atomically.
+        send: messages, each (to, fields), or (to, fields, id) if your protocol has unique ids.
+        """
+        ids = dict.fromkeys([receive] if isinstance(receive, str) else receive)
+        if not all(id and isinstance(id, str) for id in ids):
+            raise ValueError(f"{self.name}: {receive!r} is no message id")
+        with self._lock:
+            seq = self._events + 1
+            sums = {name: self._state.values.get(name, 0) + by for name, by in (add or {}).items()}
+            changes = self._state.changes({**(set or {}), **sums}, put or {})
+            messages = [_message(f"{self.name}#{seq}.{n}", *one) for n, one in enumerate(send)]
+            parts = {
+                "label": label and str(label),
+                "recv": [id for id in ids if id not in self._received],
+                "recv_again": [id for id in ids if id in self._received],
+                "set": changes,
+                "send": messages,
+            }
+            line = {key: part for key, part in parts.items() if part}
+            if line:
+                now = self.clock() if self.clock else time.time_ns() // 1_000_000
+                self._write({"seq": seq, **line, "ts": now})
+                self._events = seq
+                self._state.apply(changes)
+                self._received.update(ids)
+            return [message["id"] for message in messages]
+
+    def set(self, /, **variables):
+        """Logs those of the variables that have changed."""
+        self.event(set=variables)
+
+    def send(self, to, fields=None, *, label=None, **rest):
+        """Logs a message that is about to be sent, and returns the id that it must carry.
+
+        The other arguments are those of `event`.
+        """
+        return self.event(label, send=[(to, fields)], **rest)[0]
+
+    def receive(self, id, *, label=None, **rest):
+        """Logs that a message has arrived. The other arguments are those of `event`."""
+        self.event(label, receive=[id], **rest)
+
+    def crash(self, *durable):
+        """Logs an event labelled "crash", which resets all but the named, durable variables."""
+        with self._lock:
+            values = {**self._state.zeros(), **self._initial}
+            self.event("crash", set={name: values[name] for name in values if name not in durable})
+
+    def close(self):
+        """Ends the log with its number of events, unless a child process has taken it over."""
+        with self._lock, self._file:
+            if self._failure:
+                raise OSError(f"{self._path} lacks an event") from self._failure
+            if not self._file.closed and self._path.stat().st_size == self._size:
+                self._write({"end": self._events})
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def __getstate__(self):
+        return {key: value for key, value in vars(self).items() if key not in ("_lock", "_file")}
+
+    def __setstate__(self, fields):
+        vars(self).update(fields, _lock=threading.RLock())
+        self._file = self._path.open("ab", buffering=0)
+
+    def _write(self, line):
+        if self._failure or self._file.closed:
+            raise OSError(f"{self._path} is closed, or lacks an event") from self._failure
+        data = (_encode(line) + "\n").encode()
+        try:
+            if self._file.write(data) != len(data):
+                raise OSError(f"{self._path}: only part of a line was written")
+        except OSError as error:
+            self._failure = error
+            raise
+        self._size += len(data)
+
+    def _replay(self):
+        """Restores what the log says, and removes its "end". Returns whether it had any line."""
+        lines = whole_lines(self._path)
+        for text in lines:
+            line = json.loads(text)
+            if "end" in line:
+                with self._path.open("r+b") as file:
+                    file.truncate(self._path.stat().st_size - len(text))
+            self._state.apply(line.get("init") or line.get("set") or {})
+            self._received.update(line.get("recv", ()))
+            self._events = line.get("seq", self._events)
+        return bool(lines)
+
+
+def _message(default_id, to, fields=None, id=None):
+    message = {"id": id or default_id, "to": to.name if isinstance(to, ProcessLog) else to}
+    if fields:
+        message["data"] = {name: scalar(name, value) for name, value in fields.items()}
+    return message

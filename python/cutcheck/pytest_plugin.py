@@ -1,0 +1,55 @@
+"""The `run_log` fixture and the `cutcheck` marker. pytest loads this once the package is installed.
+
+    @pytest.mark.cutcheck("possibly count(p.leader for p in procs) >= 2")
+    def test_one_leader_at_a_time(run_log):
+        ...
+
+The marker takes the arguments of `cutcheck.check`. A relative suite is sought beside the test's
+file first. The run is checked when the test function returns, before its fixtures are torn down.
+"""
+
+from pathlib import Path
+
+import pytest
+
+from .checking import CheckFailed, check
+from .run_log import RunLog
+
+
+def pytest_configure(config):
+    config.addinivalue_line(
+        "markers",
+        "cutcheck(*queries, suite=None, expect=None, strict=True, options=()):"
+        " check the logs of the run_log fixture when the test ends",
+    )
+
+
+@pytest.fixture
+def run_log(tmp_path_factory):
+    """A RunLog in a new folder, which is checked if the test has a `cutcheck` marker."""
+    with RunLog(tmp_path_factory.mktemp("cutcheck") / "run") as run:
+        yield run
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_runtest_call(item):
+    """Runs after the test function, if that passed, so a bad verdict is the test's own failure."""
+    markers = list(item.iter_markers("cutcheck"))
+    run = getattr(item, "funcargs", {}).get("run_log")
+    if run is None:
+        if any(marker.name == "cutcheck" for marker in item.own_markers):
+            pytest.fail("a test with the cutcheck marker needs the run_log fixture", pytrace=False)
+        return
+    failures = []
+    for number, marker in enumerate(markers, 1):
+        run.close()
+        arguments = {"page": run.folder.with_name(f"report-{number}.html"), **marker.kwargs}
+        beside_test = Path(item.fspath).parent / (arguments.get("suite") or "")
+        if beside_test.is_file():
+            arguments["suite"] = beside_test
+        try:
+            check(run.folder, *marker.args, **arguments)
+        except CheckFailed as failure:
+            failures.append(str(failure))
+    if failures:
+        pytest.fail("\n".join(failures), pytrace=False)

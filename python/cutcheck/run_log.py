@@ -1,0 +1,66 @@
+"""The folder of one run."""
+
+import contextlib
+import json
+import threading
+from pathlib import Path
+
+from .process_log import ProcessLog, whole_lines
+
+
+class RunLog:
+    """A run, with a log for each process. It belongs to the test or harness that starts the run.
+
+    A program that is started separately opens its own log, with ProcessLog(run.folder, name).
+    """
+
+    def __init__(self, folder):
+        self.folder = Path(folder).absolute()
+        self.folder.mkdir(parents=True, exist_ok=True)
+        if any(self.folder.glob("*.jsonl*")):
+            raise FileExistsError(f"{folder} holds an earlier run; name a new folder")
+        self._logs = {}
+        self._lock = threading.Lock()
+        self._closed = False
+
+    def process(self, name, /, **state):
+        """Returns the log of a process. The first call starts it, with its initial state."""
+        with self._lock:
+            if state or name not in self._logs:
+                if self._closed:
+                    raise OSError(f"the run in {self.folder} has ended")
+                self._logs[name] = ProcessLog(self.folder, name, state)
+            return self._logs[name]
+
+    def close(self):
+        """Closes every log, and seals the run unless one of them lacks an event."""
+        with self._lock:
+            if self._closed:
+                return
+            self._closed = True
+            with contextlib.ExitStack() as logs:
+                for log in self._logs.values():
+                    logs.callback(log.close)
+            seal(self.folder)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+
+def seal(folder):
+    """Records how long each log is, so that cutcheck notices if one is later lost or cut short.
+
+    Call it once all processes have ended, killed ones included.
+    """
+    lengths = {
+        log.stem: sum(
+            1
+            for line in whole_lines(log)
+            if line.strip() and not line.startswith((b'{"init"', b'{"end"'))
+        )
+        for log in sorted(Path(folder).glob("*.jsonl"))
+    }
+    Path(folder, "manifest.json").write_text(json.dumps({"processes": lengths}) + "\n")

@@ -1,0 +1,60 @@
+"""Runs the client against a real cluster of three nodes."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+
+import pytest
+
+from cutcheck import Client, ClusterError, RunLog
+from cutcheck.checking import find_program
+
+NODES = 3
+
+
+def free_port_block():
+    """Seeks below the ports that the system hands to outgoing connections."""
+    for first in range(14_000, 15_000, 20):
+        try:
+            for port in range(first, first + 20):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+        except OSError:
+            continue
+    raise OSError("no free ports")
+
+
+@pytest.fixture
+def nodes(tmp_path):
+    cluster = [find_program(), "cluster"]
+    folder = ["--dir", tmp_path / "cluster"]
+    try:
+        up = ["up", "--nodes", str(NODES), "--port", str(free_port_block())]
+        subprocess.run(cluster + up + folder, check=True)
+        yield json.loads((tmp_path / "cluster" / "cluster.json").read_text())["nodes"]
+    finally:
+        subprocess.run(cluster + ["down"] + folder)
+
+
+def test_a_run_is_uploaded_checked_and_still_answered_after_its_node_dies(nodes, tmp_path):
+    with RunLog(tmp_path / "run") as run:
+        run.process("a").set(leader=True)
+        run.process("b").set(leader=True)
+    client = Client([node["url"] for node in nodes])
+    client.put_suite("safety", "[two]\nquery = 'possibly count(p.leader for p in procs) >= 2'")
+    client.upload("r1", run.folder, suite="safety", batch="night")
+    assert client.report("r1", "safety")["verdicts"][0]["witness"]["cut"] == {"a": 1, "b": 1}
+
+    (run.folder / "b.jsonl").unlink()
+    with pytest.raises(ClusterError) as refused:
+        client.upload("r2", run.folder)
+    assert refused.value.problem["rejected"][0]["code"] == "truncated"
+
+    os.kill(nodes[0]["pid"], signal.SIGKILL)
+    assert client.query("r1", 'definitely proc("a").leader')["status"] == "held"
+    client.put_suite("more", "[three]\nquery = 'possibly count(p.leader for p in procs) >= 3'")
+    client.check_batch("night", "more")
+    assert client.check("r1", "more")["verdicts"][0]["status"] == "never_held"
+    assert "r1" in json.dumps(client.batch_summary("night", "safety"))
