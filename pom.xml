@@ -325,4 +325,20 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <!-- Someone who only installs the libraries needs the formatter and PMD no more than the tests. -->
+      <id>skip-checks</id>
+      <activation>
+        <property>
+          <name>skipTests</name>
+        </property>
+      </activation>
+      <properties>
+        <exec.skip>true</exec.skip>
+        <pmd.skip>true</pmd.skip>
+      </properties>
+    </profile>
+  </profiles>
 </project>

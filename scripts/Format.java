@@ -9,7 +9,7 @@ void main(String[] arguments) throws Exception {
   try (Stream<Path> files = Files.walk(Path.of("."))) {
     files
         .map(Path::toString)
-        .filter(file -> file.endsWith(".java") && file.matches("\\./(cluster/)?[^/]+/src/\\w+/java/.*"))
+        .filter(file -> file.endsWith(".java") && file.matches("\\./(cluster/|examples/)?[^/]+/src/\\w+/java/.*"))
         .forEach(command::add);
   }
   int exit = new ProcessBuilder(command).inheritIO().start().waitFor();
