@@ -2,8 +2,10 @@ package io.cutcheck.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -17,7 +19,7 @@ final class LogAppender {
   private final Path path;
 
   /** Not a channel, which would close if a thread that logs were interrupted. */
-  private final FileOutputStream out;
+  private final OutputStream out;
 
   private final StringBuilder text = new StringBuilder();
   private RuntimeException failure;
@@ -30,7 +32,8 @@ final class LogAppender {
       if (!mayExist) {
         Files.createFile(path);
       }
-      out = new FileOutputStream(path.toFile(), true);
+      OutputStream file = new FileOutputStream(path.toFile(), true);
+      out = Boolean.getBoolean("cutcheck.log.buffered") ? new BufferedOutputStream(file) : file;
     } catch (FileAlreadyExistsException e) {
       throw new IllegalStateException(
           e.getFile() + " exists; use a new folder or name, or ProcessLog.resume after a restart",
@@ -45,6 +48,9 @@ final class LogAppender {
     MiniJsonWriter.write(line, text);
     try {
       out.write(text.append('\n').toString().getBytes(UTF_8));
+      if (line.containsKey("send")) {
+        out.flush();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(path + ": " + e.getMessage(), e);
     }
