@@ -2,10 +2,8 @@ package io.cutcheck.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -19,7 +17,7 @@ final class LogAppender {
   private final Path path;
 
   /** Not a channel, which would close if a thread that logs were interrupted. */
-  private final OutputStream out;
+  private final FileOutputStream out;
 
   private final StringBuilder text = new StringBuilder();
   private RuntimeException failure;
@@ -32,8 +30,7 @@ final class LogAppender {
       if (!mayExist) {
         Files.createFile(path);
       }
-      OutputStream file = new FileOutputStream(path.toFile(), true);
-      out = Boolean.getBoolean("cutcheck.log.buffered") ? new BufferedOutputStream(file) : file;
+      out = new FileOutputStream(path.toFile(), true);
     } catch (FileAlreadyExistsException e) {
       throw new IllegalStateException(
           e.getFile() + " exists; use a new folder or name, or ProcessLog.resume after a restart",
@@ -48,9 +45,6 @@ final class LogAppender {
     MiniJsonWriter.write(line, text);
     try {
       out.write(text.append('\n').toString().getBytes(UTF_8));
-      if (line.containsKey("send")) {
-        out.flush();
-      }
     } catch (IOException e) {
       throw new UncheckedIOException(path + ": " + e.getMessage(), e);
     }
