@@ -24,6 +24,7 @@ lost has left the tree, and its entry names the commit that still has it.
 | the cluster | [zookeeper](zookeeper.md) | one ensemble for all agreement, and how far it goes |
 | | [old-disks](old-disks.md) | a keeper never trusts its own disk |
 | | [replication](replication.md) | copying files, and removing them safely |
+| | [catalog-recovery](catalog-recovery.md) | remove files only on evidence, and rebuild the catalog from manifests |
 | | [scheduling](scheduling.md) | who checks what and when; the cluster against its bars |
 | | [faults](faults.md) | the audit from outside, and each bug that it found |
 | | [stored-form](stored-form.md) | runs are stored as they were uploaded |

@@ -23,12 +23,15 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "cluster",
-    description = "Run a cluster on this machine, or make a cluster's credentials.",
+    description =
+        "Run a cluster on this machine, make a cluster's credentials, or look after a running one.",
     subcommands = {
       ClusterCommand.Up.class,
       ClusterCommand.Status.class,
       ClusterCommand.Down.class,
-      ClusterCommand.MakeCredentials.class
+      ClusterCommand.MakeCredentials.class,
+      BackupCommand.class,
+      RebuildCommand.class
     },
     footerHeading = "%nExample:%n",
     footer = {

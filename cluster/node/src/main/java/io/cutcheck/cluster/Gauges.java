@@ -18,6 +18,18 @@ record Gauges(MeterRegistry metrics) {
     add("ready", "1 while /readyz says 200", () -> ready.getAsBoolean() ? 1 : 0);
     add("leader", "1 while this node leads the keepers", () -> coordination.leadsKeepers() ? 1 : 0);
     add("members", "nodes in the cluster", () -> coordination.members().list().size());
+    add(
+        "zookeeper.servers",
+        "embedded ZooKeeper servers that the cluster should have",
+        () -> coordination.configuredServers().size());
+    add(
+        "zookeeper.servers.down",
+        "those of them whose node is not a member",
+        coordination::serversDown);
+    add(
+        "store.set.aside",
+        "acknowledged runs here that the catalog has lost track of",
+        () -> store.status().setAside());
     add("jobs.open", "this node's checks, waiting or running", jobs::count);
     add("work.waiting", "work that waits for a core or memory", () -> jobs.gate().load().waiting());
     add("work.running", "work that has a core", () -> jobs.gate().load().running());

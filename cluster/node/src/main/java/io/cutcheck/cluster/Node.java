@@ -1,7 +1,10 @@
 package io.cutcheck.cluster;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.http.BatchRoutes;
 import io.cutcheck.cluster.http.CheckRoutes;
@@ -10,17 +13,26 @@ import io.cutcheck.cluster.http.HttpServer;
 import io.cutcheck.cluster.http.NodeStatus;
 import io.cutcheck.cluster.http.PageRoutes;
 import io.cutcheck.cluster.http.PeerRoutes;
+import io.cutcheck.cluster.http.Readiness;
+import io.cutcheck.cluster.http.RecoveryRoutes;
 import io.cutcheck.cluster.http.ResourceLookup;
 import io.cutcheck.cluster.http.Routes;
 import io.cutcheck.cluster.http.RunRoutes;
 import io.cutcheck.cluster.http.SearchRoutes;
 import io.cutcheck.cluster.http.SuiteRoutes;
 import io.cutcheck.cluster.jobs.JobServices;
+import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.search.SearchService;
+import io.cutcheck.cluster.store.CatalogRebuilder;
+import io.cutcheck.cluster.store.ForeignCatalog;
 import io.cutcheck.cluster.store.ReplicatedStore;
 import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Traces;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -28,9 +40,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +57,7 @@ public final class Node implements AutoCloseable {
   private static final int RETRY_MILLIS = 100;
 
   private final Deque<AutoCloseable> opened = new ConcurrentLinkedDeque<>();
-  private final CountDownLatch caughtUp = new CountDownLatch(1);
+  private final Readiness readiness = new Readiness();
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final NodeSettings settings;
@@ -51,6 +68,7 @@ public final class Node implements AutoCloseable {
   private final RunStore store;
   private final JobServices jobs;
   private final Routes routes = new Routes();
+  private long openedInSession;
 
   /** Returns as soon as the node listens. It serves clients after {@link #catchUp}. */
   public Node(NodeSettings settings) throws IOException {
@@ -65,7 +83,7 @@ public final class Node implements AutoCloseable {
       jobs = new JobServices(settings.jobs(), catalog, peers, store, metrics, chores);
       new Gauges(metrics).watch(this::ready, coordination, store, jobs);
       addRoutes();
-      own(new HttpServer(settings.place(), routes, caughtUp, metrics));
+      own(new HttpServer(settings.place(), routes, readiness, metrics));
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -84,25 +102,47 @@ public final class Node implements AutoCloseable {
         new SearchService(settings.search(), catalog, peers, store.scratch(), jobs, chores);
     new SearchRoutes(searches).addTo(routes);
     int copies = settings.store().copies();
-    new ClusterRoutes(catalog, peers, copies, this::ready, this::status, metrics).addTo(routes);
+    var rebuilder =
+        new CatalogRebuilder(catalog, peers, store.rebuildSource(), Node::describeTrace);
+    new RecoveryRoutes(catalog, rebuilder, store.scratch()).addTo(routes);
+    new ClusterRoutes(catalog, peers, coordination, copies, this::obstacle, this::status, metrics)
+        .addTo(routes);
   }
 
   /** Joins the cluster and fetches what this node should hold, however long the others take. */
   public void catchUp() throws InterruptedException {
-    persist(
-        () -> {
-          String id = catalog.open();
-
-          catalog.queues().open(peers.self().id());
-          store.start(id);
-        });
+    persist(this::openCatalog);
+    store.start();
     own(jobs.start());
     persist(store::catchUp);
-    caughtUp.countDown();
+    readiness.open();
+    chores.repeat("new session", Duration.ofMillis(RETRY_MILLIS), this::reopenInNewSession);
     LOG.info("{} is ready at {}", peers.self().id(), peers.self().url());
   }
 
+  private void openCatalog() throws IOException {
+    long session = peers.self().incarnation();
+    catalog.open();
+    catalog.queues().open(peers.self().id());
+    try {
+      store.bind();
+    } catch (ForeignCatalog e) {
+      readiness.block(e.getMessage());
+      throw e;
+    }
+    openedInSession = session;
+  }
+
+  /** ZooKeeper may have come back with an older catalog, or with none. */
+  private void reopenInNewSession() throws InterruptedException {
+    if (peers.self().incarnation() != openedInSession) {
+      persist(this::openCatalog);
+      readiness.open();
+    }
+  }
+
   private void persist(BackgroundTasks.Task step) throws InterruptedException {
+    String lastReason = null;
     while (true) {
       try {
         if (coordination.ready()) {
@@ -110,7 +150,10 @@ public final class Node implements AutoCloseable {
           return;
         }
       } catch (IOException e) {
-        LOG.warn("not ready yet: {}", e.getMessage());
+        if (!Objects.equals(e.getMessage(), lastReason)) {
+          lastReason = e.getMessage();
+          LOG.warn("not ready yet: {}", lastReason);
+        }
         Thread.sleep(10 * RETRY_MILLIS);
       }
       Thread.sleep(RETRY_MILLIS);
@@ -118,7 +161,15 @@ public final class Node implements AutoCloseable {
   }
 
   public boolean ready() {
-    return caughtUp.getCount() == 0 && coordination.ready();
+    return obstacle().isEmpty();
+  }
+
+  private Optional<String> obstacle() {
+    return coordination.ready()
+        ? readiness.obstacle()
+        : Optional.of(
+            "this node can't reach a majority of the ZooKeeper servers, or its own has not caught"
+                + " up");
   }
 
   public Routes routes() {
@@ -126,7 +177,29 @@ public final class Node implements AutoCloseable {
   }
 
   private NodeStatus status() {
-    return NodeStatus.of(ready(), coordination.leadsKeepers(), store, jobs);
+    return NodeStatus.of(ready(), coordination, store, jobs);
+  }
+
+  private static Optional<RunRecord> describeTrace(String run, Blob file, Path copy)
+      throws IOException {
+    try {
+      Trace trace = Traces.read(RunSource.of(run, copy), TraceLoader.ADMITTED);
+      String now = Clock.SYSTEM.now().truncatedTo(ChronoUnit.SECONDS).toString();
+      return Optional.of(
+          new RunRecord(
+              file,
+              List.of(),
+              List.of(),
+              trace.processNames().size(),
+              trace.events().count(),
+              trace.memoryBytes(),
+              trace.sealed(),
+              now,
+              0,
+              new Random().nextLong()));
+    } catch (RejectedRun notLogs) {
+      return Optional.empty();
+    }
   }
 
   /** A second process on this folder would take the first one's uploads for leftovers. */

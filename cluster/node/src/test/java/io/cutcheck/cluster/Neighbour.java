@@ -12,6 +12,7 @@ import io.cutcheck.cluster.http.ClusterRoutes;
 import io.cutcheck.cluster.http.HttpServer;
 import io.cutcheck.cluster.http.NodeStatus;
 import io.cutcheck.cluster.http.PeerRoutes;
+import io.cutcheck.cluster.http.Readiness;
 import io.cutcheck.cluster.http.Routes;
 import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.peer.Peers;
@@ -25,7 +26,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A node in this process that answers its peers, does nothing unasked, and may lose calls. */
@@ -68,9 +69,17 @@ public final class Neighbour implements AutoCloseable {
     var real = new Routes();
     new PeerRoutes(store, jobs).addTo(real);
     new ClusterRoutes(
-            catalog, peers, 3, () -> true, () -> NodeStatus.of(true, false, store, jobs), metrics)
+            catalog,
+            peers,
+            coordination,
+            3,
+            Optional::empty,
+            () -> NodeStatus.of(true, coordination, store, jobs),
+            metrics)
         .addTo(real);
-    server = new HttpServer(place, overABadLink(real), new CountDownLatch(0), metrics);
+    var readiness = new Readiness();
+    readiness.open();
+    server = new HttpServer(place, overABadLink(real), readiness, metrics);
   }
 
   private Routes overABadLink(Routes real) {

@@ -5,6 +5,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
 /** The way in to all records. Reads may lag a little, unless they follow {@link #catchUp}. */
@@ -20,16 +21,19 @@ public final class Catalog {
   private final SuiteTable suites;
   private final BatchTable batches;
   private final ClusterClock clock;
+  private final TombstoneTable tombstones;
+  private final List<CatalogListener> listeners = new CopyOnWriteArrayList<>();
 
   public Catalog(ZnodeTree tree, Clock time) {
     znodes = new Znodes(tree);
     barrier = new ReadBarrier(znodes, time);
     checks = new CheckTable(znodes, time);
-    runs = new RunTable(znodes, checks);
-    queues = new QueueTable(znodes);
-    suites = new SuiteTable(znodes);
-    batches = new BatchTable(znodes);
     clock = new ClusterClock(znodes, time);
+    tombstones = new TombstoneTable(znodes, clock);
+    runs = new RunTable(znodes, checks, tombstones, listeners);
+    queues = new QueueTable(znodes);
+    suites = new SuiteTable(znodes, listeners);
+    batches = new BatchTable(znodes);
   }
 
   /** Lays out a new catalog if there is none, and returns the id that tells it from any other. */
@@ -48,6 +52,8 @@ public final class Catalog {
     // These came later, so a catalog may have all the rest without them.
     layOut(CatalogPaths.FILED, CatalogPaths.filedShards());
     layOut(CatalogPaths.ASKED, CatalogPaths.askedClasses());
+    layOut(CatalogPaths.TOMBSTONES, CatalogPaths.tombstoneShards());
+    layOut(CatalogPaths.PREDECESSORS, List.of());
     return id();
   }
 
@@ -65,13 +71,27 @@ public final class Catalog {
         .as(String.class);
   }
 
+  /** Records that this catalog was rebuilt from the files of the one with that id. */
+  public void addPredecessor(String id) throws Unavailable {
+    znodes.commit(znodes.create(CatalogPaths.PREDECESSORS + "/" + id, null));
+  }
+
+  /** Whether files that were stored under the catalog with that id belong to this one. */
+  public boolean succeeds(String id) throws Unavailable {
+    return id().equals(id) || znodes.read(CatalogPaths.PREDECESSORS + "/" + id).isPresent();
+  }
+
+  public void addListener(CatalogListener listener) {
+    listeners.add(listener);
+  }
+
   /** After this, reads see everything that any node had committed before it was called. */
   public void catchUp() throws Unavailable {
     barrier.pass();
   }
 
   public RunTransaction change(RunEntry run) {
-    return new RunTransaction(znodes, batches, run);
+    return new RunTransaction(znodes, batches, run, listeners);
   }
 
   public RunTable runs() {
@@ -96,6 +116,14 @@ public final class Catalog {
 
   public BatchTable batches() {
     return batches;
+  }
+
+  public TombstoneTable tombstones() {
+    return tombstones;
+  }
+
+  public CatalogArchive archive() {
+    return new CatalogArchive(this);
   }
 
   public ClusterClock clock() {

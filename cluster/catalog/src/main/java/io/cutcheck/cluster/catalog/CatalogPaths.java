@@ -16,6 +16,8 @@ final class CatalogPaths {
   static final String CLOCK = "/clock";
   static final String BARRIER = "/barrier";
   static final String ID = "/id";
+  static final String TOMBSTONES = "/deleted";
+  static final String PREDECESSORS = "/predecessors";
 
   private static final int RUN_SHARDS = 256;
   private static final int BATCH_SHARDS = 16;
@@ -36,6 +38,14 @@ final class CatalogPaths {
 
   static String filed(String run) {
     return shard(FILED, Math.floorMod(run.hashCode(), RUN_SHARDS));
+  }
+
+  static List<String> tombstoneShards() {
+    return shards(TOMBSTONES, RUN_SHARDS);
+  }
+
+  static String tombstone(String run) {
+    return shard(TOMBSTONES, Math.floorMod(run.hashCode(), RUN_SHARDS)) + "/" + run;
   }
 
   static String run(String run) {

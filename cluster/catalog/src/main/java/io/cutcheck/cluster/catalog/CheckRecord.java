@@ -27,6 +27,11 @@ public record CheckRecord(
     return claim == null;
   }
 
+  /** How many of its verdicts are final: neither running nor cancelled. */
+  public int finalVerdicts() {
+    return (int) statuses.chars().filter(letter -> "rRcC".indexOf(letter) < 0).count();
+  }
+
   public CheckRecord with(JobClaim changed) {
     return new CheckRecord(question, changed, file, statuses, warned);
   }

@@ -35,6 +35,11 @@ public record RunRecord(
         trace, nodes, batches, processes, events, memoryBytes, sealed, uploaded, clock, nonce);
   }
 
+  RunRecord withClock(long time) {
+    return new RunRecord(
+        trace, holders, batches, processes, events, memoryBytes, sealed, uploaded, time, nonce);
+  }
+
   /** Acknowledged once more: retention starts anew, and the batch, unless null, is joined. */
   public RunRecord renewed(long now, String batch) {
     var all = Stream.concat(batches.stream(), Stream.ofNullable(batch)).distinct().toList();

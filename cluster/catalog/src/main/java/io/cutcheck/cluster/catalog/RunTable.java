@@ -16,8 +16,16 @@ public final class RunTable {
 
   private final Znodes znodes;
   private final CheckTable checks;
+  private final TombstoneTable tombstones;
+  private final List<CatalogListener> listeners;
 
-  RunTable(Znodes znodes, CheckTable checks) {
+  RunTable(
+      Znodes znodes,
+      CheckTable checks,
+      TombstoneTable tombstones,
+      List<CatalogListener> listeners) {
+    this.tombstones = tombstones;
+    this.listeners = listeners;
     this.znodes = znodes;
     this.checks = checks;
   }
@@ -81,15 +89,20 @@ public final class RunTable {
             .read(filed)
             .orElseThrow(() -> new Unavailable("the catalog is not laid out"))
             .version();
-    return given.containsAll(files(run))
-        && znodes.commit(
-            List.of(
-                znodes.expect(filed, seen),
-                znodes.expect(CatalogPaths.shardOf(run.name()), run.fence()),
-                znodes.set(
-                    CatalogPaths.run(run.name()),
-                    run.record().withHolders(holders),
-                    run.version())));
+    boolean moved =
+        given.containsAll(files(run))
+            && znodes.commit(
+                List.of(
+                    znodes.expect(filed, seen),
+                    znodes.expect(CatalogPaths.shardOf(run.name()), run.fence()),
+                    znodes.set(
+                        CatalogPaths.run(run.name()),
+                        run.record().withHolders(holders),
+                        run.version())));
+    if (moved) {
+      listeners.forEach(listener -> listener.checksChanged(run.name()));
+    }
+    return moved;
   }
 
   /**
@@ -133,6 +146,7 @@ public final class RunTable {
           operations.add(znodes.delete(CatalogPaths.member(batch, run.name()), -1));
         }
         operations.add(znodes.delete(CatalogPaths.run(run.name()), run.version()));
+        operations.add(tombstones.add(run.name(), List.of(run.record().nonce())));
         // Versions start again with a new run of this name, so they can't tell the two apart.
         operations.add(znodes.set(shard, null, -1));
         return znodes.commit(operations);

@@ -19,7 +19,12 @@ public final class RunTransaction {
   private final Set<String> queuesUsed = new LinkedHashSet<>();
   private final Set<String> batchesUsed = new LinkedHashSet<>();
 
-  RunTransaction(Znodes znodes, BatchTable batches, RunEntry run) {
+  private List<CatalogListener> listeners;
+  private boolean putsRecord;
+  private boolean changesChecks;
+
+  RunTransaction(Znodes znodes, BatchTable batches, RunEntry run, List<CatalogListener> listeners) {
+    this.listeners = listeners;
     this.znodes = znodes;
     this.batches = batches;
     this.run = run;
@@ -31,6 +36,7 @@ public final class RunTransaction {
 
   /** Creates the run, or replaces its record. Batches can be joined but not left. */
   public RunTransaction put(RunRecord record) {
+    putsRecord = true;
     String path = CatalogPaths.run(run.name());
     if (!run.exists()) {
       operations.add(znodes.create(path, record));
@@ -47,6 +53,7 @@ public final class RunTransaction {
   }
 
   public RunTransaction add(CheckId id, CheckRecord record) {
+    changesChecks |= id.isSuite() || id.isAdHoc();
     operations.add(znodes.create(CatalogPaths.check(id), record));
     if (record.question() != null) {
       operations.add(znodes.create(CatalogPaths.asked(id, record.question()), null));
@@ -64,6 +71,8 @@ public final class RunTransaction {
     }
     operations.add(znodes.set(CatalogPaths.check(id), record, check.version()));
     file(old.file(), record.file());
+    changesChecks |=
+        !record.statuses().equals(old.statuses()) || record.finished() != old.finished();
     if (old.finished()) {
       return this;
     }
@@ -108,6 +117,12 @@ public final class RunTransaction {
     }
   }
 
+  /** Keeps listeners from hearing of this transaction. */
+  RunTransaction withoutNotice() {
+    listeners = List.of();
+    return this;
+  }
+
   /** False if something has changed since the run was read: read again and decide again. */
   public boolean commit() throws Unavailable {
     return commitTogether(List.of(this));
@@ -115,6 +130,25 @@ public final class RunTransaction {
 
   /** Commits the changes of several runs, all or none. */
   public static boolean commitTogether(List<RunTransaction> changes) throws Unavailable {
+    boolean committed = apply(changes);
+    // Also after a failure, which may be a success whose reply was lost.
+    for (RunTransaction change : changes) {
+      change.notifyListeners(changes.size() == 1);
+    }
+    return committed;
+  }
+
+  private void notifyListeners(boolean mayWait) throws Unavailable {
+    for (CatalogListener listener : listeners) {
+      if (putsRecord && mayWait) {
+        listener.recordChanged(run.name());
+      } else if (putsRecord || changesChecks) {
+        listener.checksChanged(run.name());
+      }
+    }
+  }
+
+  private static boolean apply(List<RunTransaction> changes) throws Unavailable {
     if (changes.isEmpty()) {
       return true;
     }

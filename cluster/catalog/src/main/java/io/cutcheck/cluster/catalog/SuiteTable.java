@@ -18,13 +18,16 @@ public final class SuiteTable {
   }
 
   private final Znodes znodes;
+  private final List<CatalogListener> listeners;
 
-  SuiteTable(Znodes znodes) {
+  SuiteTable(Znodes znodes, List<CatalogListener> listeners) {
+    this.listeners = listeners;
     this.znodes = znodes;
   }
 
   public Outcome put(String name, String text) throws Unavailable {
     if (znodes.commit(znodes.create(path(name), text))) {
+      listeners.forEach(CatalogListener::suitesChanged);
       return Outcome.CREATED;
     }
     String stored = read(name).orElseThrow(() -> new Unavailable("the catalog is not laid out"));

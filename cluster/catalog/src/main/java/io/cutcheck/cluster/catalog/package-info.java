@@ -12,6 +12,8 @@
  * /batches/BATCH/SHARD/RUN      membership
  * /batches/BATCH/rejected/RUN   why an upload was refused
  * /alarms/RUN,CHECK             two results that should have been equal
+ * /deleted/SHARD/RUN            a tombstone: the run's files may be removed
+ * /predecessors/ID              a lost catalog from whose files this one was rebuilt
  * /clock, /barrier, /id
  * </pre>
  *

@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringJoiner;
 import javax.net.ssl.SSLContext;
 
@@ -176,6 +177,18 @@ public final class ClusterClient implements AutoCloseable {
 
   public void delete(String run) throws IOException, InterruptedException {
     json(servers.send("DELETE", runPath(run), noBody()));
+  }
+
+  /** Writes a backup of the catalog to the file. */
+  public void backUp(Path file) throws IOException, InterruptedException {
+    body(servers.download("/v1/cluster/backup", file));
+  }
+
+  /** Restores what the catalog lacks from the stored files, and from a backup if one is given. */
+  public ObjectNode rebuild(Optional<Path> backup) throws IOException, InterruptedException {
+    return json(
+        servers.send(
+            "POST", "/admin/rebuild", backup.isPresent() ? ofFile(backup.get()) : noBody()));
   }
 
   /** Any call that answers with a JSON object, such as {@code /v1/cluster}. */

@@ -7,8 +7,13 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -57,13 +62,38 @@ final class RetryingSender implements AutoCloseable {
    */
   HttpResponse<byte[]> send(String method, String path, BodyPublisher body)
       throws ClusterException, InterruptedException {
+    return send(method, path, body, BodyHandlers.ofByteArray());
+  }
+
+  /** A GET whose body, if it succeeds, goes to the file. */
+  HttpResponse<byte[]> download(String path, Path file)
+      throws ClusterException, InterruptedException {
+    return send(
+        "GET",
+        path,
+        BodyPublishers.noBody(),
+        answer ->
+            answer.statusCode() != 200
+                ? BodySubscribers.ofByteArray()
+                : BodySubscribers.mapping(
+                    BodySubscribers.ofFile(
+                        file,
+                        StandardOpenOption.WRITE,
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.TRUNCATE_EXISTING),
+                    _ -> new byte[0]));
+  }
+
+  private HttpResponse<byte[]> send(
+      String method, String path, BodyPublisher body, BodyHandler<byte[]> reader)
+      throws ClusterException, InterruptedException {
     long start = System.nanoTime();
     for (int attempt = 1; ; attempt++) {
       URI server = next();
       ClusterException failure;
       long pauseMillis = attempt < Math.min(urls.size(), 3) ? 0 : 300;
       try {
-        HttpResponse<byte[]> response = exchange(server, method, path, body);
+        HttpResponse<byte[]> response = exchange(server, method, path, body, reader);
         int status = response.statusCode();
 
         if (status < 500 && status != 408 && status != 429) {
@@ -104,13 +134,14 @@ final class RetryingSender implements AutoCloseable {
   }
 
   /** A call may rightly take minutes, so a frozen node is told from a busy one by probing it. */
-  private HttpResponse<byte[]> exchange(URI server, String method, String path, BodyPublisher body)
+  private HttpResponse<byte[]> exchange(
+      URI server, String method, String path, BodyPublisher body, BodyHandler<byte[]> reader)
       throws IOException, InterruptedException {
     var request = HttpRequest.newBuilder(server.resolve(path)).method(method, body);
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }
-    var answer = http.sendAsync(request.build(), BodyHandlers.ofByteArray());
+    var answer = http.sendAsync(request.build(), reader);
     try {
       for (long i = LONGEST_CALL.dividedBy(PROBE_EVERY); i > 0; i--) {
         try {

@@ -5,11 +5,15 @@ import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Membership;
 import io.cutcheck.cluster.zookeeper.EmbeddedServer;
 import io.cutcheck.cluster.zookeeper.EmbeddedServerOptions;
+import io.cutcheck.cluster.zookeeper.Ensemble;
 import io.cutcheck.cluster.zookeeper.Reconfiguration;
+import io.cutcheck.cluster.zookeeper.ServerAddress;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.ExponentialBackoffRetry;
@@ -28,9 +32,11 @@ public final class Coordination implements Membership, AutoCloseable {
   private final MemberList members = new MemberList();
   private final MembershipWatcher roll;
   private final Optional<Thread> enrolling;
+  private final boolean external;
 
   private Coordination(CoordinationOptions options, Optional<EmbeddedServer> keeper) {
     this.keeper = keeper;
+    external = options.externalEnsemble();
     curator =
         client(options)
             .zookeeperFactory(
@@ -42,7 +48,8 @@ public final class Coordination implements Membership, AutoCloseable {
             .dontUseContainerParents()
             .build();
     Member self = new Member(options.id(), 0, options.url(), options.zone(), keeper.isPresent());
-    roll = new MembershipWatcher(curator, members, self);
+    roll = new MembershipWatcher(curator, members, self, () -> serverAddress().isPresent());
+    keeper.ifPresent(server -> server.onRoleChange(roll::refresh));
     curator.start();
     enrolling =
         options
@@ -95,6 +102,31 @@ public final class Coordination implements Membership, AutoCloseable {
   /** The catalog's znodes, through this node's session. */
   public ZnodeTree tree() {
     return new ZooKeeperTree(curator);
+  }
+
+  /** The address of this node's ZooKeeper server, unless it has none or that has been replaced. */
+  public Optional<ServerAddress> serverAddress() {
+    return keeper.filter(server -> !server.isRetired()).map(EmbeddedServer::address);
+  }
+
+  /** The embedded servers that ZooKeeper's configuration lists, whether or not they are up. */
+  public List<ServerAddress> configuredServers() {
+    if (external) {
+      return List.of();
+    }
+    return Stream.ofNullable(curator.getCurrentConfig())
+        .flatMap(config -> Ensemble.of(config).addresses().stream())
+        .sorted(Comparator.comparing(ServerAddress::toString))
+        .toList();
+  }
+
+  /** How many of those belong to no member. */
+  public int serversDown() {
+    return (int)
+        Math.max(
+            0,
+            configuredServers().size()
+                - list().stream().filter(Member::keeper).map(Member::id).distinct().count());
   }
 
   public MemberList members() {

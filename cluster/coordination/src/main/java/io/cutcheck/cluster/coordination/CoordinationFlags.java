@@ -141,6 +141,7 @@ public final class CoordinationFlags {
         zookeeper != null
             ? zookeeper
             : founders.stream().map(ServerAddress::toString).collect(Collectors.joining(",")),
+        zookeeper != null,
         zookeeper != null ? zookeeperTls : secrets.isPresent(),
         keeper,
         secrets,

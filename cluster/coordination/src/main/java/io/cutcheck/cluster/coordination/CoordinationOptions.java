@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param url where peers and clients reach its HTTP server
  * @param listen the interface that all its ports bind
  * @param ensemble ZooKeeper's connect string
+ * @param externalEnsemble whether that ensemble is the operator's own, and not embedded in nodes
  * @param ensembleTls whether that ensemble asks for the cluster's certificate
  * @param keeper present if this node is one of the keepers
  * @param sessionTimeout how long it may be silent before the others take it for dead
@@ -23,6 +24,7 @@ public record CoordinationOptions(
     InetAddress listen,
     String zone,
     String ensemble,
+    boolean externalEnsemble,
     boolean ensembleTls,
     Optional<EmbeddedServerOptions> keeper,
     Optional<Credentials> credentials,

@@ -7,6 +7,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.BackgroundPathable;
@@ -42,6 +43,7 @@ final class MembershipWatcher implements AutoCloseable {
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicInteger changesKnown = new AtomicInteger();
   private final Thread thread = Thread.ofPlatform().name("roll").daemon().unstarted(this::run);
+  private final BooleanSupplier runsServer;
   private volatile Member self;
   private volatile boolean storm;
   private volatile boolean closed;
@@ -49,7 +51,9 @@ final class MembershipWatcher implements AutoCloseable {
   private long secondBeganNanos = System.nanoTime();
   private int noticesThisSecond;
 
-  MembershipWatcher(CuratorFramework curator, MemberList members, Member self) {
+  MembershipWatcher(
+      CuratorFramework curator, MemberList members, Member self, BooleanSupplier runsServer) {
+    this.runsServer = runsServer;
     this.curator = curator;
     this.members = members;
     this.self = self;
@@ -69,6 +73,11 @@ final class MembershipWatcher implements AutoCloseable {
           }
         });
     thread.start();
+  }
+
+  /** Joins again if this node has become, or has ceased to be, a ZooKeeper server. */
+  void refresh() {
+    wakeUps.release();
   }
 
   Member self() {
@@ -104,8 +113,10 @@ final class MembershipWatcher implements AutoCloseable {
   private boolean tryToCatchUp() throws InterruptedException {
     try {
       long session = session();
-      boolean absent = session != self.incarnation() || nameIsVacant();
-      if (session == 0 || absent && !join(self.inSession(session))) {
+      var wanted =
+          new Member(self.id(), session, self.url(), self.zone(), runsServer.getAsBoolean());
+      boolean absent = !wanted.equals(self) || nameIsVacant();
+      if (session == 0 || absent && !join(wanted)) {
         return false;
       }
       if (storm) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
@@ -13,15 +14,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The state of the cluster and of this node: for people, probes and Prometheus. */
 public record ClusterRoutes(
     Catalog catalog,
     Peers peers,
+    Coordination coordination,
     int copies,
-    BooleanSupplier ready,
+    Supplier<Optional<String>> obstacle,
     Supplier<NodeStatus> status,
     PrometheusMeterRegistry metrics) {
   private static final int MOST_BYTES = 1 << 20;
@@ -41,8 +43,8 @@ public record ClusterRoutes(
   }
 
   private void ready(HttpCall call) throws IOException {
-    if (!ready.getAsBoolean()) {
-      throw new HttpProblem(503, "this node is catching up, or can't reach a majority of keepers");
+    if (obstacle.get().orElse(null) instanceof String reason) {
+      throw new HttpProblem(503, reason);
     }
     call.reply(200, Map.of("status", "ready"));
   }
@@ -67,7 +69,11 @@ public record ClusterRoutes(
             .put("self", peers.self().id())
             .putPOJO("nodes", members.stream().map(m -> describe(m, heard.get(m.id()))).toList())
             .putPOJO("departed", peers.departed())
+            .putPOJO(
+                "zookeeper", EnsembleHealth.of(coordination.configuredServers(), members, heard))
             .put("runs", runs)
+            .put(
+                "set_aside", heard.values().stream().mapToInt(NodeStatus::setAside).max().orElse(0))
             .put("jobs", heard.values().stream().mapToInt(NodeStatus::jobs).sum())
             .putPOJO("alarms", alarms)
             .putPOJO("replicas", Replicas.of(copies, runs, heard.values(), unheard));

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.HttpConfiguration;
@@ -35,10 +34,10 @@ public final class HttpServer implements AutoCloseable {
   /**
    * Binds the port and starts serving.
    *
-   * @param caughtUp until this opens, only probes and peers are answered
+   * @param readiness until this opens, only probes and peers are answered
    */
   public HttpServer(
-      CoordinationOptions place, Routes routes, CountDownLatch caughtUp, MeterRegistry metrics)
+      CoordinationOptions place, Routes routes, Readiness readiness, MeterRegistry metrics)
       throws IOException {
     var threads = new QueuedThreadPool(32, 4);
     threads.setName("http");
@@ -49,7 +48,7 @@ public final class HttpServer implements AutoCloseable {
     var limit = new NetworkConnectionLimit(MOST_CONNECTIONS, server);
     limit.setEndPointIdleTimeout(1000);
     server.addBean(limit);
-    server.setHandler(new RequestDispatcher(routes, place.credentials(), caughtUp, metrics));
+    server.setHandler(new RequestDispatcher(routes, place.credentials(), readiness, metrics));
     server.setErrorHandler(HttpServer::refuse);
     try {
       server.start();

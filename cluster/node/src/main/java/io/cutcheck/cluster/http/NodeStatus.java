@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.jobs.Gate;
 import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.store.RunStore;
@@ -13,6 +14,8 @@ import java.util.List;
  * @param jobs its checks, waiting or running
  * @param lacking how many of its runs may have too few copies; {@code lackingRuns} names some
  * @param damaged how many bad copies it has found on its disk since it started
+ * @param setAside how many acknowledged runs it has that the catalog has lost track of
+ * @param zookeeperAddress of its ZooKeeper server, or empty if it has none; null from version 1.0
  */
 public record NodeStatus(
     boolean ready,
@@ -28,16 +31,19 @@ public record NodeStatus(
     long freeBytes,
     int lacking,
     List<String> lackingRuns,
-    long damaged) {
+    long damaged,
+    int setAside,
+    String zookeeperAddress) {
   static final int MOST_NAMED = 100;
 
-  public static NodeStatus of(boolean ready, boolean leader, RunStore store, JobServices jobs) {
+  public static NodeStatus of(
+      boolean ready, Coordination coordination, RunStore store, JobServices jobs) {
     Gate.Load load = jobs.gate().load();
     StoreStatus stored = store.status();
     List<String> lacking = stored.underReplicated();
     return new NodeStatus(
         ready,
-        leader,
+        coordination.leadsKeepers(),
         jobs.gate().cores(),
         ProcessHandle.current().info().totalCpuDuration().map(t -> t.toMillis() / 1e3).orElse(0.0),
         jobs.count(),
@@ -49,6 +55,8 @@ public record NodeStatus(
         stored.freeBytes(),
         lacking.size(),
         lacking.stream().limit(MOST_NAMED).toList(),
-        stored.damaged());
+        stored.damaged(),
+        stored.setAside(),
+        coordination.serverAddress().map(Object::toString).orElse(""));
   }
 }

@@ -17,14 +17,16 @@ public record PeerRoutes(RunStore store, JobServices jobs) {
   private static final int BUFFER_BYTES = 128 << 10;
 
   public void addTo(Routes routes) {
-    for (PeerEndpoint endpoint : store.endpoints()) {
-      routes.peer(endpoint.method(), endpoint.pattern(), call -> answer(endpoint, call));
-    }
+    store.endpoints().forEach(endpoint -> add(routes, endpoint));
     routes.peer("GET", "/peer/backlog", call -> call.reply(200, jobs.intake().backlog()));
     routes.peer("POST", "/peer/uploads", this::upload);
     routes.peer("GET", "/peer/uploads/{ticket}", this::offered);
     routes.peer("POST", "/peer/progress", this::progress);
     routes.peer("POST", "/peer/knock", HttpCall::replyEmpty);
+  }
+
+  static void add(Routes routes, PeerEndpoint endpoint) {
+    routes.peer(endpoint.method(), endpoint.pattern(), call -> answer(endpoint, call));
   }
 
   private static void answer(PeerEndpoint endpoint, HttpCall call)

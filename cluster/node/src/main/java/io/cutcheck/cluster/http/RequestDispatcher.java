@@ -11,9 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -26,11 +24,11 @@ import org.slf4j.LoggerFactory;
 final class RequestDispatcher extends Handler.Abstract {
   private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
   private static final int MOST_CLIENT_CALLS = 4096;
-  private static final int WAIT_FOR_CATCH_UP_SECONDS = 3;
+  private static final Duration WAIT_FOR_CATCH_UP = Duration.ofSeconds(3);
 
   private final List<Route> routes;
   private final Optional<Credentials> credentials;
-  private final CountDownLatch caughtUp;
+  private final Readiness readiness;
   private final MeterRegistry metrics;
 
   /** Probes and peers are not counted, so that clients can't crowd them out. */
@@ -39,11 +37,11 @@ final class RequestDispatcher extends Handler.Abstract {
   RequestDispatcher(
       Routes routes,
       Optional<Credentials> credentials,
-      CountDownLatch caughtUp,
+      Readiness readiness,
       MeterRegistry metrics) {
     this.routes = routes.all();
     this.credentials = credentials;
-    this.caughtUp = caughtUp;
+    this.readiness = readiness;
     this.metrics = metrics;
   }
 
@@ -126,9 +124,7 @@ final class RequestDispatcher extends Handler.Abstract {
       throw new Unavailable("this node has too many calls open");
     }
     try {
-      if (!caughtUp.await(WAIT_FOR_CATCH_UP_SECONDS, TimeUnit.SECONDS)) {
-        throw new Unavailable("this node is still catching up");
-      }
+      readiness.require(WAIT_FOR_CATCH_UP);
       route.handler().handle(call);
     } finally {
       clientCalls.release();

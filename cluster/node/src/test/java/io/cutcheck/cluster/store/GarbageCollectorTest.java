@@ -7,8 +7,11 @@ import io.cutcheck.cluster.LoneStore;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -31,7 +34,8 @@ class GarbageCollectorTest {
     node = LoneStore.start(folder);
     catalog = node.catalog();
     disk = node.store().disk();
-    cleaner = new GarbageCollector(catalog, catalog.id(), disk, node.self());
+    node.store().bind();
+    cleaner = new GarbageCollector(catalog, node.store().folders(), node.self());
   }
 
   @AfterAll
@@ -43,13 +47,13 @@ class GarbageCollectorTest {
   void aWriterThatWasPausedPastTheCleanUpCannotCommit() throws IOException {
     RunEntry before = catalog.runs().read("paused");
     Blob trace = node.keep("paused", "logs");
-    cleaner.clean("paused", false);
+    cleaner.collect("paused", false);
     assertThat(disk.sound("paused", trace)).isEmpty();
     assertThat(node.record(before, trace)).isFalse();
 
     RunEntry after = catalog.runs().read("paused");
     assertThat(node.record(after, node.keep("paused", "logs"))).isTrue();
-    cleaner.clean("paused", true);
+    cleaner.collect("paused", true);
     assertThat(disk.sound("paused", trace)).isPresent();
   }
 
@@ -63,7 +67,7 @@ class GarbageCollectorTest {
 
     assertThat(catalog.change(first).put(first.record().renewed(1, null)).commit()).isFalse();
     assertThat(catalog.runs().delete(first)).isFalse();
-    cleaner.clean("reborn", true);
+    cleaner.collect("reborn", true);
     assertThat(disk.files("reborn")).containsExactly(second);
   }
 
@@ -83,17 +87,22 @@ class GarbageCollectorTest {
   }
 
   @Test
-  void anotherClustersCatalogCondemnsNothing() throws IOException {
-    Blob trace = node.keep("foreign", "logs");
-    var misled = new GarbageCollector(catalog, "another", disk, node.self());
-    assertThatThrownBy(() -> misled.clean("foreign", false)).isInstanceOf(Unavailable.class);
-    assertThat(disk.sound("foreign", trace)).isPresent();
-    disk.bindTo(catalog.id());
-    assertThatThrownBy(() -> disk.bindTo("another")).hasMessageContaining("another cluster");
+  void anotherClustersCatalogCondemnsNothing(@TempDir Path store) throws IOException {
+    Files.createFile(store.resolve("catalog-another"));
+    NodeDisk foreign = NodeDisk.open(store, node.store().scratch(), Clock.SYSTEM);
+    try (HashedFile trace =
+        node.store().scratch().spool(new ByteArrayInputStream(new byte[9]), 9)) {
+      foreign.replicas().keep("foreign", trace);
+      var misled = new GarbageCollector(catalog, foreign, node.self());
+      assertThatThrownBy(() -> misled.collect("foreign", false)).isInstanceOf(Unavailable.class);
+      assertThat(foreign.replicas().sound("foreign", trace.blob())).isPresent();
+    }
+    assertThatThrownBy(() -> foreign.replicas().bindTo(catalog))
+        .hasMessageContaining("another catalog");
   }
 
-  private static Void clean(String run) throws Unavailable {
-    cleaner.clean(run, false);
+  private static Void clean(String run) throws IOException {
+    cleaner.collect(run, false);
     return null;
   }
 }

@@ -46,13 +46,13 @@ public final class SimulatedCluster {
   }
 
   /**
-   * Plays so many histories on all cores. {@code -Dseed} sets the first seed, and {@code
+   * Plays so many histories, one after the other: side by side they would wait for each other in
+   * libraries' locks, and no longer repeat. {@code -Dseed} sets the first seed, and {@code
    * -Dhistories} their number.
    */
   public static void playMany(int histories, Scenario scenario) {
     long first = Long.getLong("seed", 0);
     LongStream.range(first, first + Integer.getInteger("histories", histories))
-        .parallel()
         .forEach(seed -> play(seed, scenario));
   }
 

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 
 /** Carries calls between simulated nodes, with delays, cut links and lost messages. */
 public final class SimulatedNetwork {
+  private static final Duration RETRANSMISSION = Duration.ofSeconds(1);
   private static final int LONGEST_DELAY_MICROS = 20_000;
 
   /** A request as an endpoint sees it. */
@@ -89,8 +90,16 @@ public final class SimulatedNetwork {
       throws IOException, InterruptedException {
     travel();
     var replies = new LinkedBlockingQueue<Reply>();
+    // As with TCP, a request is sent again until the link is back or the caller gives up.
+    for (long start = cluster.clock().nanoTime();
+        cuts.contains(List.of(caller.id(), to));
+        cluster.clock().sleep(RETRANSMISSION)) {
+      if (cluster.clock().hasElapsed(silence, start)) {
+        throw new SocketTimeoutException("no answer in " + silence);
+      }
+    }
     SimulatedNode callee = cluster.node(to);
-    if (!caller.isKilled() && !cuts.contains(List.of(caller.id(), to))) {
+    if (!caller.isKilled()) {
       if (callee.isKilled()) {
         throw new ConnectException("connection refused");
       }

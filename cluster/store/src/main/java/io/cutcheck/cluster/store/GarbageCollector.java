@@ -2,53 +2,156 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Removes files that no record needs: of deleted runs, abandoned uploads, superseded reports.
+ * Removes this node's files that no record needs: of deleted runs, of runs that have moved to other
+ * replicas, and superseded reports.
  *
- * <p>No clock decides whether that is safe. A writer reads the fence, has its files confirmed, and
- * commits only if the fence has not moved. We note the disk's stamp, raise the fence, read the
- * records, and remove only if the stamp has not moved. A writer that read the fence before we
- * raised it is either in the records that we read or fails; one that read it after has moved the
- * stamp, or finds the file gone and sends it again.
+ * <p>It can't race a writer, and no clock decides that. A writer reads the fence, has its files
+ * confirmed, and commits only if the fence has not moved. The collector notes the disk's stamp,
+ * raises the fence, reads the records, and removes only if the stamp has not moved. A writer that
+ * read the fence before it was raised is either in the records that were read or fails. One that
+ * read it after has moved the stamp, or finds the file gone and sends it again.
+ *
+ * <p>It does not take the catalog's silence for a deletion, since the catalog may have gone back in
+ * time. Files are destroyed only if the catalog has a tombstone for them, or has all that their
+ * manifest has. Any others go to the {@link SetAsideFolder} first.
  */
 final class GarbageCollector {
+  private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
+
   private final Catalog catalog;
-  private final String catalogId;
-  private final LocalReplicas disk;
+  private final LocalReplicas replicas;
+  private final ManifestFolder manifests;
+  private final SetAsideFolder setAside;
   private final String self;
 
-  GarbageCollector(Catalog catalog, String catalogId, LocalReplicas disk, String self) {
+  GarbageCollector(Catalog catalog, NodeDisk disk, String self) {
     this.catalog = catalog;
-    this.catalogId = catalogId;
-    this.disk = disk;
+    this.replicas = disk.replicas();
+    this.manifests = disk.manifests();
+    this.setAside = disk.setAside();
     this.self = self;
   }
 
   /** Whether there seems to be anything to remove. Costs no write. */
-  boolean seesGarbage(String run) throws Unavailable {
-    if (disk.stamp(run) < 0) {
+  boolean seesGarbage(String run) throws IOException {
+    if (replicas.stamp(run) < 0) {
       return false;
     }
     Set<Blob> needed = needed(run, true);
-    return needed.isEmpty() || !needed.containsAll(disk.files(run));
+    return needed.isEmpty() || replicas.hasFilesBesides(run, needed);
+  }
+
+  /** Whether the run that this node's manifest describes has been deleted. */
+  boolean seesTombstone(String run) throws IOException {
+    Optional<RunManifest> local = manifests.read(run);
+    return local.isPresent() && catalog.tombstones().contains(local.get());
   }
 
   /**
-   * @param othersHoldIt whether the run's holders have just confirmed all its files; only then does
-   *     a node that is no holder give up its copies
+   * @param othersHoldIt whether the run's replicas have just confirmed all its files; only then
+   *     does a node that is no replica give up its copies
    */
-  void clean(String run, boolean othersHoldIt) throws Unavailable {
-    long stamp = disk.stamp(run);
-    catalog.runs().raiseFence(run);
-    Set<Blob> needed = needed(run, othersHoldIt);
-    if (!catalog.id().equals(catalogId)) {
+  void collect(String run, boolean othersHoldIt) throws IOException {
+    ReentrantLock lock = manifests.lock(run);
+    lock.lock();
+    try {
+      long stamp = replicas.stamp(run);
+      catalog.runs().raiseFence(run);
+      // In this order, a catalog that goes back between the two reads is noticed by the second.
+      Set<Blob> needed = needed(run, othersHoldIt);
+      Optional<RunManifest> current = catalog.archive().manifest(run);
+      requireOwnCatalog();
+      setAsideWhatTheCatalogLacks(run, current);
+      if (current.isPresent() && !needed.isEmpty()) {
+        manifests.write(current.get());
+      } else {
+        manifests.delete(run);
+      }
+      replicas.retainOnly(run, needed, stamp);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Lets go of what was set aside, once it is deleted, back in the catalog, or past retention. */
+  void sweepSetAside(RetentionPolicy retention) throws IOException {
+    for (String run : setAside.runs()) {
+      ReentrantLock lock = manifests.lock(run);
+      lock.lock();
+      try {
+        sweepSetAside(run, retention);
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  private void sweepSetAside(String run, RetentionPolicy retention) throws IOException {
+    long now = catalog.clock().now();
+    Optional<RunManifest> current = catalog.archive().manifest(run);
+    requireOwnCatalog();
+    var kept = new ArrayList<RunManifest>();
+    for (RunManifest manifest : setAside.manifests(run)) {
+      if (current.filter(manifest::isCoveredBy).isEmpty()
+          && !catalog.tombstones().contains(manifest)
+          && !retention.isDue(manifest.record(), now)) {
+        kept.add(manifest);
+      }
+    }
+    boolean traceIsKnown =
+        current.isPresent() && setAside.files(run).containsKey(current.get().record().trace());
+    if (traceIsKnown) {
+      // They may be the only copies. If they are not needed here, the usual collection finds that.
+      for (Blob file : current.get().files()) {
+        setAside.restore(run, file);
+      }
+      if (manifests.read(run).isEmpty()) {
+        manifests.write(current.get());
+      }
+    }
+    boolean waiting =
+        setAside.undescribedSince(run).filter(since -> !retention.isOver(since, now)).isPresent();
+    setAside.retainOnly(run, kept, waiting && !traceIsKnown);
+  }
+
+  private void setAsideWhatTheCatalogLacks(String run, Optional<RunManifest> current)
+      throws IOException {
+    Optional<RunManifest> local = manifests.read(run);
+    Set<Blob> files = replicas.files(run);
+    if (local.isPresent()) {
+      if (current.filter(local.get()::isCoveredBy).isEmpty()
+          && !catalog.tombstones().contains(local.get())) {
+        setAside.add(local.get());
+        LOG.warn(
+            "the catalog lacks records of {} that this node has, as after a restore. The files are"
+                + " set aside; \"cutcheck cluster rebuild\" adopts them",
+            run);
+      }
+    } else if (!files.isEmpty()
+        && current.filter(known -> files.contains(known.record().trace())).isEmpty()
+        && !catalog.tombstones().containsName(run)) {
+      setAside.addUndescribed(run, files, catalog.clock().now());
+      LOG.info(
+          "no record names the files of {}, as after an abandoned upload; they are set aside", run);
+    }
+  }
+
+  private void requireOwnCatalog() throws IOException {
+    if (!replicas.catalogId().equals(Optional.of(catalog.id()))) {
       throw new Unavailable("the catalog is not the one that these files belong to");
     }
-    disk.retainOnly(run, needed, stamp);
   }
 
   private Set<Blob> needed(String name, boolean othersHoldIt) throws Unavailable {

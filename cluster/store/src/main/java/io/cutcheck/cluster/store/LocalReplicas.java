@@ -1,15 +1,14 @@
 package io.cutcheck.cluster.store;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.READ;
+import static io.cutcheck.cluster.store.DurableFiles.list;
+import static io.cutcheck.cluster.store.DurableFiles.sync;
 
+import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Sha256;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +30,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class LocalReplicas {
   private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
+
+  private static final String CATALOG_MARK = "catalog-";
 
   /** A run's files, and when they were last promised to anyone. Replaced, never changed. */
   private record Shelf(Set<Blob> files, long stamp, long touchedAtNanos) {}
@@ -64,25 +65,36 @@ public final class LocalReplicas {
   }
 
   /**
-   * Ties the files to one catalog. To any other they would all look like garbage, so a node that is
-   * pointed at the wrong ensemble must not start. The id is a file's name, which no torn write
+   * The id of the catalog that these files belong to. It is a file's name, which no torn write
    * harms.
    */
-  public void bindTo(String catalogId) throws IOException {
-    Path mark = root.resolve("catalog-" + catalogId);
-    for (Path other : list(root)) {
-      if (other.getFileName().toString().startsWith("catalog-") && !other.equals(mark)) {
-        if (!shelves.isEmpty()) {
-          throw new IllegalStateException(
-              root + " holds the runs of another cluster; move it away, or join that cluster");
-        }
-        Files.delete(other);
-      }
+  Optional<String> catalogId() throws IOException {
+    return list(root).stream()
+        .map(file -> file.getFileName().toString())
+        .filter(name -> name.startsWith(CATALOG_MARK))
+        .map(name -> name.substring(CATALOG_MARK.length()))
+        .findFirst();
+  }
+
+  /** Ties the files to the catalog, unless they belong to one that it does not succeed. */
+  void bindTo(Catalog catalog) throws IOException {
+    String id = catalog.id();
+    Optional<String> bound = catalogId();
+    if (bound.isPresent() && !shelves.isEmpty() && !catalog.succeeds(bound.get())) {
+      throw new ForeignCatalog(root + " holds " + runCount() + " runs");
     }
-    if (Files.notExists(mark)) {
+    mark(id);
+  }
+
+  private synchronized void mark(String id) throws IOException {
+    Path mark = root.resolve(CATALOG_MARK + id);
+    Optional<String> bound = catalogId();
+    if (bound.isEmpty()) {
       Files.createFile(mark);
-      sync(root);
+    } else {
+      Files.move(root.resolve(CATALOG_MARK + bound.get()), mark);
     }
+    sync(root);
   }
 
   /**
@@ -100,12 +112,7 @@ public final class LocalReplicas {
     }
     Path file = path(run, spool.blob());
     Files.createDirectories(file.getParent());
-    Path link = secondName(spool.file());
-    try {
-      Files.move(link, file, ATOMIC_MOVE);
-    } finally {
-      Files.deleteIfExists(link); // A rename onto another name of the same file leaves both.
-    }
+    DurableFiles.link(spool.file(), file);
     syncFolders(file);
     touch(run, spool.blob(), null);
   }
@@ -166,6 +173,11 @@ public final class LocalReplicas {
     return files(run).contains(blob) ? Optional.of(path(run, blob)) : Optional.empty();
   }
 
+  /** Makes repair and clean-up look at the run, even if it has no file here. */
+  void track(String run) {
+    touch(run, null, null);
+  }
+
   /** Changes whenever a file of the run is kept or confirmed. */
   long stamp(String run) {
     Shelf shelf = shelves.get(run);
@@ -175,6 +187,15 @@ public final class LocalReplicas {
   boolean idleFor(String run, Duration time) {
     Shelf shelf = shelves.get(run);
     return shelf == null || clock.nanoTime() - shelf.touchedAtNanos() >= time.toNanos();
+  }
+
+  /** Also counts files that were found damaged, and are no longer among {@link #files}. */
+  boolean hasFilesBesides(String run, Set<Blob> needed) throws IOException {
+    return !needed.stream()
+            .map(blob -> path(run, blob))
+            .toList()
+            .containsAll(list(runs.resolve(run)))
+        || !needed.containsAll(files(run));
   }
 
   /** Removes all the run's files but these, unless its stamp has changed. */
@@ -247,32 +268,8 @@ public final class LocalReplicas {
     return runs.resolve(NameRule.require(run)).resolve(blob.hash());
   }
 
-  /** A hard link to a synced file or, where the file system has none, a synced copy. */
-  private static Path secondName(Path file) throws IOException {
-    Path link = file.resolveSibling(file.getFileName() + ".link");
-    Files.deleteIfExists(link);
-    try {
-      return Files.createLink(link, file);
-    } catch (UnsupportedOperationException | FileSystemException noLinks) {
-      sync(Files.copy(file, link));
-      return link;
-    }
-  }
-
   private void syncFolders(Path file) throws IOException {
     sync(file.getParent());
     sync(runs);
-  }
-
-  private static void sync(Path fileOrFolder) throws IOException {
-    try (FileChannel channel = FileChannel.open(fileOrFolder, READ)) {
-      channel.force(true);
-    }
-  }
-
-  private static List<Path> list(Path folder) throws IOException {
-    try (Stream<Path> entries = Files.list(folder)) {
-      return entries.toList();
-    }
   }
 }

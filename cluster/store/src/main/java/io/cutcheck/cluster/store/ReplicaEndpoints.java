@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
@@ -14,9 +15,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The calls that replicas make to each other. Their paths and bodies are those of version 1.0. */
-record ReplicaEndpoints(LocalReplicas disk, Replicator replicator, RepairQueue repairs) {
+/**
+ * The calls that replicas make to each other. A cluster may have nodes of version 1.0 during an
+ * upgrade, so none may change.
+ */
+record ReplicaEndpoints(
+    LocalReplicas disk, Replicator replicator, ManifestReplicator manifests, RepairQueue repairs) {
   private static final int MOST_BYTES = 2 << 20;
+  private static final int MOST_MANIFEST_BYTES = 64 << 20;
 
   List<PeerEndpoint> all() {
     return List.of(
@@ -24,6 +30,9 @@ record ReplicaEndpoints(LocalReplicas disk, Replicator replicator, RepairQueue r
         PeerEndpoint.post("/peer/hold", this::hold),
         PeerEndpoint.post(
             "/peer/relay", call -> replicator.relay(call.json(Relay.class, MOST_BYTES))),
+        PeerEndpoint.post(
+            ManifestReplicator.PATH,
+            call -> manifests.accept(call.json(RunManifest.class, MOST_MANIFEST_BYTES))),
         PeerEndpoint.post("/peer/census", this::countFiles),
         PeerEndpoint.post("/peer/review/{run}", this::review),
         PeerEndpoint.post("/peer/scrub/{run}", this::scrub));

@@ -54,14 +54,16 @@ public final class ReplicaFetcher {
   }
 
   private final LocalReplicas disk;
+  private final SetAsideFolder setAside;
   private final ScratchFolder scratch;
   private final Peers peers;
   private final Clock clock;
   private final Map<String, CountDownLatch> fetching = new ConcurrentHashMap<>();
 
-  public ReplicaFetcher(LocalReplicas disk, ScratchFolder scratch, Peers peers, Clock clock) {
+  ReplicaFetcher(NodeDisk disk, ScratchFolder scratch, Peers peers, Clock clock) {
     this.clock = clock;
-    this.disk = disk;
+    this.disk = disk.replicas();
+    this.setAside = disk.setAside();
     this.scratch = scratch;
     this.peers = peers;
   }
@@ -93,6 +95,7 @@ public final class ReplicaFetcher {
       }
     }
     try {
+      setAside.restore(request.run(), blob);
       if (!disk.confirm(request.run(), blob, request.thorough())) {
         if (scratch.freeBytes() < blob.bytes() && disk.files(request.run()).isEmpty()) {
           throw new Unavailable("this node's disk is full");

@@ -35,7 +35,10 @@ public final class ReplicatedStore implements RunStore {
   private final Peers peers;
   private final StoreSettings settings;
   private final ScratchFolder scratch;
+  private final NodeDisk folders;
   private final LocalReplicas disk;
+  private final GarbageCollector collector;
+  private final ManifestReplicator manifests;
   private final BackgroundTasks tasks;
   private final Clock clock;
   private final RepairQueue backlog;
@@ -54,18 +57,27 @@ public final class ReplicatedStore implements RunStore {
     this.peers = peers;
     this.settings = settings;
     scratch = new ScratchFolder(data.resolve("tmp"), settings.reserveBytes());
-    disk = new LocalReplicas(data.resolve("store"), clock);
-    copies = new ReplicaFetcher(disk, scratch, peers, clock);
+    folders = NodeDisk.open(data.resolve("store"), scratch, clock);
+    disk = folders.replicas();
+    collector = new GarbageCollector(catalog, folders, peers.self().id());
+    manifests = new ManifestReplicator(catalog, peers, folders, collector, tasks);
+    copies = new ReplicaFetcher(folders, scratch, peers, clock);
     replicator = new Replicator(peers, copies, backlog, settings.copies(), tasks);
     repair = new ReplicaRepair(catalog, peers, replicator, backlog, settings.repairAfter());
     retention = new RetentionPolicy(catalog, settings.retention());
   }
 
   @Override
-  public void start(String catalogId) throws IOException {
-    disk.bindTo(catalogId);
-    var cleaner = new GarbageCollector(catalog, catalogId, disk, peers.self().id());
-    new StoreMaintenance(catalog, peers, disk, backlog, repair, cleaner, retention, settings, tasks)
+  public void bind() throws IOException {
+    disk.bindTo(catalog);
+  }
+
+  @Override
+  public void start() {
+    new ManifestUpdater(catalog, manifests, tasks).start();
+    new StoreMaintenance(
+            catalog, peers, folders, manifests, backlog, repair, collector, retention, settings,
+            tasks)
         .start();
     tasks.repeat(
         "clock",
@@ -247,17 +259,32 @@ public final class ReplicatedStore implements RunStore {
   @Override
   public StoreStatus status() {
     return new StoreStatus(
-        disk.runCount(), disk.bytes(), scratch.freeBytes(), backlog.lackingRuns(), disk.damaged());
+        disk.runCount(),
+        disk.bytes(),
+        scratch.freeBytes(),
+        backlog.lackingRuns(),
+        disk.damaged(),
+        folders.setAside().acknowledgedRuns());
   }
 
   @Override
   public List<PeerEndpoint> endpoints() {
-    return new ReplicaEndpoints(disk, replicator, backlog).all();
+    return new ReplicaEndpoints(disk, replicator, manifests, backlog).all();
+  }
+
+  @Override
+  public RebuildSource rebuildSource() {
+    return new DiskRebuildSource(
+        catalog, peers, folders, replicator, backlog, collector, retention);
   }
 
   /** This node's own copies. */
   public LocalReplicas disk() {
     return disk;
+  }
+
+  NodeDisk folders() {
+    return folders;
   }
 
   Replicator replicator() {

@@ -2,30 +2,36 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Unavailable;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Expires runs by the cluster's own clock. */
-final class RetentionPolicy {
+public final class RetentionPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(RetentionPolicy.class);
 
   private final Catalog catalog;
   private final Duration keep;
   private final Duration tick;
   private long batchesSweptAt;
+  private long tombstonesSweptAt;
 
-  RetentionPolicy(Catalog catalog, Duration keep) {
+  public RetentionPolicy(Catalog catalog, Duration keep) {
     this.catalog = catalog;
     this.keep = keep;
     this.tick = Duration.ofMillis(Math.clamp(keep.toMillis() / 10, 100, 60_000));
   }
 
   /** For a steward to call often. */
-  void advance() throws Unavailable {
+  public void advance() throws Unavailable {
     catalog.clock().advance(tick);
     long now = catalog.clock().now();
+    if (now != tombstonesSweptAt) {
+      tombstonesSweptAt = now;
+      catalog.tombstones().expireSome(cutoff(now, 1));
+    }
     if (now - batchesSweptAt >= 10 * tick.toMillis()) {
       batchesSweptAt = now;
       for (String batch : catalog.batches().names()) {
@@ -34,10 +40,20 @@ final class RetentionPolicy {
     }
   }
 
+  /** Whether the run has been kept for long enough. */
+  public boolean isDue(RunRecord run, long now) {
+    return isOver(run.clock(), now);
+  }
+
+  /** Whether the retention time has passed since that reading of the cluster's clock. */
+  public boolean isOver(long since, long now) {
+    return since < cutoff(now, 1);
+  }
+
   /** Deletes the run if its time is up. One with an unfinished check gets as long again. */
-  boolean expire(RunEntry run, long now) throws Unavailable {
+  public boolean expire(RunEntry run, long now) throws Unavailable {
     long clock = run.record().clock();
-    if (clock >= cutoff(now, 1)) {
+    if (!isDue(run.record(), now)) {
       return false;
     }
     if (clock >= cutoff(now, 2)

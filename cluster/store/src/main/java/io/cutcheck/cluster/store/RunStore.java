@@ -66,8 +66,18 @@ public interface RunStore {
   /** Deletes a run with its records, if there is one. */
   void delete(String run) throws IOException;
 
-  /** Starts the background work. Called once, when the catalog is open. */
-  void start(String catalogId) throws IOException;
+  RebuildSource rebuildSource();
+
+  /**
+   * Ties the stored files to the catalog. Called in each new session, since the catalog may have
+   * been replaced.
+   *
+   * @throws ForeignCatalog if they belong to another
+   */
+  void bind() throws IOException;
+
+  /** Starts the background work. Called once, after {@link #bind}. */
+  void start();
 
   /** Fetches what this node should have before it says that it is ready. */
   void catchUp() throws IOException, InterruptedException;

@@ -2,13 +2,17 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.ReplicaRepair.State;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +25,11 @@ final class StoreMaintenance {
   private static final int REPAIRERS = 2;
 
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(15);
+  private static final Duration SWEEP_EVERY = Duration.ofMinutes(10);
+
+  /** Each costs the catalog a few reads, and only catches what a lost message has left stale. */
+  private static final int MANIFESTS_A_ROUND = 100;
+
   private static final Duration RETRY = Duration.ofSeconds(5);
 
   /** So the whole cluster samples at most 20 runs a second. */
@@ -32,6 +41,8 @@ final class StoreMaintenance {
   private final Catalog catalog;
   private final Peers peers;
   private final LocalReplicas disk;
+  private final ManifestFolder manifestFolder;
+  private final ManifestReplicator manifests;
   private final RepairQueue backlog;
   private final ReplicaRepair repair;
   private final GarbageCollector cleaner;
@@ -42,7 +53,8 @@ final class StoreMaintenance {
   StoreMaintenance(
       Catalog catalog,
       Peers peers,
-      LocalReplicas disk,
+      NodeDisk disk,
+      ManifestReplicator manifests,
       RepairQueue backlog,
       ReplicaRepair repair,
       GarbageCollector cleaner,
@@ -52,7 +64,9 @@ final class StoreMaintenance {
     this.tasks = tasks;
     this.catalog = catalog;
     this.peers = peers;
-    this.disk = disk;
+    this.disk = disk.replicas();
+    this.manifestFolder = disk.manifests();
+    this.manifests = manifests;
     this.backlog = backlog;
     this.repair = repair;
     this.cleaner = cleaner;
@@ -67,6 +81,8 @@ final class StoreMaintenance {
       tasks.repeat("repair", Duration.ZERO, () -> review(backlog.take()));
     }
     tasks.repeat("patrol", Duration.ofSeconds(1), this::patrol);
+    Duration sweepEvery = Collections.min(List.of(SWEEP_EVERY, settings.retention().dividedBy(4)));
+    tasks.repeat("set-aside sweep", sweepEvery, () -> cleaner.sweepSetAside(retention));
     tasks.repeat("scrub", Duration.ZERO, new Scrubber(disk, tasks)::stint);
     tasks.repeat("sample", Duration.ofSeconds(5), this::sample);
   }
@@ -81,11 +97,11 @@ final class StoreMaintenance {
       }
       backlog.whole(run);
       if (cleaner.seesGarbage(run)) {
-        if (!disk.idleFor(run, QUIET) && state == State.GONE) {
+        if (!disk.idleFor(run, QUIET) && state == State.GONE && !cleaner.seesTombstone(run)) {
           backlog.schedule(run, QUIET);
           return;
         }
-        cleaner.clean(run, state == State.WHOLE);
+        cleaner.collect(run, state == State.WHOLE);
       }
       if (disk.stamp(run) < 0) {
         backlog.forget(run);
@@ -109,12 +125,19 @@ final class StoreMaintenance {
     List<String> names = disk.runs();
     long now = catalog.clock().now();
     var census = new FileCountAudit(peers, backlog, tasks.clock());
+    var stale = new ArrayList<String>();
     for (RunEntry run : catalog.runs().readAll(names)) {
       if (!run.exists() || retention.expire(run, now)) {
         backlog.schedule(run.name(), Duration.ZERO);
         continue;
       }
       RunRecord record = run.record();
+      Optional<RunManifest> manifest = manifestFolder.read(run.name());
+      if (manifest.isEmpty()) {
+        manifests.refresh(run.name());
+      } else if (!manifest.get().isCurrent(run)) {
+        stale.add(run.name());
+      }
       backlog.sharedWith(run.name(), record.holders());
       if (!record.holders().contains(peers.self().id())
           || disk.files(run.name()).size() > 1 + run.checks()) {
@@ -128,6 +151,10 @@ final class StoreMaintenance {
       }
     }
     census.take();
+    Collections.shuffle(stale, tasks.random());
+    for (String run : stale.subList(0, Math.min(MANIFESTS_A_ROUND, stale.size()))) {
+      manifests.refresh(run);
+    }
     long millis = Math.max(1000L * peers.all().size(), 10L * names.size());
     tasks
         .clock()

@@ -10,6 +10,12 @@ import java.util.List;
  * @param freeBytes room for new runs
  * @param underReplicated the runs, among those that concern this node, that may lack a copy
  * @param damaged how many bad copies were found since the start
+ * @param setAside how many acknowledged runs have files here that the catalog has lost track of
  */
 public record StoreStatus(
-    int runs, long bytes, long freeBytes, List<String> underReplicated, long damaged) {}
+    int runs,
+    long bytes,
+    long freeBytes,
+    List<String> underReplicated,
+    long damaged,
+    int setAside) {}

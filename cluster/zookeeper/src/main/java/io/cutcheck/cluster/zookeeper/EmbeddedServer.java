@@ -34,6 +34,7 @@ public final class EmbeddedServer implements AutoCloseable {
   private final Thread thread = Thread.ofPlatform().name("keeper").daemon().unstarted(this::run);
   private volatile Supplier<ServerStatus> standing = () -> null;
   private volatile boolean retired;
+  private volatile Runnable onRoleChange = () -> {};
   private volatile boolean closed;
   private String lastSaid = "";
 
@@ -57,6 +58,20 @@ public final class EmbeddedServer implements AutoCloseable {
   /** Whether it has caught up with a quorum, or has learnt that it is no keeper any more. */
   public boolean isSettled() {
     return retired || standing().filter(s -> s.phase().compareTo(Phase.FOLLOWING) >= 0).isPresent();
+  }
+
+  /** Whether it has learnt that another server has taken its place. */
+  public boolean isRetired() {
+    return retired;
+  }
+
+  /** The listener hears when {@link #isRetired} changes. It must not block. */
+  public void onRoleChange(Runnable listener) {
+    onRoleChange = listener;
+  }
+
+  public ServerAddress address() {
+    return options.self();
   }
 
   public boolean isLeader() {
@@ -114,7 +129,11 @@ public final class EmbeddedServer implements AutoCloseable {
           standings.compare(options.self(), own.get(), options.founders()).vouchedIf(vouched);
       Ensemble ensemble = comparison.ensemble();
       boolean outsider = ensemble.idOf(options.self()).isEmpty();
+      boolean wasRetired = retired;
       retired = outsider && options.enrolment().filter(e -> e.appliesTo(ensemble)).isEmpty();
+      if (retired != wasRetired) {
+        onRoleChange.run();
+      }
       Optional<String> obstacle =
           outsider ? Optional.of("it is not among " + ensemble.addresses()) : comparison.obstacle();
       if (obstacle.isEmpty()) {

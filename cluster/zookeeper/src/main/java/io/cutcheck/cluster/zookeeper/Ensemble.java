@@ -18,8 +18,8 @@ import org.apache.zookeeper.server.quorum.flexible.QuorumVerifier;
  *
  * @param version the zxid at which ZooKeeper made it so, or 0 before the first election
  */
-record Ensemble(long version, Map<Long, ServerAddress> keepers) {
-  Ensemble {
+public record Ensemble(long version, Map<Long, ServerAddress> keepers) {
+  public Ensemble {
     keepers = Map.copyOf(keepers);
   }
 
@@ -32,7 +32,7 @@ record Ensemble(long version, Map<Long, ServerAddress> keepers) {
     return new Ensemble(0, keepers);
   }
 
-  static Ensemble of(QuorumVerifier verifier) {
+  public static Ensemble of(QuorumVerifier verifier) {
     Map<Long, ServerAddress> keepers = new HashMap<>();
     verifier
         .getAllMembers()
@@ -67,7 +67,7 @@ record Ensemble(long version, Map<Long, ServerAddress> keepers) {
     return parse(config.toString());
   }
 
-  Collection<ServerAddress> addresses() {
+  public Collection<ServerAddress> addresses() {
     return keepers.values();
   }
 

@@ -81,7 +81,9 @@ record RecoveryCheck(
     }
     if (all().allMatch(ServerStatus::blank)
         && all().anyMatch(keeper -> keeper.phase() == ServerStatus.Phase.DAMAGED)) {
-      return Optional.of("no keeper has a sound copy of the catalog; see docs/operations.md");
+      return Optional.of(
+          "no ZooKeeper server has a sound copy of the catalog. Move their \"keeper\" folders away,"
+              + " start all nodes, and run \"cutcheck cluster rebuild\"");
     }
     // Only to save time: an election without the furthest keeper would be refused.
     if (own.position() < floor()

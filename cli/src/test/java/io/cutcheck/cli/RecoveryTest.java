@@ -1,0 +1,173 @@
+package io.cutcheck.cli;
+
+import static io.cutcheck.cli.Ran.cutcheck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.common.FreePorts;
+import io.cutcheck.testkit.Eventually;
+import io.cutcheck.testkit.Machine;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** The catalog goes back in time or is lost, and ZooKeeper servers are destroyed and replaced. */
+@Execution(ExecutionMode.CONCURRENT)
+class RecoveryTest {
+  @TempDir private Path folder;
+
+  @Test
+  void runsThatARestoredCatalogLacksAreSetAsideAndThenAdopted() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Api api = cluster.api(0);
+      Machine node = cluster.node(0);
+      Sample early = Sample.of(folder, "early", 1).upload(api);
+      early.assertIntact(api);
+      node.kill();
+      Path old = node.copyDisk();
+      node.start();
+      cluster.awaitReady(0);
+      Sample late = Sample.of(folder, "late", 2).upload(api);
+      late.assertIntact(api);
+
+      node.kill();
+      Files.move(node.data().resolve("keeper"), folder.resolve("lost"));
+      Files.move(old.resolve("keeper"), node.data().resolve("keeper"));
+      node.start();
+      cluster.awaitReady(0);
+      Eventually.holds("clean-up to pass", () -> late.filesIn(node.data()).isEmpty());
+
+      assertThat(api.get("/v1/cluster").json().path("set_aside").asInt()).isOne();
+      assertThat(cutcheck("cluster", "rebuild", "--server", cluster.servers()).out())
+          .startsWith("1 runs added");
+      early.assertIntact(api);
+      late.assertIntact(api);
+      assertThat(api.get("/metrics").text()).contains("cutcheck_store_set_aside 0");
+    }
+  }
+
+  @Test
+  void withEveryZooKeeperFolderLostNodesSayWhatToDoAndOneCommandRebuilds() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 4)) {
+      Api api = cluster.api(3);
+      Sample run = Sample.of(folder, "run", 1).upload(api);
+      api.put("/v1/runs/run?batch=night", run.bytes()).is(200);
+      run.assertIntact(api);
+      String report = api.get(run.reportPath()).text();
+      String summary = api.get("/v1/batches/night/checks/run").is(200).text();
+      api.put("/v1/runs/bare", run.bytes()).is(201);
+      api.put("/v1/suites/unused", Files.readString(run.suite())).is(201);
+      Path backup = folder.resolve("backup");
+      assertThat(
+              cutcheck("cluster", "backup", "--server", cluster.servers(), "--out", backup).out())
+          .contains("2 runs");
+      Path manifest = cluster.node(3).data().resolve("store/manifests/run");
+      Eventually.holds(
+          "the verdicts' manifest", () -> !Files.readString(manifest).contains("claim"));
+
+      // Node 3 has no ZooKeeper server, and keeps running.
+      for (int i = 0; i < 3; i++) {
+        cluster.node(i).kill();
+        Files.move(cluster.node(i).data().resolve("keeper"), folder.resolve("lost-" + i));
+      }
+      for (int i = 0; i < 3; i++) {
+        cluster.node(i).start();
+      }
+      Eventually.holds("advice", () -> api.get("/readyz").text().contains("cluster rebuild"));
+      assertThat(api.get(run.reportPath()).is(503).text()).contains("cluster rebuild");
+      Ran rebuild = cutcheck("cluster", "rebuild", "--server", cluster.servers());
+
+      assertThat(rebuild.exit()).as(rebuild.err()).isZero();
+      cluster.awaitReady(0, 1, 2, 3);
+      for (int i = 0; i < 4; i++) {
+        assertThat(cluster.api(i).persist(run.reportPath()).is(200).text())
+            .as("with the stats of the first time")
+            .isEqualTo(report);
+        assertThat(cluster.node(i).log()).doesNotContain("This is a bug");
+      }
+      assertThat(api.get("/v1/batches/night/checks/run").text()).isEqualTo(summary);
+      assertThat(api.get("/v1/runs/bare/logs").is(200).bytes()).isEqualTo(run.bytes());
+      api.get("/v1/suites/unused").is(200);
+      assertThat(
+              cutcheck("cluster", "rebuild", "--server", cluster.servers(), "--backup", backup)
+                  .out())
+          .startsWith("0 runs added");
+    }
+  }
+
+  /** Version 1.0 stored the same files, and no manifests. */
+  @Test
+  void filesWithoutManifestsComeBackFromABackupOrAsPlainRuns() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Api api = cluster.api(0);
+      Machine node = cluster.node(0);
+      Sample saved = Sample.of(folder, "saved", 1).upload(api);
+      saved.assertIntact(api);
+      Path backup = folder.resolve("backup");
+      cutcheck("cluster", "backup", "--server", cluster.servers(), "--out", backup);
+      Sample later = Sample.of(folder, "later", 2).upload(api);
+      later.assertIntact(api);
+
+      node.kill();
+      Files.move(node.data().resolve("keeper"), folder.resolve("lost"));
+      Files.move(node.data().resolve("store/manifests"), folder.resolve("manifests"));
+      node.start();
+      List<String> lines = Files.readAllLines(backup);
+      Path cut = Files.write(folder.resolve("cut"), lines.subList(0, lines.size() - 1));
+      assertThat(
+              cutcheck("cluster", "rebuild", "--server", cluster.servers(), "--backup", cut).exit())
+          .isEqualTo(2);
+      Ran rebuild =
+          cutcheck("cluster", "rebuild", "--server", cluster.servers(), "--backup", backup);
+
+      assertThat(rebuild.out()).startsWith("2 runs added (1 of them from their logs alone)");
+      saved.assertIntact(api);
+      assertThat(api.get("/v1/runs/later/logs").is(200).bytes()).isEqualTo(later.bytes());
+    }
+  }
+
+  @Test
+  void aDestroyedZooKeeperServerShowsUntilItIsReplacedAndTheReplacedOneDoesNot() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 4)) {
+      Api api = cluster.api(3);
+      String address = "127.0.0.1:" + cluster.keeperPort();
+      cluster.node(0).kill();
+      Eventually.holds(
+          "it to leave", () -> api.get("/metrics").text().contains("cutcheck_members 3"));
+      cluster.node(3).kill();
+      cluster.node(3).start();
+      cluster.awaitReady(3);
+
+      assertThat(api.persist("/v1/cluster").json().at("/zookeeper/servers/0"))
+          .hasToString("{\"address\":\"" + address + "\",\"node\":null,\"up\":false}");
+      assertThat(api.get("/metrics").text()).contains("cutcheck_zookeeper_servers_down 1");
+
+      cluster.node(3).kill();
+      try (Machine heir =
+          cluster
+              .node(3)
+              .withFlags(
+                  "--replace-keeper", address, "--keeper-port", "" + FreePorts.freeBlock(4))) {
+        heir.start();
+        cluster.awaitReady(3);
+        cluster.node(0).start();
+        cluster.awaitReady(0);
+        Eventually.holds(
+            "the new roles",
+            () ->
+                api.get("/v1/cluster")
+                    .json()
+                    .path("nodes")
+                    .findValuesAsText("keeper")
+                    .equals(List.of("false", "true", "true", "true")));
+        Eventually.holds(
+            "good health",
+            () -> api.get("/v1/cluster").json().at("/zookeeper/down").asInt(-1) == 0);
+        assertThat(api.get("/metrics").text()).contains("cutcheck_zookeeper_servers_down 0");
+      }
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.common.Unavailable;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Copies records out of the catalog, and back into one that lacks them. It overwrites nothing. */
+public final class CatalogArchive {
+  /** Of the longest ad-hoc queries, so many fit one transaction. */
+  private static final int CHECKS_AT_ONCE = 10;
+
+  private final Catalog catalog;
+
+  CatalogArchive(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Empty if there is no such run. */
+  public Optional<RunManifest> manifest(String name) throws Unavailable {
+    RunEntry run = catalog.runs().read(name);
+    if (!run.exists()) {
+      return Optional.empty();
+    }
+    var checks = new TreeMap<String, CheckRecord>();
+    var suites = new TreeMap<String, String>();
+    List<CheckEntry> entries = catalog.checks().of(name);
+    for (CheckEntry check : entries) {
+      String key = check.id().name();
+      if (check.id().isSuite()) {
+        catalog.suites().read(key).ifPresent(text -> suites.put(key, text));
+      }
+      if (check.id().isSuite() || check.id().isAdHoc()) {
+        checks.put(key, ownedBy("", check.record()));
+      }
+    }
+    List<Long> deleted = catalog.tombstones().nonces(name);
+    // The checks that were read must not be those of a later run of the same name.
+    RunEntry again = catalog.runs().read(name);
+    if (again.exists() && again.record().nonce() != run.record().nonce()) {
+      throw Catalog.contended(name);
+    }
+    return again.exists()
+        ? Optional.of(
+            new RunManifest(name, again.record(), checks, suites, deleted, entries.size()))
+        : Optional.empty();
+  }
+
+  public SharedRecords sharedRecords() throws Unavailable {
+    var shared = new SharedRecords(new TreeMap<>(), new TreeMap<>());
+    for (String suite : catalog.suites().names()) {
+      catalog.suites().read(suite).ifPresent(text -> shared.suites().put(suite, text));
+    }
+    for (String batch : catalog.batches().names()) {
+      shared.rejected().put(batch, catalog.batches().rejected(batch, List.of()));
+    }
+    return shared;
+  }
+
+  public void restore(SharedRecords shared) throws Unavailable {
+    restoreSuites(shared.suites());
+    long now = catalog.clock().now();
+    for (var batch : shared.rejected().entrySet()) {
+      var known =
+          catalog.batches().rejected(batch.getKey(), List.of()).stream()
+              .map(BatchTable.Rejected::run)
+              .collect(Collectors.toSet());
+      for (BatchTable.Rejected upload : batch.getValue()) {
+        if (!known.contains(upload.run())) {
+          catalog
+              .batches()
+              .reject(
+                  batch.getKey(),
+                  new BatchTable.Rejected(
+                      upload.run(), upload.problem(), Math.min(now, upload.clock())));
+        }
+      }
+    }
+  }
+
+  /** Returns the names under which the catalog has another text. */
+  public Set<String> restoreSuites(Map<String, String> suites) throws Unavailable {
+    var different = new TreeSet<String>();
+    for (var suite : suites.entrySet()) {
+      if (!catalog.suites().read(suite.getKey()).equals(Optional.of(suite.getValue()))
+          && catalog.suites().put(suite.getKey(), suite.getValue())
+              == SuiteTable.Outcome.DIFFERENT) {
+        different.add(suite.getKey());
+      }
+    }
+    return different;
+  }
+
+  /**
+   * A transaction that adds some of what the manifest has and the catalog lacks, or empty if
+   * nothing is lacking. The run must be absent, or have the manifest's trace.
+   *
+   * @param skipped checks to leave out, because their suite's name means something else now
+   * @param owner the node that gets the unfinished jobs
+   */
+  public Optional<RunTransaction> restoreSome(
+      RunEntry run, RunManifest manifest, Set<String> skipped, String owner) throws Unavailable {
+    // The clock of a restored catalog is behind. Retention starts again from there at the latest.
+    long clock = Math.min(catalog.clock().now(), manifest.record().clock());
+    RunRecord record = run.exists() ? run.record() : manifest.record().withClock(clock);
+    for (String batch : manifest.record().batches()) {
+      record = record.renewed(clock, batch);
+    }
+    boolean grows = !run.exists() || !record.batches().equals(run.record().batches());
+    RunTransaction change = catalog.change(run).put(record).withoutNotice();
+    List<CheckId> ids =
+        manifest.checks().keySet().stream()
+            .filter(name -> !skipped.contains(name))
+            .map(name -> new CheckId(run.name(), name))
+            .toList();
+    Map<CheckId, CheckEntry> known =
+        catalog.checks().of(run.name()).stream()
+            .collect(Collectors.toMap(CheckEntry::id, check -> check));
+    List<CheckId> lacking =
+        ids.stream()
+            .filter(id -> isBehind(known.get(id), manifest.checks().get(id.name())))
+            .limit(CHECKS_AT_ONCE)
+            .toList();
+    for (CheckId id : lacking) {
+      CheckRecord saved = ownedBy(owner, manifest.checks().get(id.name()));
+      if (known.containsKey(id)) {
+        change.update(known.get(id), saved);
+      } else {
+        change.add(id, saved);
+      }
+    }
+    return grows || !lacking.isEmpty() ? Optional.of(change) : Optional.empty();
+  }
+
+  private static boolean isBehind(CheckEntry known, CheckRecord saved) {
+    return known == null
+        || !known.record().finished() && known.record().finalVerdicts() < saved.finalVerdicts();
+  }
+
+  private static CheckRecord ownedBy(String owner, CheckRecord check) {
+    return check.finished() ? check : check.with(check.claim().movedTo(owner).withStrikes(0, null));
+  }
+}

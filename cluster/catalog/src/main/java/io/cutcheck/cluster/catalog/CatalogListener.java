@@ -1,0 +1,17 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.common.Unavailable;
+
+/**
+ * Hears of this node's own writes, so that the store can keep its copies of the records current.
+ */
+public interface CatalogListener {
+  /** The run's own record may have changed. The writer waits for this, and fails if it does. */
+  void recordChanged(String run) throws Unavailable;
+
+  /** The run's checks or replicas may have changed. It must not block. */
+  void checksChanged(String run);
+
+  /** A suite was added. It must not block. */
+  void suitesChanged();
+}

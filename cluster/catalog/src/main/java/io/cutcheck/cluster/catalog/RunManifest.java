@@ -1,0 +1,73 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.NameRule;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * A copy of what the catalog says about one run. It is stored beside the run's files, so that they
+ * describe themselves and the catalog can be rebuilt from them.
+ *
+ * @param checks by name, without checkpoints, and without saying which node has an open job
+ * @param suites the texts of the suites that those checks ask, by name
+ * @param deletedBefore the nonces of earlier runs of this name, so that a stale copy of one of
+ *     those can't take this one's place in a rebuild
+ * @param entries how many checks and checkpoints the catalog had for the run
+ */
+public record RunManifest(
+    String run,
+    RunRecord record,
+    SortedMap<String, CheckRecord> checks,
+    SortedMap<String, String> suites,
+    List<Long> deletedBefore,
+    int entries) {
+  public RunManifest {
+    NameRule.require(run);
+  }
+
+  /** The manifest of a run that has no checks. */
+  public static RunManifest of(String run, RunRecord record) {
+    return new RunManifest(run, record, new TreeMap<>(), new TreeMap<>(), List.of(), 0);
+  }
+
+  public RunManifest withReplicas(List<String> nodes) {
+    return new RunManifest(run, record.withHolders(nodes), checks, suites, deletedBefore, entries);
+  }
+
+  /** The trace, and then the reports. */
+  public List<Blob> files() {
+    Stream<Blob> reports = checks.values().stream().map(CheckRecord::file).filter(Objects::nonNull);
+    return Stream.concat(Stream.of(record.trace()), reports).distinct().toList();
+  }
+
+  /**
+   * Whether the other has all that this one has. A run only gains batches, checks and verdicts, so
+   * if the catalog does not cover a manifest, the run was deleted or the catalog has lost
+   * something.
+   */
+  public boolean isCoveredBy(RunManifest other) {
+    return record.trace().equals(other.record.trace())
+        && !deletedBefore.contains(other.record.nonce())
+        && other.record.batches().containsAll(record.batches())
+        && checks.keySet().stream().allMatch(name -> hasAsMuch(other, name));
+  }
+
+  /** Whether it is up to date, as far as the run's entry alone can tell. */
+  public boolean isCurrent(RunEntry entry) {
+    return record.equals(entry.record())
+        && entries == entry.checks()
+        && checks.values().stream()
+            .allMatch(
+                check -> check.finished() && check.finalVerdicts() == check.statuses().length());
+  }
+
+  private boolean hasAsMuch(RunManifest other, String check) {
+    return other.checks.containsKey(check)
+        && other.checks.get(check).finalVerdicts() >= checks.get(check).finalVerdicts()
+        && Objects.equals(suites.get(check), other.suites.get(check));
+  }
+}

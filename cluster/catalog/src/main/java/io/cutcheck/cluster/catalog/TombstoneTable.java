@@ -1,0 +1,94 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.common.Unavailable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Remembers which runs were deleted or have expired. That the catalog does not know a run is no
+ * reason to remove its files, since the catalog may have been restored from a backup. A tombstone
+ * is one.
+ */
+public final class TombstoneTable {
+  private static final int MOST_NONCES = 100;
+
+  /**
+   * @param nonces tell the runs of this name apart, the latest first
+   * @param clock the {@link ClusterClock} at the latest deletion
+   */
+  record Tombstone(List<Long> nonces, long clock) {}
+
+  private final Znodes znodes;
+  private final ClusterClock clock;
+  private int shardsSwept;
+
+  TombstoneTable(Znodes znodes, ClusterClock clock) {
+    this.znodes = znodes;
+    this.clock = clock;
+  }
+
+  /** Whether this very run was deleted, and not just another of its name. */
+  public boolean contains(RunManifest manifest) throws Unavailable {
+    return nonces(manifest.run()).contains(manifest.record().nonce());
+  }
+
+  /** Puts back the deletions that the manifest knows of. */
+  public void restore(RunManifest manifest) throws Unavailable {
+    for (int attempt = 0;
+        !nonces(manifest.run()).containsAll(manifest.deletedBefore());
+        attempt++) {
+      if (attempt == Catalog.ATTEMPTS) {
+        throw Catalog.contended(manifest.run());
+      }
+      znodes.commit(add(manifest.run(), manifest.deletedBefore()));
+    }
+  }
+
+  List<Long> nonces(String run) throws Unavailable {
+    return znodes
+        .read(CatalogPaths.tombstone(run))
+        .map(znode -> znode.as(Tombstone.class).nonces())
+        .orElse(List.of());
+  }
+
+  /** Whether any run of this name was deleted. */
+  public boolean containsName(String run) throws Unavailable {
+    return znodes.read(CatalogPaths.tombstone(run)).isPresent();
+  }
+
+  /** Forgets the tombstones from before that time, in the next of the table's shards. */
+  public void expireSome(long before) throws Unavailable {
+    List<String> shards = CatalogPaths.tombstoneShards();
+    String shard = shards.get(shardsSwept++ % shards.size());
+    List<String> paths = znodes.children(shard).stream().map(run -> shard + "/" + run).toList();
+    List<Optional<Znode>> found = znodes.readAll(paths);
+    var deletes = new ArrayList<ZnodeOp>();
+    for (int i = 0; i < paths.size(); i++) {
+      if (found.get(i).orElse(null) instanceof Znode old
+          && old.as(Tombstone.class).clock() < before) {
+        deletes.add(znodes.delete(paths.get(i), old.version()));
+      }
+    }
+    for (List<ZnodeOp> some : deletes.stream().gather(Gatherers.windowFixed(1000)).toList()) {
+      znodes.commit(some);
+    }
+  }
+
+  /** The step of a transaction that records these deletions. */
+  ZnodeOp add(String run, List<Long> nonces) throws Unavailable {
+    String path = CatalogPaths.tombstone(run);
+    Optional<Znode> old = znodes.read(path);
+    Stream<Long> earlier =
+        old.stream().flatMap(znode -> znode.as(Tombstone.class).nonces().stream());
+    var tombstone =
+        new Tombstone(
+            Stream.concat(nonces.stream(), earlier).distinct().limit(MOST_NONCES).toList(),
+            clock.now());
+    return old.isEmpty()
+        ? znodes.create(path, tombstone)
+        : znodes.set(path, tombstone, old.get().version());
+  }
+}

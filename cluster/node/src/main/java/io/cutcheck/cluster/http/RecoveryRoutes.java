@@ -1,0 +1,37 @@
+package io.cutcheck.cluster.http;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.security.Role;
+import io.cutcheck.cluster.store.CatalogBackup;
+import io.cutcheck.cluster.store.CatalogRebuilder;
+import io.cutcheck.cluster.store.HashedFile;
+import io.cutcheck.cluster.store.ScratchFolder;
+import java.io.IOException;
+import java.util.Optional;
+
+/** Backing the catalog up, and rebuilding it. */
+public record RecoveryRoutes(Catalog catalog, CatalogRebuilder rebuilder, ScratchFolder scratch) {
+  public void addTo(Routes routes) {
+    routes.listing("/v1/cluster/backup", this::backUp);
+    // Outside /v1, which a node does not serve until it has its catalog.
+    routes.add("POST", "/admin/rebuild", Role.WRITE, this::rebuild);
+    PeerRoutes.add(routes, rebuilder.endpoint());
+  }
+
+  private void backUp(HttpCall call) throws IOException {
+    catalog.catchUp();
+    call.stream("text/plain; charset=utf-8", -1, out -> CatalogBackup.write(catalog, out));
+  }
+
+  private void rebuild(HttpCall call) throws IOException, InterruptedException {
+    try (HashedFile body = scratch.spool(call.body(), Long.MAX_VALUE)) {
+      Optional<CatalogBackup> backup =
+          body.blob().bytes() == 0
+              ? Optional.empty()
+              : Optional.of(CatalogBackup.open(body.file()));
+      call.reply(200, rebuilder.rebuild(backup));
+    } catch (CatalogBackup.Damaged e) {
+      throw new HttpProblem(422, e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.cutcheck.cluster.store;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * A backup of the catalog in a file. Each line is a record with its checksum: the shared records,
+ * then every run's manifest, then the number of runs. It is taken while the cluster runs, and has
+ * everything that was acknowledged before it began.
+ */
+public final class CatalogBackup {
+  private static final String FORMAT = "cutcheck catalog backup 1";
+  private static final int RUNS_AT_ONCE = 8;
+
+  /** One line. Each has only its own keys. */
+  record Line(String format, SharedRecords shared, RunManifest manifest, Integer runs) {}
+
+  /** The file is no backup, or not a whole one. */
+  public static final class Damaged extends IOException {
+    Damaged(String why) {
+      super("this is not a whole backup of a catalog: " + why);
+    }
+  }
+
+  private final Path file;
+  private final SharedRecords shared;
+  private final int runs;
+
+  private CatalogBackup(Path file, SharedRecords shared, int runs) {
+    this.file = file;
+    this.shared = shared;
+    this.runs = runs;
+  }
+
+  /** The caller has caught up with the catalog. */
+  public static void write(Catalog catalog, OutputStream out) throws IOException {
+    out.write(RecordCodec.encode(new Line(FORMAT, catalog.archive().sharedRecords(), null, null)));
+    int runs = 0;
+    try (Stream<Optional<RunManifest>> manifests =
+        catalog.runs().names().stream()
+            .gather(Gatherers.mapConcurrent(RUNS_AT_ONCE, run -> manifest(catalog, run)))) {
+      for (var each = manifests.flatMap(Optional::stream).iterator(); each.hasNext(); runs++) {
+        out.write(RecordCodec.encode(new Line(null, null, each.next(), null)));
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    out.write(RecordCodec.encode(new Line(null, null, null, runs)));
+  }
+
+  /** Reads the file through, and fails unless it is whole. */
+  public static CatalogBackup open(Path file) throws IOException {
+    Line first = null;
+    Line last = null;
+    int count = 0;
+    try (Stream<Line> lines = lines(file)) {
+      for (var each = lines.iterator(); each.hasNext(); count++) {
+        last = each.next();
+        first = count == 0 ? last : first;
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    if (first == null || !FORMAT.equals(first.format())) {
+      throw new Damaged("it does not begin with \"" + FORMAT + "\"");
+    }
+    if (!Objects.equals(last.runs(), count - 2)) {
+      throw new Damaged("lines are missing");
+    }
+    return new CatalogBackup(file, first.shared(), last.runs());
+  }
+
+  public int runs() {
+    return runs;
+  }
+
+  SharedRecords sharedRecords() {
+    return shared;
+  }
+
+  Stream<RunManifest> manifests() throws IOException {
+    return lines(file).map(Line::manifest).filter(Objects::nonNull);
+  }
+
+  private static Stream<Line> lines(Path file) throws IOException {
+    return Files.lines(file, ISO_8859_1)
+        .map(
+            text -> {
+              try {
+                return RecordCodec.decode((text + "\n").getBytes(ISO_8859_1), Line.class)
+                    .orElseThrow(() -> new Damaged("a line fails its checksum"));
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+  }
+
+  private static Optional<RunManifest> manifest(Catalog catalog, String run) {
+    try {
+      return catalog.archive().manifest(run);
+    } catch (Unavailable e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** One node's disk as a source for a rebuild. */
+record DiskRebuildSource(
+    Catalog catalog,
+    Peers peers,
+    NodeDisk disk,
+    Replicator replicator,
+    RepairQueue repairs,
+    GarbageCollector collector,
+    RetentionPolicy retention)
+    implements RebuildSource {
+  @Override
+  public boolean isShared() {
+    return false;
+  }
+
+  @Override
+  public List<String> runs() throws IOException {
+    return Stream.concat(disk.replicas().runs().stream(), disk.setAside().runs().stream())
+        .distinct()
+        .toList();
+  }
+
+  @Override
+  public List<RunManifest> manifests(String run, boolean setAside) throws IOException {
+    return setAside ? disk.setAside().manifests(run) : disk.manifests().read(run).stream().toList();
+  }
+
+  @Override
+  public List<Blob> undescribedFiles(String run) throws IOException {
+    var files = new ArrayList<Blob>();
+    if (disk.manifests().read(run).isEmpty()) {
+      files.addAll(disk.replicas().files(run));
+    }
+    if (disk.setAside().undescribedSince(run).isPresent()) {
+      files.addAll(disk.setAside().files(run).keySet());
+    }
+    return files;
+  }
+
+  @Override
+  public <T> T read(String run, Blob file, RunStore.CopyReader<T> reader) throws IOException {
+    disk.setAside().restore(run, file);
+    return reader.read(
+        disk.replicas()
+            .sound(run, file)
+            .orElseThrow(() -> new Unavailable("a file of " + run + " is damaged")));
+  }
+
+  @Override
+  public Optional<List<String>> secure(RunManifest manifest) throws InterruptedException {
+    List<String> nodes =
+        Stream.concat(Stream.of(peers.self().id()), manifest.record().holders().stream())
+            .distinct()
+            .toList();
+    var request = new Hold(manifest.run(), manifest.files(), nodes, false);
+    try {
+      replicator.hold(request);
+    } catch (IOException nobodyHasIt) {
+      return Optional.empty();
+    }
+    // The other replicas take the files back from where they have set them aside, or fetch them.
+    repairs.lacking(manifest.run());
+    return Optional.of(nodes.subList(0, Math.min(replicator.wanted(), nodes.size())));
+  }
+
+  @Override
+  public Optional<SharedRecords> sharedRecords() throws IOException {
+    return DurableFiles.read(disk.sharedRecords(), SharedRecords.class);
+  }
+
+  @Override
+  public void finishRebuild() throws IOException {
+    if (disk.replicas().catalogId().orElse(null) instanceof String id && !catalog.succeeds(id)) {
+      catalog.addPredecessor(id);
+    }
+    disk.replicas().bindTo(catalog);
+    collector.sweepSetAside(retention);
+  }
+}

@@ -1,0 +1,124 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Puts a run's manifest on its replicas. One that misses it catches up in its anti-entropy scan.
+ */
+final class ManifestReplicator implements ManifestUpdater.Destination {
+  static final String PATH = "/peer/manifests";
+
+  /** A replica that takes longer holds up no acknowledgement. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
+
+  private static final Duration SILENCE = Duration.ofSeconds(10);
+
+  private final Catalog catalog;
+  private final Peers peers;
+  private final NodeDisk disk;
+  private final GarbageCollector collector;
+  private final BackgroundTasks tasks;
+
+  ManifestReplicator(
+      Catalog catalog,
+      Peers peers,
+      NodeDisk disk,
+      GarbageCollector collector,
+      BackgroundTasks tasks) {
+    this.catalog = catalog;
+    this.peers = peers;
+    this.disk = disk;
+    this.collector = collector;
+    this.tasks = tasks;
+  }
+
+  @Override
+  public void write(RunManifest manifest) throws IOException, InterruptedException {
+    List<Member> others =
+        peers.live(manifest.record().holders()).stream()
+            .filter(replica -> !peers.isSelf(replica.id()))
+            .toList();
+    var stored = new Semaphore(0);
+    for (Member replica : others) {
+      tasks.once(
+          "a manifest",
+          () -> {
+            if (peers.post(replica, PATH, manifest, Boolean.class, SILENCE)) {
+              stored.release();
+            }
+          });
+    }
+    // Together with this node's own copy, or else alone, they are a majority.
+    int majority = manifest.record().holders().size() / 2 + 1;
+    int wanted = Math.min(others.size(), accept(manifest) ? majority - 1 : majority);
+    tasks
+        .clock()
+        .<Boolean>await(LONGEST_WAIT, (time, unit) -> stored.tryAcquire(wanted, time, unit));
+  }
+
+  /** Stores it on this node, and says so, unless this node has nothing of the run. */
+  boolean accept(RunManifest manifest) throws IOException {
+    String run = manifest.run();
+    ReentrantLock lock = disk.manifests().lock(run);
+    lock.lock();
+    try {
+      if (disk.replicas().stamp(run) < 0) {
+        return false;
+      }
+      if (!replaceIfCovered(manifest)) {
+        // Most likely it was overtaken on its way. If not, the run was deleted or the catalog
+        // restored.
+        catalog.catchUp();
+        Optional<RunManifest> current = catalog.archive().manifest(run);
+        if (current.isEmpty() || !replaceIfCovered(current.get())) {
+          collector.collect(run, false);
+        }
+      }
+      return true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Brings this node's manifest of the run up to date. */
+  void refresh(String run) throws IOException {
+    if (catalog.archive().manifest(run).orElse(null) instanceof RunManifest manifest) {
+      accept(manifest);
+    }
+  }
+
+  private boolean replaceIfCovered(RunManifest manifest) throws IOException {
+    Optional<RunManifest> local = disk.manifests().read(manifest.run());
+    if (local.isPresent() && !local.get().isCoveredBy(manifest)) {
+      return false;
+    }
+    if (!local.equals(Optional.of(manifest))) {
+      disk.manifests().write(manifest);
+    }
+    return true;
+  }
+
+  @Override
+  public void write(SharedRecords shared) throws IOException {
+    if (disk.replicas().catalogId().equals(Optional.of(catalog.id()))) {
+      DurableFiles.write(disk.sharedRecords(), shared);
+    }
+  }
+
+  @Override
+  public boolean keepsSharedRecords() {
+    return peers.isSteward() || Files.exists(disk.sharedRecords());
+  }
+}

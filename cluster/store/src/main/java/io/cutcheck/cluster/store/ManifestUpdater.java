@@ -1,0 +1,104 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CatalogListener;
+import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+
+/** Keeps the stored copies of the catalog's records up with this node's own writes. */
+public final class ManifestUpdater implements CatalogListener {
+  private static final int WRITERS = 2;
+  private static final Duration RETRY = Duration.ofSeconds(2);
+  private static final Duration SHARED_EVERY = Duration.ofMinutes(1);
+
+  /** Where a store keeps those copies. */
+  public interface Destination {
+    /** Returns once it is durable in at least one place. */
+    void write(RunManifest manifest) throws IOException, InterruptedException;
+
+    void write(SharedRecords shared) throws IOException;
+
+    /** Whether this node is to renew the shared records from time to time. */
+    boolean keepsSharedRecords();
+  }
+
+  private final Catalog catalog;
+  private final Destination destination;
+  private final BackgroundTasks tasks;
+  private final Set<String> waiting = ConcurrentHashMap.newKeySet();
+  private final BlockingQueue<String> queue = new LinkedBlockingQueue<>();
+  private final Semaphore sharedChanges = new Semaphore(0);
+
+  public ManifestUpdater(Catalog catalog, Destination destination, BackgroundTasks tasks) {
+    this.catalog = catalog;
+    this.destination = destination;
+    this.tasks = tasks;
+  }
+
+  public void start() {
+    catalog.addListener(this);
+    for (int i = 0; i < WRITERS; i++) {
+      tasks.repeat("manifests", Duration.ZERO, this::writeNext);
+    }
+    tasks.repeat("shared records", Duration.ofSeconds(1), this::writeShared);
+  }
+
+  @Override
+  public void recordChanged(String run) throws Unavailable {
+    try {
+      write(run);
+    } catch (IOException | InterruptedException e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      checksChanged(run);
+      throw new Unavailable("can't store the manifest of " + run + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void checksChanged(String run) {
+    if (waiting.add(run)) {
+      queue.add(run);
+    }
+  }
+
+  @Override
+  public void suitesChanged() {
+    sharedChanges.release();
+  }
+
+  private void writeNext() throws InterruptedException {
+    String run = queue.take();
+    waiting.remove(run);
+    try {
+      write(run);
+    } catch (IOException e) {
+      tasks.clock().sleep(RETRY);
+      checksChanged(run);
+    }
+  }
+
+  private void write(String run) throws IOException, InterruptedException {
+    if (catalog.archive().manifest(run).orElse(null) instanceof RunManifest manifest) {
+      destination.write(manifest);
+    }
+  }
+
+  private void writeShared() throws IOException, InterruptedException {
+    boolean changed = tasks.clock().await(SHARED_EVERY, sharedChanges::tryAcquire);
+    sharedChanges.drainPermits();
+    if (changed || destination.keepsSharedRecords()) {
+      destination.write(catalog.archive().sharedRecords());
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.RunTransaction;
+import io.cutcheck.cluster.common.Blob;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Adds one stored run to the catalog. Repeating that, or doing it on several nodes, is harmless.
+ */
+public final class RunImporter {
+  /** Reads a stored file as logs. */
+  public interface TraceInspector {
+    /** A record with no replicas and no batches, or empty if the file is not a valid run. */
+    Optional<RunRecord> describe(String run, Blob file, Path copy) throws IOException;
+  }
+
+  private final Catalog catalog;
+  private final RebuildSource source;
+  private final TraceInspector inspector;
+  private final String self;
+
+  RunImporter(Catalog catalog, RebuildSource source, TraceInspector inspector, String self) {
+    this.catalog = catalog;
+    this.source = source;
+    this.inspector = inspector;
+    this.self = self;
+  }
+
+  RebuildReport fromManifest(RunManifest manifest) throws IOException, InterruptedException {
+    String name = manifest.run();
+    catalog.tombstones().restore(manifest);
+    RebuildReport done = RebuildReport.NOTHING;
+    for (int failures = 0; failures < Catalog.ATTEMPTS; ) {
+      RunEntry run = catalog.runs().read(name);
+      if (catalog.tombstones().contains(manifest)) {
+        return done;
+      }
+      if (run.exists() && manifest.deletedBefore().contains(run.record().nonce())) {
+        catalog.runs().delete(run); // It came from a backup or a stale disk, and was deleted since.
+        failures++;
+        continue;
+      }
+      if (run.exists() && !run.record().trace().equals(manifest.record().trace())) {
+        return RebuildReport.problem(
+            name
+                + ": the catalog has other logs under this name. To get the stored ones back,"
+                + " delete that run and rebuild again");
+      }
+      Set<String> clashes = catalog.archive().restoreSuites(manifest.suites());
+      if (catalog.archive().restoreSome(run, manifest, clashes, self).isEmpty()) {
+        return clashes.stream()
+            .map(
+                suite ->
+                    RebuildReport.problem(
+                        "the suite "
+                            + suite
+                            + " has another text now, so the verdicts on its old one stay set"
+                            + " aside"))
+            .reduce(done, RebuildReport::plus);
+      }
+      Optional<List<String>> replicas = source.secure(manifest);
+      if (replicas.isEmpty()) {
+        return done; // Another node may have the trace. If none has, the run was deleted or is
+        // lost.
+      }
+      RunManifest placed = manifest.withReplicas(replicas.get());
+      Optional<RunTransaction> change = catalog.archive().restoreSome(run, placed, clashes, self);
+      if (change.isEmpty() || !change.get().commit()) {
+        failures++;
+      } else if (done.equals(RebuildReport.NOTHING)) {
+        done = new RebuildReport(run.exists() ? 0 : 1, run.exists() ? 1 : 0, 0, List.of());
+      }
+    }
+    throw Catalog.contended(name);
+  }
+
+  /** For files from version 1.0, which wrote no manifests, and for uploads that were cut short. */
+  RebuildReport fromLogsAlone(String run) throws IOException, InterruptedException {
+    if (catalog.runs().read(run).exists() || catalog.tombstones().containsName(run)) {
+      return RebuildReport.NOTHING;
+    }
+    Comparator<Blob> largestFirst =
+        Comparator.comparingLong(Blob::bytes).reversed().thenComparing(Blob::hash);
+    for (Blob file : source.undescribedFiles(run).stream().sorted(largestFirst).toList()) {
+      Optional<RunRecord> record =
+          source.read(run, file, copy -> inspector.describe(run, file, copy));
+      if (record.isPresent()) {
+        RunRecord kept = record.get().renewed(catalog.clock().now(), null);
+        int added = fromManifest(RunManifest.of(run, kept)).runs();
+        return new RebuildReport(added, 0, added, List.of());
+      }
+    }
+    return RebuildReport.NOTHING;
+  }
+}

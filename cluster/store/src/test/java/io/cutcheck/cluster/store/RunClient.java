@@ -1,0 +1,205 @@
+package io.cutcheck.cluster.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.JobClaim;
+import io.cutcheck.cluster.catalog.Lane;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Uploads, checks and deletes one run, repeats each step until it is acknowledged, and remembers
+ * what it was promised.
+ */
+final class RunClient {
+  private interface Operation {
+    boolean tryOn(SimulatedNode node, RunStore store) throws IOException, InterruptedException;
+  }
+
+  private final SimulatedCluster cluster;
+  private final SimulatedStores stores;
+  private final String name;
+  private final CheckId check;
+  private byte[] logs;
+  private byte[] report;
+
+  RunClient(SimulatedCluster cluster, SimulatedStores stores, String name) {
+    this.cluster = cluster;
+    this.stores = stores;
+    this.name = name;
+    this.check = new CheckId(name, "suite");
+  }
+
+  String name() {
+    return name;
+  }
+
+  boolean isStored() {
+    return logs != null;
+  }
+
+  /** The next step of upload, verdict, and perhaps deletion. */
+  void step() throws InterruptedException {
+    if (logs == null) {
+      upload();
+    } else if (report == null) {
+      publish();
+    } else if (cluster.random().nextBoolean()) {
+      delete();
+    }
+  }
+
+  void upload() throws InterruptedException {
+    // The same logs may come back under this name, or others.
+    byte[] tar = (name + " " + cluster.random().nextInt(2)).getBytes(UTF_8);
+    long nonce = cluster.random().nextLong();
+    persist(
+        (node, store) -> {
+          Catalog catalog = node.catalog();
+          catalog.suites().put("suite", "text");
+          RunEntry run = catalog.runs().read(name);
+          try (HashedFile file = store.scratch().spool(new ByteArrayInputStream(tar), tar.length)) {
+            if (run.exists()) {
+              store.confirmTrace(run, file);
+              return catalog
+                  .change(run)
+                  .put(run.record().renewed(catalog.clock().now(), "night"))
+                  .commit();
+            }
+            var record =
+                new RunRecord(
+                    file.blob(),
+                    store.storeTrace(name, file),
+                    List.of("night"),
+                    1,
+                    1,
+                    1,
+                    true,
+                    "",
+                    catalog.clock().now(),
+                    nonce);
+            return catalog
+                .change(run)
+                .put(record)
+                .add(
+                    check, CheckRecord.pending(null, new JobClaim(node.id(), Lane.UPLOAD, 0, null)))
+                .commit();
+          }
+        });
+    logs = tar;
+  }
+
+  void publish() throws InterruptedException {
+    byte[] verdicts = ("report " + cluster.random().nextLong()).getBytes(UTF_8);
+    persist(
+        (node, store) -> {
+          RunEntry run = node.catalog().runs().read(name);
+          CheckEntry job = node.catalog().checks().read(check).orElseThrow();
+          return job.record().finished()
+              || node.catalog()
+                  .change(run)
+                  .update(job, new CheckRecord(null, null, store.save(run, verdicts), "n", false))
+                  .commit();
+        });
+    report = verdicts;
+  }
+
+  void delete() throws InterruptedException {
+    persist(
+        (_, store) -> {
+          store.delete(name);
+          return true;
+        });
+    logs = null;
+    report = null;
+  }
+
+  /** The catalog and the store have what was acknowledged. */
+  void assertReadable() throws IOException, InterruptedException {
+    SimulatedNode node = stores.anyNode();
+    RunEntry run = entry();
+    assertThat(run.exists()).as("%s is in the catalog", name).isEqualTo(isStored());
+    if (isStored()) {
+      assertThat(node.call(() -> stores.of(node).bytes(run, run.record().trace()))).isEqualTo(logs);
+      assertThat(node.catalog().batches().runs("night")).contains(name);
+      CheckRecord record =
+          cluster.nodes().getFirst().catalog().checks().read(check).orElseThrow().record();
+      assertThat(record.file())
+          .as("the report of %s", name)
+          .isEqualTo(report == null ? null : Sha256.of(report));
+      if (report != null) {
+        assertThat(node.call(() -> stores.of(node).bytes(run, record.file()))).isEqualTo(report);
+      }
+    }
+  }
+
+  /** Three nodes have exactly its files and a manifest, and no other node has anything of it. */
+  void assertTidy() throws IOException {
+    RunEntry run = entry();
+    List<String> replicas = run.exists() ? run.record().holders() : List.of();
+    assertThat(replicas).as("the replicas of %s", name).hasSize(isStored() ? 3 : 0);
+    var files =
+        Stream.of(logs, report)
+            .filter(Objects::nonNull)
+            .map(bytes -> Sha256.of(bytes).hash())
+            .sorted()
+            .toList();
+    for (SimulatedNode node : cluster.nodes()) {
+      boolean replica = replicas.contains(node.id());
+      assertThat(stores.filesOnDisk(node, name))
+          .as("%s on %s", name, node.id())
+          .isEqualTo(replica ? files : List.of());
+      assertThat(
+              stores
+                  .of(node)
+                  .folders()
+                  .manifests()
+                  .read(name)
+                  .map(manifest -> manifest.files().size()))
+          .as("the manifest of %s on %s", name, node.id())
+          .isEqualTo(replica ? Optional.of(files.size()) : Optional.empty());
+    }
+  }
+
+  RunEntry entry() throws Unavailable {
+    Catalog catalog = cluster.nodes().getFirst().catalog();
+    catalog.catchUp();
+    return catalog.runs().read(name);
+  }
+
+  private void persist(Operation operation) throws InterruptedException {
+    while (!attempt(stores.anyNode(), operation)) {
+      cluster.clock().sleep(Duration.ofMillis(cluster.random().nextInt(2000)));
+    }
+  }
+
+  private boolean attempt(SimulatedNode node, Operation operation) throws InterruptedException {
+    RunStore store = stores.of(node);
+    try {
+      return stores.isReady(node)
+          && node.call(
+              () -> {
+                node.catalog().catchUp();
+                return operation.tryOn(node, store);
+              });
+    } catch (IOException unavailable) {
+      return false;
+    }
+  }
+}

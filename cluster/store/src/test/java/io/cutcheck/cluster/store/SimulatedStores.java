@@ -1,0 +1,122 @@
+package io.cutcheck.cluster.store;
+
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Real stores on simulated nodes, with disks in memory. */
+final class SimulatedStores implements AutoCloseable {
+  private final SimulatedCluster cluster;
+  private final StoreSettings settings;
+  private final FileSystem disks = Jimfs.newFileSystem(Configuration.unix());
+  private final Map<String, Path> folders = new HashMap<>();
+  private final Map<String, ReplicatedStore> stores = new HashMap<>();
+  private final Map<String, CatalogRebuilder> rebuilders = new HashMap<>();
+  private final Map<SimulatedNode, Long> boundInSession = new HashMap<>();
+  private int disksMade;
+
+  SimulatedStores(SimulatedCluster cluster, int nodes, Duration retention)
+      throws IOException, InterruptedException {
+    this.cluster = cluster;
+    this.settings = new StoreSettings(3, retention, Duration.ofSeconds(10), 0);
+    for (int i = 0; i < nodes; i++) {
+      wipe("n" + i);
+      start("n" + i);
+    }
+    awaitReady();
+  }
+
+  /** The node's next process gets an empty disk. */
+  void wipe(String id) {
+    folders.put(id, disks.getPath("/disk-" + disksMade++));
+  }
+
+  /** Starts or restarts the node's store, in the order in which a real node does. */
+  void start(String id) throws IOException, InterruptedException {
+    SimulatedNode node = cluster.start(id, "");
+    var store =
+        new ReplicatedStore(folders.get(id), settings, node.catalog(), node.peers(), node.tasks());
+    var rebuilder =
+        new CatalogRebuilder(
+            node.catalog(), node.peers(), store.rebuildSource(), (_, _, _) -> Optional.empty());
+    stores.put(id, store);
+    rebuilders.put(id, rebuilder);
+    node.serve(store.endpoints());
+    node.serve(List.of(rebuilder.endpoint()));
+    node.tasks()
+        .repeat(
+            "bind",
+            Duration.ofSeconds(1),
+            () -> {
+              long session = node.peers().self().incarnation();
+              if (!Objects.equals(boundInSession.get(node), session)) {
+                node.catalog().open();
+                store.bind();
+                if (boundInSession.put(node, session) == null) {
+                  store.start();
+                }
+              }
+            });
+  }
+
+  boolean isReady(SimulatedNode node) {
+    return node.isRunning()
+        && Objects.equals(boundInSession.get(node), node.peers().self().incarnation());
+  }
+
+  void awaitReady() throws InterruptedException {
+    while (!cluster.nodes().stream().allMatch(node -> node.isKilled() || isReady(node))) {
+      cluster.clock().sleep(Duration.ofSeconds(1));
+    }
+  }
+
+  SimulatedNode anyNode() {
+    return cluster.nodes().get(cluster.random().nextInt(cluster.nodes().size()));
+  }
+
+  ReplicatedStore of(SimulatedNode node) {
+    return stores.get(node.id());
+  }
+
+  RebuildReport rebuild() throws IOException, InterruptedException {
+    SimulatedNode node = anyNode();
+    return node.call(() -> rebuilders.get(node.id()).rebuild(Optional.empty()));
+  }
+
+  /** The names of the files in the run's folder on that node's disk. */
+  List<String> filesOnDisk(SimulatedNode node, String run) throws IOException {
+    return DurableFiles.list(folders.get(node.id()).resolve("store/runs/" + run)).stream()
+        .map(file -> file.getFileName().toString())
+        .toList();
+  }
+
+  void damage(SimulatedNode node, String run) throws IOException {
+    for (Path file : DurableFiles.list(folders.get(node.id()).resolve("store/runs/" + run))) {
+      Files.delete(file);
+      Files.write(file, new byte[] {1});
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      for (SimulatedNode node : cluster.nodes()) {
+        node.kill();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    disks.close();
+  }
+}

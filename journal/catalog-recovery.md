@@ -1,0 +1,40 @@
+# Surviving a catalog that goes back in time
+
+**The problem.** In 1.0 a node removed every file that the catalog did not name. That is safe against any race with a writer, but it
+assumes that the catalog never forgets. Restoring a backup deleted 12 later, acknowledged runs within 30 s. With every ZooKeeper
+folder lost, nodes refused to start, though all logs were on their disks, and nothing but a folder's name said what they were.
+
+## When may a file be removed?
+
+| option | why not, or why |
+| --- | --- |
+| Notice the restore, by an epoch or counter that each node remembers | A backup taken between a file's arrival and its commit passes any such test and still lacks the run. Under load there is always such a run |
+| Adopt every unknown file at once | Abandoned uploads become runs, and a node that returns with an old disk brings deleted runs back, with nobody having asked |
+| **Remove only on positive evidence, and set the rest aside** | Needs no detection at all. It costs one znode for each deleted run, kept for the retention time, and the space of abandoned uploads |
+
+The evidence is a tombstone, or a catalog that has all that the node's own manifest has.
+
+## What describes a run?
+
+A manifest is a copy of the run's records and of its suites' texts, on each replica. It is written after the commit, so it never
+describes an upload that lost a race, and before the acknowledgement. Sending a description along with the trace would have saved a
+round trip, but a rebuild could not have told the winner of a name from the loser. The writer pushes it. Had replicas read it from the
+catalog, each would have needed a read barrier, which is a write.
+
+Manifests need no version numbers, which a restore would reset. A run only gains batches, checks and verdicts, so one manifest replaces
+another only if it covers it. A backup is the same records in one file, and a restore is a rebuild with one more source.
+
+## What the simulation found
+
+`StoreSimulationTest` plays faults, restores and rebuilds in virtual time. Its first few thousand histories showed:
+
+- A replica that had missed a deletion could win the name in a rebuild, against the later run. A manifest now lists the earlier runs of
+  its name that were deleted.
+- A manifest whose node restarted before its files arrived was never removed.
+- A damaged file that was later superseded stayed on the disk until its run was deleted. 1.0 had that too.
+- Two threads could both rename the file that ties a disk to its catalog.
+
+A wrong guess: that histories could run side by side in one JVM. One failure would not repeat alone. Threads of different histories can
+wait for each other in libraries' locks, and virtual time then moves on without them. Reading the code for that failure still found a
+hole: a late manifest of a deleted run could replace that of a new run with the same logs. Histories now run one after the other, at 8
+to 19 ms each.
