@@ -47,6 +47,7 @@ public record Batch(Suite suite, CheckOptions options, Limits limits, int thread
   public void check(List<RunSource> runs, Listener listener)
       throws IOException, InterruptedException {
     boolean shared = threads > 1 && runs.size() > 1;
+    int readers = Math.max(1, threads / Math.max(1, runs.size()));
     long heap = Runtime.getRuntime().maxMemory();
     Deque<Job> started = new ArrayDeque<>();
     ExecutorService pool =
@@ -61,7 +62,7 @@ public record Batch(Suite suite, CheckOptions options, Limits limits, int thread
         if (started.isEmpty()) {
           collectGarbage();
         }
-        started.add(new Job(run, bytes, pool.submit(() -> checkOne(run, listener))));
+        started.add(new Job(run, bytes, pool.submit(() -> checkOne(run, readers, listener))));
       }
       while (!started.isEmpty()) {
         deliverFirst(started, shared, pool, listener);
@@ -105,7 +106,7 @@ public record Batch(Suite suite, CheckOptions options, Limits limits, int thread
       for (Job other : started) {
         awaited(other.result());
       }
-      result = awaited(pool.submit(() -> checkOne(job.run(), listener)));
+      result = awaited(pool.submit(() -> checkOne(job.run(), 1, listener)));
     }
     if (result.state() == Future.State.SUCCESS) {
       listener.done(job.run(), result.resultNow());
@@ -131,12 +132,12 @@ public record Batch(Suite suite, CheckOptions options, Limits limits, int thread
     return result;
   }
 
-  private RunResult checkOne(RunSource run, Listener listener) throws IOException {
+  private RunResult checkOne(RunSource run, int readers, Listener listener) throws IOException {
     long start = System.nanoTime();
     listener.working("reading " + run.name());
     Trace trace;
     try {
-      trace = Traces.read(run, limits);
+      trace = Traces.read(run, limits, readers);
     } catch (RejectedRun rejected) {
       return new Rejection(run.name(), rejected.problems());
     }

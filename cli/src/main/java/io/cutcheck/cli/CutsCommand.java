@@ -44,7 +44,9 @@ final class CutsCommand implements Callable<Integer> {
     }
     CutCount cuts =
         CutCount.count(
-            Traces.read(InputFiles.run(run), limits.limits()), budget, Workers.threads(threads));
+            Traces.read(InputFiles.run(run), limits.limits(), threads),
+            budget,
+            Workers.threads(threads));
     if (!cuts.complete()) {
       spec.commandLine()
           .getErr()

@@ -8,6 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 /** Works on text eight bytes at a time. Arrays must have {@link #SLACK} spare bytes at the end. */
 final class ByteWords {
   static final int SLACK = 64;
+  static final int COPY_OVERRUN = 24;
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -95,6 +96,26 @@ final class ByteWords {
       hash = hash(word(bytes, at), hash);
     }
     return hash(word(bytes, at) & mask(from + length - at), hash);
+  }
+
+  /** Copies whole words, and so may write up to {@link #COPY_OVERRUN} more bytes. */
+  static void copy(byte[] source, int from, byte[] target, int to, int length) {
+    putWord(target, to, word(source, from));
+    putWord(target, to + 8, word(source, from + 8));
+    putWord(target, to + 16, word(source, from + 16));
+    if (length > COPY_OVERRUN) {
+      System.arraycopy(source, from, target, to, length);
+    }
+  }
+
+  static boolean equal(byte[] one, int from, byte[] other, int otherFrom, int length) {
+    int at = 0;
+    long difference = 0;
+    for (; at + 8 < length; at += 8) {
+      difference |= word(one, from + at) ^ word(other, otherFrom + at);
+    }
+    long last = word(one, from + at) ^ word(other, otherFrom + at);
+    return (difference | last & mask(length - at)) == 0;
   }
 
   /** Decodes UTF-8 that is valid, except that an escape may have put a lone surrogate in it. */

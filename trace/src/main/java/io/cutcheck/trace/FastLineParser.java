@@ -20,6 +20,9 @@ final class FastLineParser {
   private int valuesDone;
   private long number;
 
+  /** The key that was read last. */
+  private int key;
+
   FastLineParser(PartialTrace partial, ShapeLearner shapes) {
     this.partial = partial;
     this.start = shapes.start;
@@ -65,49 +68,116 @@ final class FastLineParser {
 
   private int string(ShapeStep step, byte[] line, int from) {
     int end = text.read(line, from);
-    if (step.value == ShapeStep.STRING) {
-      partial.set(step.column, step.addressed, partial.codeOf(text));
-    } else if (step.value == ShapeStep.TO) {
-      int process = partial.processes.find(text);
-      if (process == StringTable.ABSENT) {
-        return STUCK;
-      }
-      partial.address(process);
-    } else if (step.value == ShapeStep.LABEL) {
-      partial.label(text);
-    } else {
-      if (text.length == 0) {
-        return STUCK;
-      }
-      partial.mention(step.value, step.addressed, text);
-    }
-    return end;
+    boolean taken =
+        switch (step.value) {
+          case ShapeStep.STRING -> store(step, partial.codeOf(text));
+          case ShapeStep.LABEL -> label();
+          case ShapeStep.TO -> destination();
+          case ShapeStep.FIRST_KEY -> startPatch(step.map) && key(step.map);
+          case ShapeStep.NEXT_KEY -> key(step.map);
+          default -> id(step.value);
+        };
+    return taken ? end : STUCK;
   }
 
   private int bare(ShapeStep step, byte[] line, int lineStart, int from) {
-    int end;
-    switch (step.value) {
-      case ShapeStep.NOTHING -> {
-        return from;
-      }
-      case ShapeStep.TS -> {
-        return timestamp(line, lineStart, from);
-      }
-      case ShapeStep.META -> {
-        json.start(line, lineStart, from);
-        json.skipValue();
-        return json.position();
-      }
-      case ShapeStep.BOOLEAN -> end = truth(line, from);
-      default -> end = integer(line, from);
+    if (step.value == ShapeStep.INTEGER) {
+      int end = integer(line, from);
+      return end != STUCK && store(step, number) ? end : STUCK;
     }
-    if (step.value == ShapeStep.SEQ) {
-      return number == partial.number() ? end : STUCK;
+    return switch (step.value) {
+      case ShapeStep.NOTHING -> from;
+      case ShapeStep.SEQ -> sequenceNumber(line, from);
+      case ShapeStep.TS -> timestamp(line, lineStart, from);
+      case ShapeStep.META -> meta(line, lineStart, from);
+      case ShapeStep.BOOLEAN -> {
+        int end = truth(line, from);
+        yield end != STUCK && store(step, number) ? end : STUCK;
+      }
+      default -> fixedText(step) ? from : STUCK;
+    };
+  }
+
+  /** False for a name that is repeated in its object. */
+  private boolean store(ShapeStep step, long value) {
+    ColumnBuilder column = step.column;
+    if (column == null) {
+      step.map.put(key, value);
+      return true;
     }
-    if (end != STUCK) {
-      partial.set(step.column, step.addressed, number);
+    int owner = column.isField ? partial.message(step.addressed) : partial.event();
+    if (column.lastOwner == owner) {
+      return false;
     }
-    return end;
+    column.lastOwner = owner;
+    if (column.isField) {
+      partial.setField(column, owner, value);
+    } else {
+      partial.assign(column, partial.number(), value);
+    }
+    return true;
+  }
+
+  private boolean label() {
+    partial.label(text);
+    return true;
+  }
+
+  private boolean destination() {
+    int process = partial.processes.find(text);
+    if (process == StringTable.ABSENT) {
+      return false;
+    }
+    partial.address(process);
+    return true;
+  }
+
+  private boolean id(int role) {
+    if (text.length == 0) {
+      return false;
+    }
+    if (role == ShapeStep.ID) {
+      partial.send(text);
+    } else {
+      partial.deliver(role == ShapeStep.RECV ? partial.receipts : partial.redeliveries, text);
+    }
+    return true;
+  }
+
+  private boolean startPatch(MapBuilder map) {
+    if (map.lastOwner == partial.event()) {
+      return false;
+    }
+    map.lastOwner = partial.event();
+    partial.startPatch(map, partial.number());
+    return true;
+  }
+
+  private boolean key(MapBuilder map) {
+    key = map.key(text);
+    return key >= 0;
+  }
+
+  private boolean fixedText(ShapeStep step) {
+    if (step.value == ShapeStep.REMOVE_KEY) {
+      step.map.remove(key);
+    } else if (!startPatch(step.map)) {
+      return false;
+    } else if (step.value == ShapeStep.CLEAR_MAP) {
+      step.map.clear();
+    }
+    return true;
+  }
+
+  private int sequenceNumber(byte[] line, int from) {
+    int end = integer(line, from);
+    return number == partial.number() ? end : STUCK;
+  }
+
+  private int meta(byte[] line, int lineStart, int from) {
+    json.start(line, lineStart, from);
+    json.skipValue();
+    return json.position();
   }
 
   /** Takes up to 18 digits, which can't overflow. What follows them is the next step's business. */

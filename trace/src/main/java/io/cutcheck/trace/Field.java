@@ -1,15 +1,13 @@
 package io.cutcheck.trace;
 
-import java.util.Arrays;
-
 /** The messages that carry one field, in ascending order, each with its value. */
 public final class Field {
   private final String name;
   private final ValueType type;
-  private final int[] messages;
+  private final RankedSet messages;
   private final PackedLongs values;
 
-  Field(String name, ValueType type, int[] messages, PackedLongs values) {
+  Field(String name, ValueType type, RankedSet messages, PackedLongs values) {
     this.name = name;
     this.type = type;
     this.messages = messages;
@@ -26,24 +24,26 @@ public final class Field {
 
   /** How many messages carry the field. */
   public int size() {
-    return messages.length;
+    return messages.size();
   }
 
   public int message(int entry) {
-    return messages[entry];
+    return messages.memberAt(entry);
   }
 
   public long value(int entry) {
     return values.get(entry);
   }
 
-  /** The field's value in the message, or 0 where it is unset. */
+  /**
+   * The field's value in the message, or 0 where it is unset. Constant time, unless few carry it.
+   */
   public long valueOf(int message) {
-    int entry = Arrays.binarySearch(messages, message);
+    int entry = messages.rankOf(message);
     return entry < 0 ? 0 : values.get(entry);
   }
 
   long memoryBytes() {
-    return 4L * messages.length + values.memoryBytes();
+    return messages.memoryBytes() + values.memoryBytes();
   }
 }

@@ -1,32 +1,71 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.SlabAllocator.Block;
+import java.util.List;
+
 /**
- * Mentions of message ids, each with a payload, in partitions by hash. One partition fits the
- * processor's cache, so matching ids costs no trips to main memory.
+ * Message ids, numbered in the order in which they are added, and stored in partitions by hash. One
+ * partition fits the processor's cache, so matching ids costs no trips to main memory.
  *
- * <p>A mention is three longs: the id's {@link MessageIds key}, and the payload.
+ * <p>A record is one word with the id's number and length, and then the id's bytes.
  */
 final class IdPartitions {
-  static final int PARTITIONS = 64;
-  static final int WIDTH = 3;
+  static final int PARTITION_BITS = 7;
+  static final int PARTITIONS = 1 << PARTITION_BITS;
+  static final int HEADER_BYTES = 8;
 
-  private final LongBlockList[] partitions = new LongBlockList[PARTITIONS];
+  private final RecordBuffer[] partitions = new RecordBuffer[PARTITIONS];
+  private final SlabAllocator allocator;
+  private int size;
 
-  IdPartitions() {
-    for (int i = 0; i < PARTITIONS; i++) {
-      partitions[i] = new LongBlockList();
+  IdPartitions(SlabAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  void add(JsonString id) {
+    int number = (int) (ByteWords.hash(id.bytes, id.from, id.length) >>> -PARTITION_BITS);
+    if (partitions[number] == null) {
+      partitions[number] = new RecordBuffer(allocator);
     }
+    append(partitions[number], id);
   }
 
-  void add(long head, long tail, long payload) {
-    LongBlockList partition = partitions[(int) (MessageIds.hash(head, tail) >>> 58)];
-    partition.add(head);
-    partition.add(tail);
-    partition.add(payload);
+  private void append(RecordBuffer partition, JsonString id) {
+    partition.reserve(HEADER_BYTES + id.length + ByteWords.COPY_OVERRUN);
+    ByteWords.putWord(partition.bytes, partition.end, (long) size++ << 32 | id.length);
+    ByteWords.copy(id.bytes, id.from, partition.bytes, partition.end + HEADER_BYTES, id.length);
+    partition.end += HEADER_BYTES + id.length;
   }
 
-  /** The partition's mentions, in the order in which they were added. */
-  LongBlockList partition(int number) {
-    return partitions[number];
+  int size() {
+    return size;
+  }
+
+  /** The partition's records, in the order in which they were added. */
+  List<Block> partition(int number) {
+    return partitions[number] == null ? List.of() : partitions[number].blocks();
+  }
+
+  static int numberAt(byte[] records, int at) {
+    return (int) (ByteWords.word(records, at) >>> 32);
+  }
+
+  static int lengthAt(byte[] records, int at) {
+    return (int) ByteWords.word(records, at);
+  }
+
+  /** The id with this number, found by reading them all: for error messages. */
+  String textOf(int number) {
+    for (int partition = 0; partition < PARTITIONS; partition++) {
+      for (Block block : partition(partition)) {
+        byte[] records = block.bytes();
+        for (int at = block.from(); at < block.to(); at += HEADER_BYTES + lengthAt(records, at)) {
+          if (numberAt(records, at) == number) {
+            return ByteWords.decode(records, at + HEADER_BYTES, lengthAt(records, at));
+          }
+        }
+      }
+    }
+    throw new IllegalArgumentException("no id has the number " + number);
   }
 }

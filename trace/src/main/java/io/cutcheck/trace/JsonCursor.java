@@ -80,10 +80,14 @@ final class JsonCursor {
   /** Valid until the next string is read. */
   JsonString key() {
     string("a key");
+    colon();
+    return text;
+  }
+
+  void colon() {
     if (!take(':')) {
       throw expected("':'");
     }
-    return text;
   }
 
   /** Valid until the next string is read. */

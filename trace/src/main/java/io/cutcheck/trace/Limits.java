@@ -11,7 +11,7 @@ package io.cutcheck.trace;
  *     it from the logs' content alone, so that every machine gives the same answer
  */
 public record Limits(int lineBytes, int processes, int events, long logBytes, long memoryBytes) {
-  public static final Limits DEFAULT = new Limits(16 << 20, 4096, 4 << 20, 4L << 30, 1L << 30);
+  public static final Limits DEFAULT = new Limits(16 << 20, 4096, 4 << 20, 4L << 30, 2L << 30);
 
   public Limits {
     require("lineBytes", lineBytes, 1 << 30);

@@ -1,6 +1,7 @@
 package io.cutcheck.trace;
 
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Cuts logs into chunks of whole lines. Every line in a chunk ends in {@code \n}, and {@link
@@ -11,14 +12,16 @@ final class LineBuffer {
   private static final int CHUNK_BYTES = 1 << 17;
 
   private final Limits limits;
+  private final AtomicLong totalBytes;
   private byte[] bytes = new byte[ByteWords.SLACK];
-  private long totalBytes;
   private LogInput input;
   private boolean exhausted;
   private int end;
   private int filled;
 
-  LineBuffer(Limits limits) {
+  /** The total counts the bytes of all buffers that read one run. */
+  LineBuffer(Limits limits, AtomicLong totalBytes) {
+    this.totalBytes = totalBytes;
     this.limits = limits;
   }
 
@@ -62,7 +65,7 @@ final class LineBuffer {
 
   /** Reads no more than a line's limit, so that only a chunk's first line can exceed it. */
   private void fill() {
-    int wanted = Math.min(Math.clamp(totalBytes, 1 << 12, CHUNK_BYTES), limits.lineBytes());
+    int wanted = Math.min(Math.clamp(totalBytes.get(), 1 << 12, CHUNK_BYTES), limits.lineBytes());
     int needed = filled + wanted + 1 + ByteWords.SLACK;
     if (needed > bytes.length) {
       bytes = Arrays.copyOf(bytes, needed + needed / 2);
@@ -70,8 +73,7 @@ final class LineBuffer {
     exhausted = true; // and so it stays, should the read fail
     int count = input.read(bytes, filled, wanted);
     filled += count;
-    totalBytes += count;
-    checkTotal(totalBytes, limits);
+    checkTotal(totalBytes.addAndGet(count), limits);
     exhausted = count < wanted;
     if (exhausted && filled > 0 && bytes[filled - 1] != '\n') {
       bytes[filled++] = '\n';

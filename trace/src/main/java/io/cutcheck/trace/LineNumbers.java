@@ -6,13 +6,34 @@ import java.util.List;
 /** The file and line of every event. Only events that don't follow the last line are recorded. */
 final class LineNumbers {
   private final List<String> files;
-  private final long[] events;
+  private final int[] events;
   private final long[] lines;
 
-  private LineNumbers(List<String> files, long[] events, long[] lines) {
+  private LineNumbers(List<String> files, int[] events, long[] lines) {
     this.files = List.copyOf(files);
     this.events = events;
     this.lines = lines;
+  }
+
+  static LineNumbers merge(List<PartialTrace> parts, Events numbering, List<String> files) {
+    int count = 0;
+    for (PartialTrace part : parts) {
+      count += part.lineNumbers.flush().size();
+    }
+    int[] events = new int[count];
+    long[] lines = new long[count];
+    int size = 0;
+    for (PartialTrace part : parts) {
+      for (var batch = part.lineNumbers.jumps.batches(); batch.next(); ) {
+        for (int i = 0; i < batch.count; i++) {
+          int event = numbering.first(part.firstProcess) + batch.positions[i];
+          size += size > 0 && events[size - 1] == event ? 0 : 1;
+          events[size - 1] = event;
+          lines[size - 1] = batch.values[i];
+        }
+      }
+    }
+    return new LineNumbers(files, Arrays.copyOf(events, size), Arrays.copyOf(lines, size));
   }
 
   String fileOf(int process) {
@@ -25,11 +46,19 @@ final class LineNumbers {
     return lines[jump] + event - events[jump];
   }
 
+  long memoryBytes() {
+    return 12L * events.length + 64L * files.size();
+  }
+
+  /** The line numbers of a {@link PartialTrace}. */
   static final class Builder {
-    private final LongBlockList events = new LongBlockList();
-    private final LongBlockList lines = new LongBlockList();
+    private final EntryBuffer jumps;
     private int lastEvent;
     private long lastLine;
+
+    Builder(SlabAllocator allocator) {
+      jumps = new EntryBuffer(allocator);
+    }
 
     /** The event is on this line, unless a later call names it again; those after it follow it. */
     void add(int event, long line) {
@@ -40,18 +69,9 @@ final class LineNumbers {
       lastLine = line;
     }
 
-    private void flush() {
-      events.add(lastEvent);
-      lines.add(lastLine);
+    private EntryBuffer flush() {
+      jumps.add(lastEvent, lastLine);
+      return jumps;
     }
-
-    LineNumbers build(List<String> files) {
-      flush();
-      return new LineNumbers(files, events.drain(), lines.drain());
-    }
-  }
-
-  long memoryBytes() {
-    return 16L * events.length + 64L * files.size();
   }
 }

@@ -16,6 +16,9 @@ final class LineParser {
   /** A state is the keys seen, the line's current key and the message's current key. */
   static final int STATE_BITS = 13 + 4 + 4;
 
+  private static final ShapeStep.Meaning END_OF_EVENT =
+      new ShapeStep.Meaning(ShapeStep.END_OF_EVENT, null, null, false);
+
   private final JsonCursor json = new JsonCursor();
   private final PartialTrace partial;
   private final ShapeLearner shapes;
@@ -56,7 +59,7 @@ final class LineParser {
     if (deferred != null) {
       throw deferred;
     }
-    shapes.learn(ShapeStep.END_OF_EVENT, null, next(), next(), 0, false, false);
+    shapes.learn(END_OF_EVENT, next(), next(), 0);
     return kind;
   }
 
@@ -138,8 +141,13 @@ final class LineParser {
     if (id.length == 0) {
       throw BadLogException.malformed("a message's id must not be empty");
     }
-    if (endValue(role)) {
-      partial.mention(role, LogKey.TO.isIn(seen), id);
+    if (!endValue(role)) {
+      return;
+    }
+    if (role == ShapeStep.ID) {
+      partial.send(id);
+    } else {
+      partial.deliver(role == ShapeStep.RECV ? partial.receipts : partial.redeliveries, id);
     }
   }
 
@@ -171,9 +179,8 @@ final class LineParser {
     }
   }
 
-  private void values(ColumnTable columns, String what) {
+  private void values(NameTable<ColumnBuilder> columns, String what) {
     objects++;
-    boolean first = true;
     for (boolean more = json.openObject(what); more; more = json.more('}')) {
       JsonString name = json.key();
       startValue();
@@ -184,13 +191,20 @@ final class LineParser {
       ValueType type = json.typeOfNext();
       ColumnBuilder column = column(columns, name, type);
       long value = value(type);
-      if (lineKey == LogKey.INIT) {
-        partial.initialise(column, value);
-      } else if (endValue(ShapeStep.valueOf(type), column, !first)) {
-        partial.set(column, LogKey.TO.isIn(seen), value);
+      if (!endValue(ShapeStep.valueOf(type), column, null)) {
+        continue;
       }
-      first = false;
+      if (column.isField) {
+        partial.setField(column, partial.message(LogKey.TO.isIn(seen)), value);
+      } else {
+        partial.assign(column, state(), value);
+      }
     }
+  }
+
+  /** The state that the line makes. */
+  private int state() {
+    return lineKey == LogKey.INIT ? 0 : partial.number();
   }
 
   private long value(ValueType type) {
@@ -201,47 +215,67 @@ final class LineParser {
     };
   }
 
+  /** Applying a part of a patch twice does no harm, so this need not pass over values done. */
   private void patch(JsonString name, boolean isNull) {
-    shapes.stop();
     MapBuilder map = partial.map(name);
     ColumnBuilder plain = partial.variables.find(name);
     if (map.lastObject == objects || plain != null && plain.lastObject == objects) {
       throw BadLogException.repeatedKey(map.name);
     }
     map.lastObject = objects;
-    int state = lineKey == LogKey.INIT ? 0 : partial.number();
+    partial.startPatch(map, state());
     if (isNull) {
       map.firstNull = map.firstNull == null ? partial.sourceLine() : map.firstNull;
-      map.clear(state);
+      map.clear();
+      endFixedText(ShapeStep.CLEAR_MAP, map);
       return;
     }
     map.firstObject = map.firstObject == null ? partial.sourceLine() : map.firstObject;
     if (plain != null) {
       conflict("the variable", map.name, "a map", a(plain.type), plain.firstValue);
     }
-    for (boolean more = json.openObject("a map"); more; more = json.more('}')) {
-      int key = map.key(json.key());
-      if (json.takeNull()) {
-        map.remove(state, key);
-        continue;
-      }
-      ValueType type = json.typeOfNext();
-      if (map.type == null) {
-        map.type = type;
-        map.firstValue = partial.sourceLine();
-      } else if (map.type != type) {
-        conflict("a value of the map", map.name, a(type), a(map.type), map.firstValue);
-      }
-      map.put(state, key, value(type));
+    if (!json.openObject("a map")) {
+      endFixedText(ShapeStep.EMPTY_PATCH, map);
+      return;
+    }
+    entry(map, ShapeStep.FIRST_KEY);
+    while (json.more('}')) {
+      entry(map, ShapeStep.NEXT_KEY);
     }
   }
 
-  private ColumnBuilder column(ColumnTable columns, JsonString name, ValueType type) {
+  private void entry(MapBuilder map, int role) {
+    startValue();
+    JsonString text = json.string("a key");
+    int key = map.key(text);
+    if (key < 0) {
+      throw BadLogException.repeatedKey(text.toString());
+    }
+    endValue(role, null, map);
+    json.colon();
+    if (json.takeNull()) {
+      map.remove(key);
+      endFixedText(ShapeStep.REMOVE_KEY, map);
+      return;
+    }
+    startValue();
+    ValueType type = json.typeOfNext();
+    if (map.type == null) {
+      map.type = type;
+      map.firstValue = partial.sourceLine();
+    } else if (map.type != type) {
+      conflict("a value of the map", map.name, a(type), a(map.type), map.firstValue);
+    }
+    map.put(key, value(type));
+    endValue(ShapeStep.valueOf(type), null, map);
+  }
+
+  private ColumnBuilder column(NameTable<ColumnBuilder> columns, JsonString name, ValueType type) {
     ColumnBuilder column = columns.find(name);
     if (column == null) {
-      column = columns.add(name, type, partial.sourceLine());
+      column = partial.addColumn(columns, name, type);
     }
-    MapBuilder map = column.isField ? null : partial.findMap(name);
+    MapBuilder map = column.isField ? null : partial.maps.find(name);
     if (column.lastObject == objects || map != null && map.lastObject == objects) {
       throw BadLogException.repeatedKey(column.name);
     }
@@ -274,14 +308,19 @@ final class LineParser {
   }
 
   private boolean endValue(int value) {
-    return endValue(value, null, false);
+    return endValue(value, null, null);
+  }
+
+  private void endFixedText(int value, MapBuilder map) {
+    valueStart = json.position();
+    endValue(value, null, map);
   }
 
   /** Tells whether the value has yet to be added to the partial trace. */
-  private boolean endValue(int value, ColumnBuilder column, boolean inSameObject) {
+  private boolean endValue(int value, ColumnBuilder column, MapBuilder map) {
     int state = seen << 8 | lineKey.ordinal() << 4 | messageKey.ordinal();
-    shapes.learn(
-        value, column, valueStart, json.position(), state, LogKey.TO.isIn(seen), inSameObject);
+    var meaning = new ShapeStep.Meaning(value, column, map, LogKey.TO.isIn(seen));
+    shapes.learn(meaning, valueStart, json.position(), state);
     return --valuesToPass < 0;
   }
 

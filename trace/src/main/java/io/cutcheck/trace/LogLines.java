@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Reads again what a {@link Trace} does not keep: text, labels, timestamps and message ids. It is
@@ -39,7 +40,7 @@ public final class LogLines implements Closeable {
   /** Those of the process's events {@code first} to {@code last} that exist; 0 is {@code init}. */
   public List<LogLine> read(int process, int first, int last) throws RejectedRun, IOException {
     var window = new ArrayList<LogLine>();
-    var buffer = new LineBuffer(limits);
+    var buffer = new LineBuffer(limits, new AtomicLong());
     long line = 1;
     int number = 0;
     buffer.start(files.open(logs.get(process)));

@@ -23,9 +23,9 @@ final class LogReader {
   private boolean hasInit;
   private long endLine;
 
-  LogReader(PartialTrace partial, Limits limits) {
+  LogReader(PartialTrace partial, LineBuffer buffer) {
     this.partial = partial;
-    this.buffer = new LineBuffer(limits);
+    this.buffer = buffer;
     this.fast = new FastLineParser(partial, shapes);
     this.parser = new LineParser(partial, shapes);
   }

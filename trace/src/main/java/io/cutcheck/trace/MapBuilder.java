@@ -2,8 +2,16 @@ package io.cutcheck.trace;
 
 import java.util.Arrays;
 
-/** The changes to one map while they are read, and the map's contents in the current process. */
+/** The changes to one map in a {@link PartialTrace}, and its contents in the current process. */
 final class MapBuilder {
+  // What is known of a key lies side by side, so that it costs one cache miss.
+  private static final int LAST_PATCH = 0;
+  private static final int VALUE = 1;
+  private static final int HOLDER = 2; // the process that has the key plus one, or 0
+  private static final int RANK = 3; // among the keys that have had a value, plus one; or 0
+  private static final int KEY_WORDS = 4;
+
+  final int number;
   final String name;
 
   /** Where the name first stands with {@code null}, with an object, and with a value; or null. */
@@ -15,117 +23,122 @@ final class MapBuilder {
   /** Null until a key gets a value. */
   ValueType type;
 
-  /** The {@code set} or {@code init} that named the map last, which shows a repeated key. */
+  /** These show a repeated name, as in {@link ColumnBuilder}. */
   long lastObject;
 
-  private final MemoryAccount memory;
-  private final StringTable keys = new StringTable();
+  int lastOwner = -1;
 
-  // By key: the object that named it last, the process that has it plus one, and its value there.
-  private long[] namedIn = new long[8];
-  private int[] presentIn = new int[8];
-  private long[] current = new long[8];
+  /** Every key that was named, if only to remove it. */
+  final StringTable keys = new StringTable();
+
+  /** For each change its state, with twice its key's rank, plus one for a removal. */
+  final EntryBuffer changes;
+
+  /** For each change that is no removal, the new value. */
+  final EntryBuffer values;
+
+  final int[] countByProcess;
+
+  private final MemoryAccount memory;
+  private long[] byKey = new long[KEY_WORDS * 8];
+  private int[] keyByRank = new int[8];
+  private int rankCount;
 
   /** The keys that the current process has added since it last emptied the map. */
   private int[] added = new int[8];
 
   private int addedCount;
-
-  /** States with keys, where a removal has its key's complement. */
-  private final LongBlockList changes = new LongBlockList();
-
-  private final LongBlockList values = new LongBlockList();
-  private final int[] first;
+  private long patch;
   private int process;
+  private int state;
 
-  MapBuilder(String name, int processCount, MemoryAccount memory) {
+  MapBuilder(
+      int number, String name, int processCount, MemoryAccount memory, SlabAllocator allocator) {
+    this.number = number;
     this.name = name;
     this.memory = memory;
-    this.first = new int[processCount + 1];
+    this.changes = new EntryBuffer(allocator);
+    this.values = new EntryBuffer(allocator);
+    this.countByProcess = new int[processCount];
   }
 
-  /** The key's number here. Refuses one that the current patch has named already. */
+  /** The calls that follow make this state of this process. */
+  void startPatch(int newProcess, int newState) {
+    addedCount = newProcess == process ? addedCount : 0;
+    process = newProcess;
+    state = newState;
+    patch++;
+  }
+
+  /** The key's number in {@link #keys}, or -1 if this patch has named it already. */
   int key(JsonString text) {
-    int key = keys.find(text);
-    if (key == StringTable.ABSENT) {
-      memory.spend(MemoryAccount.STRING + (long) MemoryAccount.TEXT_BYTE * text.length);
-      key = keys.add(text.bytes, text.from, text.length);
-      if (key == namedIn.length) {
-        namedIn = Arrays.copyOf(namedIn, 2 * key);
-        presentIn = Arrays.copyOf(presentIn, 2 * key);
-        current = Arrays.copyOf(current, 2 * key);
-      }
+    int found = keys.find(text);
+    int key = found == StringTable.ABSENT ? addKey(text) : found;
+    if (byKey[KEY_WORDS * key + LAST_PATCH] == patch) {
+      return -1;
     }
-    if (namedIn[key] == lastObject) {
-      throw BadLogException.repeatedKey(text.toString());
-    }
-    namedIn[key] = lastObject;
+    byKey[KEY_WORDS * key + LAST_PATCH] = patch;
     return key;
   }
 
-  void moveTo(int nextProcess) {
-    if (nextProcess != process) {
-      Arrays.fill(first, process + 1, nextProcess + 1, changes.size());
-      process = nextProcess;
-      addedCount = 0;
+  private int addKey(JsonString text) {
+    memory.spend(MemoryAccount.STRING + (long) MemoryAccount.TEXT_BYTE * text.length);
+    int key = keys.add(text.bytes, text.from, text.length);
+    if (KEY_WORDS * key == byKey.length) {
+      byKey = Arrays.copyOf(byKey, 2 * byKey.length);
+      keyByRank = Arrays.copyOf(keyByRank, 2 * key);
     }
+    return key;
   }
 
-  void put(int state, int key, long value) {
-    if (presentIn[key] != process + 1) {
-      presentIn[key] = process + 1;
-      if (addedCount == added.length) {
-        added = Arrays.copyOf(added, 2 * addedCount);
-      }
-      added[addedCount++] = key;
-    } else if (current[key] == value) {
+  void put(int key, long value) {
+    int at = KEY_WORDS * key;
+    if (byKey[at + HOLDER] != process + 1) {
+      insert(key);
+    } else if (byKey[at + VALUE] == value) {
       return;
     }
-    current[key] = value;
-    record(state, key, value);
+    byKey[at + VALUE] = value;
+    record(at, 0);
+    values.add(0, value);
   }
 
-  void remove(int state, int key) {
-    if (presentIn[key] == process + 1) {
-      presentIn[key] = 0;
-      record(state, ~key, 0);
+  private void insert(int key) {
+    int at = KEY_WORDS * key;
+    byKey[at + HOLDER] = process + 1;
+    if (byKey[at + RANK] == 0) {
+      keyByRank[rankCount++] = key;
+      byKey[at + RANK] = rankCount;
+    }
+    if (addedCount == added.length) {
+      added = Arrays.copyOf(added, 2 * addedCount);
+    }
+    added[addedCount++] = key;
+  }
+
+  void remove(int key) {
+    int at = KEY_WORDS * key;
+    if (byKey[at + HOLDER] == process + 1) {
+      byKey[at + HOLDER] = 0;
+      record(at, 1);
     }
   }
 
-  void clear(int state) {
+  void clear() {
     for (int i = 0; i < addedCount; i++) {
-      remove(state, added[i]);
+      remove(added[i]);
     }
     addedCount = 0;
   }
 
-  private void record(int state, int key, long value) {
+  private void record(int at, int removal) {
     memory.spend(MemoryAccount.MAP_CHANGE);
-    changes.add(state, key);
-    values.add(value);
+    countByProcess[process]++;
+    changes.add(state, 2 * (byKey[at + RANK] - 1) + removal);
   }
 
-  /** Adds the keys' texts to the strings. Only for a map that has had a value. */
-  MapVariable toVariable(StringTable table, Strings strings) {
-    moveTo(first.length - 1);
-    int[] states = new int[changes.size()];
-    long[] read = new long[states.length];
-    changes.drainPairs(states, read);
-    int[] numbers = new int[keys.size()]; // plus one; a key that was only ever removed gets none
-    long[] codes = new long[keys.size()];
-    int count = 0;
-    int[] changedKeys = new int[states.length];
-    for (int change = 0; change < states.length; change++) {
-      int removal = (int) read[change] >> 31;
-      int key = (int) read[change] ^ removal;
-      if (numbers[key] == 0) {
-        codes[count++] = table.intern(keys, key);
-        numbers[key] = count;
-      }
-      changedKeys[change] = numbers[key] - 1 ^ removal;
-    }
-    var mapKeys = new MapKeys(Arrays.copyOf(codes, count), table);
-    return new MapVariable(
-        name, type, mapKeys, strings, first, states, changedKeys, PackedLongs.of(values.drain()));
+  /** The keys that have had a value, in the order in which they got their first. */
+  int[] keysByRank() {
+    return Arrays.copyOf(keyByRank, rankCount);
   }
 }

@@ -12,13 +12,13 @@ final class MapKeys {
   private final LongIndex byCode;
   private final LongIndex byInteger;
 
-  MapKeys(long[] codes, StringTable strings) {
+  MapKeys(long[] codes, StringTable texts) {
     this.codes = codes;
     this.integers = new long[codes.length];
     var isInteger = new BitSet();
     for (int key = 0; key < codes.length; key++) {
-      if (strings.isInteger((int) codes[key])) {
-        integers[key] = strings.integer((int) codes[key]);
+      if (texts.isInteger(key)) {
+        integers[key] = texts.integer(key);
         isInteger.set(key);
       }
     }

@@ -128,7 +128,7 @@ public final class MapVariable {
 
   /** The key's new value; 0 for a removal. */
   public long value(int change) {
-    return values.get(change);
+    return isRemoval(change) ? 0 : values.get(change);
   }
 
   public boolean isRemoval(int change) {

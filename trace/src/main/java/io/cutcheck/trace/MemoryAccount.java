@@ -1,29 +1,43 @@
 package io.cutcheck.trace;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * Counts the memory that a run needs while it is read. The prices are fixed, and near the truth at
- * the reader's peak, so the count depends on the logs' content alone.
+ * the reader's peak, so the count depends on the logs' content alone. Threads that read one run
+ * each have an account, and draw on a common pool.
  */
 final class MemoryAccount {
-  static final int EVENT = 24;
-  static final int MESSAGE_END = 40;
-  static final int VALUE = 16;
-  static final int MAP_CHANGE = 24;
+  static final int EVENT = 32;
+  static final int MESSAGE_END = 24;
+  static final int VALUE = 12;
+  static final int MAP_CHANGE = 20;
   static final int OVERSIZED_TIMESTAMP = 160;
-  static final int NAME = 512;
+  static final int NAME = 768;
   static final int STRING = 128;
   static final int TEXT_BYTE = 3;
 
+  private static final int DRAWN_AT_ONCE = 1 << 18;
+
+  private final AtomicLong pool;
   private final long limit;
   private long left;
 
-  MemoryAccount(long limit) {
+  MemoryAccount(AtomicLong pool, long limit) {
+    this.pool = pool;
     this.limit = limit;
-    this.left = limit;
   }
 
   void spend(long bytes) {
     left -= bytes;
+    if (left < 0) {
+      draw();
+    }
+  }
+
+  private void draw() {
+    long wanted = DRAWN_AT_ONCE - left;
+    left += Math.clamp(pool.getAndAdd(-wanted), 0, wanted);
     if (left < 0) {
       throw BadLogException.tooLarge(
           "too many messages, values or names", "on a run's bytes of memory", limit);

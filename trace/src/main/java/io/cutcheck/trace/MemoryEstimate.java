@@ -5,32 +5,36 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 
-/** Guesses a run's need of memory from the length of its text, which is about the same. */
+/**
+ * Guesses a run's need of memory from the sizes of its files. The need is a little under the length
+ * of the text, and about six times its compressed size. The latter is the better guide for logs
+ * that repeat themselves, since what does not change is not kept.
+ */
 final class MemoryEstimate {
   private static final long BUFFERS = 4 << 20;
-  private static final int USUAL_RATIO = 8;
+  private static final int BYTES_PER_COMPRESSED_BYTE = 7;
   private static final int LONGEST_ZSTD_HEADER = 18;
 
   private MemoryEstimate() {}
 
   static long of(List<RunFiles.Log> logs, Limits limits) throws IOException {
-    long text = 0;
+    long bytes = 0;
     for (RunFiles.Log log : logs) {
-      text += Math.min(textBytes(log), limits.memoryBytes());
+      bytes += Math.min(bytesFor(log), limits.memoryBytes());
     }
-    return BUFFERS + Math.min(text + text / 4, limits.memoryBytes());
+    return BUFFERS + Math.min(bytes, limits.memoryBytes());
   }
 
-  private static long textBytes(RunFiles.Log log) throws IOException {
+  private static long bytesFor(RunFiles.Log log) throws IOException {
     long stored = log.entry().size();
     if (log.compression() == Compression.ZSTD && stored > LONGEST_ZSTD_HEADER) {
       try (InputStream in = log.entry().content().open()) {
         long firstFrame = Zstd.getFrameContentSize(in.readNBytes(LONGEST_ZSTD_HEADER));
         if (firstFrame > stored) {
-          return firstFrame;
+          return Math.min(firstFrame, stored * BYTES_PER_COMPRESSED_BYTE);
         }
       }
     }
-    return log.compression() == Compression.NONE ? stored : stored * USUAL_RATIO;
+    return log.compression() == Compression.NONE ? stored : stored * BYTES_PER_COMPRESSED_BYTE;
   }
 }

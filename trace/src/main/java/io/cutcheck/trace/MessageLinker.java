@@ -1,220 +1,187 @@
 package io.cutcheck.trace;
 
-import static io.cutcheck.trace.IdPartitions.WIDTH;
-
+import io.cutcheck.trace.PartialTrace.Deliveries;
+import io.cutcheck.trace.SlabAllocator.Block;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.TreeMap;
-import java.util.function.Supplier;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** Matches receipts with sends by id: a hash join, one cache-sized partition at a time. */
+/**
+ * Links each receipt to its send, in three steps that each run in parallel: lays out the sends,
+ * joins the ids, and checks every delivery against the message that it names.
+ */
 final class MessageLinker {
-  private final PartialTrace partial;
+  private final List<PartialTrace> parts;
   private final Events events;
-  private final LineNumbers lineNumbers;
+  private final LinkProblems problems;
+
+  // By part, with the total at the end.
+  private final int[] firstMessage;
+  private final int[] firstSlot;
+  private final int[] firstRedelivery;
+
+  private final int[] firstSent;
   private final int[] sendEvents;
   private final int[] receiveEvents;
   private final char[] destinations;
+  private final int[] firstReceipt;
   private final int[] receipts;
+  private final int[] sendsReceived;
+  private final int[] redelivered;
+  private final long[] redeliveries;
 
-  /** Messages with the events that receive them again. */
-  private final LongBlockList redeliveries = new LongBlockList();
-
-  // The earliest problems of each kind, by payload, so that the partitions' order does not show.
-  private final TreeMap<Long, Problem> badSends = new TreeMap<>();
-  private final TreeMap<Long, Problem> badReceipts = new TreeMap<>();
-  private final TreeMap<Long, Problem> badRepeats = new TreeMap<>();
-
-  /** The current partition's sends, and an open-addressing table of their places plus one. */
-  private long[] sends = {};
-
-  private int[] slots = {};
-
-  MessageLinker(PartialTrace partial, Events events, LineNumbers lineNumbers) {
-    this.partial = partial;
+  MessageLinker(List<PartialTrace> parts, Events events, LineNumbers lineNumbers) {
+    this.parts = parts;
     this.events = events;
-    this.lineNumbers = lineNumbers;
-    int count = partial.routes.size();
-    sendEvents = new int[count];
-    receiveEvents = new int[count];
-    destinations = new char[count];
-    receipts = new int[partial.receiptCount()];
-    long[] wide = new long[count];
-    partial.routes.drainPairs(sendEvents, wide);
-    narrow(wide, destinations);
+    firstMessage = PrefixSums.of(parts, part -> part.routes.size());
+    firstSlot = PrefixSums.of(parts, part -> part.receipts.ids().size());
+    firstRedelivery = PrefixSums.of(parts, part -> part.redeliveries.ids().size());
+    firstSent = new int[events.count() + 1];
+    sendEvents = new int[firstMessage[parts.size()]];
+    receiveEvents = new int[sendEvents.length];
+    destinations = new char[sendEvents.length];
+    firstReceipt = new int[events.count() + 1];
+    receipts = new int[firstSlot[parts.size()]];
+    sendsReceived = new int[receipts.length];
+    redelivered = new int[firstRedelivery[parts.size()]];
+    redeliveries = new long[redelivered.length];
+    problems = new LinkProblems(events, lineNumbers, parts.getFirst().processes);
   }
 
-  Messages link() throws RejectedRun {
-    Arrays.fill(receiveEvents, Messages.LOST);
-    long[] mentions = {};
-    for (int partition = 0; partition < IdPartitions.PARTITIONS; partition++) {
-      index(partial.sends.partition(partition));
-      LongBlockList firstReceipts = partial.receipts.partition(partition);
-      mentions = firstReceipts.drainInto(mentions);
-      receive(mentions, firstReceipts.size());
-      repeat(partial.repeats.partition(partition).drain());
+  Messages link(ParallelTasks tasks) throws RejectedRun {
+    var layingOut = new ArrayList<Runnable>();
+    var joining = new ArrayList<Runnable>();
+    var checking = new ArrayList<Runnable>();
+    for (int index = 0; index < parts.size(); index++) {
+      int part = index;
+      layingOut.add(() -> layOutSends(part));
+      checking.add(() -> checkDeliveries(part));
     }
-    // With an id sent twice, or a receipt refused, the later checks could blame the innocent.
-    RejectedRun.throwIfAny(new ArrayList<>(badSends.values()));
-    RejectedRun.throwIfAny(new ArrayList<>(badReceipts.values()));
-    RejectedRun.throwIfAny(new ArrayList<>(badRepeats.values()));
+    var nextPartition = new AtomicInteger();
+    for (int thread = 0; thread < tasks.threads(); thread++) {
+      joining.add(() -> join(nextPartition));
+    }
+    tasks.run(layingOut);
+    tasks.run(joining);
+    tasks.run(checking);
+    problems.throwIfAny();
     return new Messages(
-        events.count(), sendEvents, receiveEvents, destinations, receipts, redeliveries.drain());
+        firstSent,
+        sendEvents,
+        receiveEvents,
+        destinations,
+        firstReceipt,
+        receipts,
+        sendsReceived,
+        redeliveries);
   }
 
-  private static void narrow(long[] wide, char[] narrow) {
-    for (int i = 0; i < wide.length; i++) {
-      narrow[i] = (char) wide[i];
+  private void layOutSends(int part) {
+    int message = firstMessage[part];
+    for (var batch = parts.get(part).routes.batches(); batch.next(); message += batch.count) {
+      batch.copyPositions(sendEvents, message, firstEvent(part));
+      for (int i = 0; i < batch.count; i++) {
+        destinations[message + i] = (char) batch.values[i];
+        firstSent[sendEvents[message + i] + 1]++;
+      }
+    }
+    accumulate(firstSent, part, firstMessage[part]);
+    Arrays.fill(receiveEvents, firstMessage[part], message, Messages.LOST);
+  }
+
+  /** Turns the counts of the part's events into running totals. */
+  private void accumulate(int[] counts, int part, int before) {
+    int first = firstEvent(part) + 1;
+    PrefixSums.accumulate(counts, first, first + parts.get(part).event(), before);
+  }
+
+  private void join(AtomicInteger nextPartition) {
+    var join = new IdHashJoin();
+    for (int partition; (partition = nextPartition.getAndIncrement()) < IdPartitions.PARTITIONS; ) {
+      join.clear();
+      for (int part = 0; part < parts.size(); part++) {
+        for (Block block : parts.get(part).sentIds.partition(partition)) {
+          join.addSends(block, firstMessage[part]);
+        }
+      }
+      join.index(this::sentTwice);
+      for (int part = 0; part < parts.size(); part++) {
+        for (Block block : parts.get(part).receipts.ids().partition(partition)) {
+          join.probe(block, receipts, firstSlot[part]);
+        }
+        for (Block block : parts.get(part).redeliveries.ids().partition(partition)) {
+          join.probe(block, redelivered, firstRedelivery[part]);
+        }
+      }
     }
   }
 
-  private void index(LongBlockList partition) {
-    int end = partition.size();
-    sends = partition.drainInto(sends);
-    if (slots.length <= end) {
-      slots = new int[Integer.highestOneBit(end + 1) * 2];
+  private void sentTwice(int message, int earlier) {
+    int part = 0;
+    while (firstMessage[part + 1] <= message) {
+      part++;
+    }
+    var id = new LinkProblems.Id(parts.get(part).sentIds, message - firstMessage[part]);
+    problems.sentTwice(sendEvents[message], id, sendEvents[earlier]);
+  }
+
+  /**
+   * Only a message's destination writes or reads its receive event, so parts can't disturb each
+   * other.
+   */
+  private void checkDeliveries(int part) {
+    Deliveries first = parts.get(part).receipts;
+    int number = 0;
+    for (var batch = first.events().batches(); batch.next(); ) {
+      for (int i = 0; i < batch.count; i++, number++) {
+        receive(firstEvent(part) + batch.positions[i], firstSlot[part] + number, first, number);
+      }
+    }
+    accumulate(firstReceipt, part, firstSlot[part]);
+
+    Deliveries again = parts.get(part).redeliveries;
+    number = 0;
+    for (var batch = again.events().batches(); batch.next(); ) {
+      for (int i = 0; i < batch.count; i++, number++) {
+        int event = firstEvent(part) + batch.positions[i];
+        int message = redelivered[firstRedelivery[part] + number];
+        redeliveries[firstRedelivery[part] + number] = (long) message << 32 | event;
+        if (!isFor(message, event)
+            || receiveEvents[message] == Messages.LOST
+            || receiveEvents[message] >= event) {
+          problems.neverReceivedBefore(event, new LinkProblems.Id(again.ids(), number));
+        }
+      }
+    }
+  }
+
+  private void receive(int event, int slot, Deliveries deliveries, int number) {
+    int message = receipts[slot];
+    firstReceipt[event + 1]++;
+    if (isFor(message, event) && receiveEvents[message] == Messages.LOST) {
+      receiveEvents[message] = event;
+      sendsReceived[slot] = sendEvents[message];
     } else {
-      Arrays.fill(slots, 0);
-    }
-    for (int at = 0; at < end; at += WIDTH) {
-      int slot = slotOf(sends[at], sends[at + 1]);
-      if (slots[slot] == 0) {
-        slots[slot] = at + 1;
-      } else {
-        sentTwice(at, (int) sends[slots[slot] + 1]);
-      }
+      refuse(event, message, new LinkProblems.Id(deliveries.ids(), number));
     }
   }
 
-  /** The slot that holds the id, or the empty one where it belongs. */
-  private int slotOf(long head, long tail) {
-    int mask = slots.length - 1;
-    for (int slot = (int) (MessageIds.hash(head, tail) >>> 28) & mask; ; slot = slot + 1 & mask) {
-      int at = slots[slot] - 1;
-      if (at < 0 || sends[at] == head && partial.ids.same(sends[at + 1], tail)) {
-        return slot;
-      }
-    }
-  }
-
-  /** The message with the mention's id, or -1. */
-  private int messageOf(long[] mentions, int at) {
-    int found = slots[slotOf(mentions[at], mentions[at + 1])];
-    return found == 0 ? -1 : (int) sends[found + 1];
-  }
-
-  private void receive(long[] mentions, int end) {
-    for (int at = 0; at < end; at += WIDTH) {
-      int message = messageOf(mentions, at);
-      int event = eventOf(mentions, at);
-      if (message >= 0
-          && isDestination(message, event)
-          && receiveEvents[message] == Messages.LOST) {
-        receiveEvents[message] = event;
-        receipts[(int) mentions[at + 2]] = message;
-      } else {
-        refuse(mentions, at, message);
-      }
-    }
-  }
-
-  private void repeat(long[] mentions) {
-    for (int at = 0; at < mentions.length; at += WIDTH) {
-      int message = messageOf(mentions, at);
-      int event = eventOf(mentions, at);
-      if (message < 0
-          || !isDestination(message, event)
-          || receiveEvents[message] == Messages.LOST
-          || receiveEvents[message] >= event) {
-        report(
-            badRepeats,
-            mentions,
-            at,
-            Problem.Code.UNMATCHED_RECEIVE,
-            "receives ",
-            () -> " again, which no earlier event of this process received");
-      } else {
-        redeliveries.add(message, event);
-      }
-    }
-  }
-
-  private boolean isDestination(int message, int event) {
-    return event >= events.first(destinations[message])
-        && event < events.first(destinations[message] + 1);
-  }
-
-  private void sentTwice(int at, int first) {
-    report(
-        badSends,
-        sends,
-        at,
-        Problem.Code.DUPLICATE_SEND,
-        "sends ",
-        () -> ", which is also sent at " + placeOf(sendEvents[first]));
-  }
-
-  private void refuse(long[] mentions, int at, int message) {
-    if (message < 0) {
-      report(
-          badReceipts,
-          mentions,
-          at,
-          Problem.Code.UNMATCHED_RECEIVE,
-          "receives ",
-          () -> ", which no process sends");
-    } else if (!isDestination(message, eventOf(mentions, at))) {
-      report(
-          badReceipts,
-          mentions,
-          at,
-          Problem.Code.WRONG_RECEIVER,
-          "receives ",
-          () ->
-              ", which "
-                  + placeOf(sendEvents[message])
-                  + " sends to "
-                  + partial.processes.get(destinations[message]));
+  private void refuse(int event, int message, LinkProblems.Id id) {
+    if (message == IdHashJoin.UNMATCHED) {
+      problems.neverSent(event, id);
+    } else if (!isFor(message, event)) {
+      problems.sentElsewhere(event, id, sendEvents[message], destinations[message]);
     } else {
-      report(
-          badReceipts,
-          mentions,
-          at,
-          Problem.Code.DUPLICATE_RECEIVE,
-          "receives ",
-          () ->
-              ", as "
-                  + placeOf(receiveEvents[message])
-                  + " already does; log a duplicate delivery as \"recv_again\"");
+      problems.receivedTwice(event, id, receiveEvents[message]);
     }
   }
 
-  private void report(
-      TreeMap<Long, Problem> earliest,
-      long[] mentions,
-      int at,
-      Problem.Code code,
-      String verb,
-      Supplier<String> why) {
-    if (earliest.size() == Problem.MOST) {
-      if (mentions[at + 2] > earliest.lastKey()) {
-        return;
-      }
-      earliest.pollLastEntry();
-    }
-    int event = eventOf(mentions, at);
-    String message = verb + partial.ids.quoted(mentions[at], mentions[at + 1]) + why.get();
-    earliest.put(
-        mentions[at + 2],
-        new Problem(
-            code, message, lineNumbers.fileOf(events.processOf(event)), lineNumbers.lineOf(event)));
+  private boolean isFor(int message, int event) {
+    return message != IdHashJoin.UNMATCHED && destinations[message] == events.processOf(event);
   }
 
-  private static int eventOf(long[] mentions, int at) {
-    return (int) (mentions[at + 2] >>> 32);
-  }
-
-  private String placeOf(int event) {
-    return lineNumbers.fileOf(events.processOf(event)) + ":" + lineNumbers.lineOf(event);
+  private int firstEvent(int part) {
+    return events.first(parts.get(part).firstProcess);
   }
 }

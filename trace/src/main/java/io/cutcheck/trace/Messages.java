@@ -26,42 +26,26 @@ public final class Messages {
   private final BitSet redelivered = new BitSet();
 
   Messages(
-      int eventCount,
+      int[] firstSent,
       int[] sendEvents,
       int[] receiveEvents,
       char[] destinations,
+      int[] firstReceipt,
       int[] receipts,
+      int[] sendsReceived,
       long[] redeliveries) {
-    this.firstSent = firstOfEach(sendEvents, eventCount);
+    this.firstSent = firstSent;
     this.sendEvents = sendEvents;
     this.receiveEvents = receiveEvents;
     this.destinations = destinations;
-    this.firstReceipt = firstOfEach(receiveEvents, eventCount);
+    this.firstReceipt = firstReceipt;
     this.receipts = receipts;
-    this.sendsReceived = lookUp(receipts, sendEvents);
+    this.sendsReceived = sendsReceived;
     this.redeliveries = redeliveries;
     Arrays.sort(redeliveries);
     for (long redelivery : redeliveries) {
       redelivered.set((int) (redelivery >>> 32));
     }
-  }
-
-  private static int[] lookUp(int[] keys, int[] table) {
-    int[] found = new int[keys.length];
-    for (int i = 0; i < keys.length; i++) {
-      found[i] = table[keys[i]];
-    }
-    return found;
-  }
-
-  /** For each event, how many of the given events are before it. */
-  private static int[] firstOfEach(int[] events, int eventCount) {
-    int[] first = new int[eventCount + 1];
-    for (int event : events) {
-      first[event + 1]++;
-    }
-    first[0] = 0; // the lost messages were counted here
-    return PrefixSums.of(first);
   }
 
   public int count() {

@@ -11,7 +11,10 @@ final class PackedLongs {
   private final int[] ints;
   private final long[] longs;
 
-  /** Room for values from least to greatest, which {@link #set} fills in before anyone reads. */
+  /**
+   * Room for values from least to greatest, which {@link #set} fills in before anyone reads. Until
+   * then each is the least.
+   */
   PackedLongs(int size, long least, long greatest) {
     int bits = size == 0 ? 0 : Long.SIZE - Long.numberOfLeadingZeros(greatest - least);
     this.base = least;
@@ -44,7 +47,14 @@ final class PackedLongs {
     } else if (ints != null) {
       ints[index] = (int) (value - base);
     } else {
-      longs[index] = value;
+      longs[index] = value - base;
+    }
+  }
+
+  /** Sets a run of values, from the start of the given array. */
+  void setAll(int from, long[] values, int count) {
+    for (int i = 0; i < count; i++) {
+      set(from + i, values[i]);
     }
   }
 
@@ -55,7 +65,7 @@ final class PackedLongs {
     if (chars != null) {
       return base + chars[index];
     }
-    return ints != null ? base + (ints[index] & 0xffffffffL) : longs[index];
+    return ints != null ? base + (ints[index] & 0xffffffffL) : base + longs[index];
   }
 
   int size() {

@@ -1,58 +1,70 @@
 package io.cutcheck.trace;
 
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
-/** A run's columns while its logs are parsed, in process order. Messages are not yet linked. */
+/**
+ * What one thread has parsed from the logs of some consecutive processes. Its processes, events,
+ * messages and strings are numbered from 0, and its messages are not linked yet. {@link
+ * TraceAssembler} joins the partial traces of a run.
+ */
 final class PartialTrace {
+  private final SlabAllocator allocator = new SlabAllocator();
+
+  /** The names of all the run's processes. */
   final StringTable processes;
-  final ColumnTable variables;
-  final ColumnTable fields;
+
+  /** The number in the whole run of this part's first process. */
+  final int firstProcess;
+
+  final int[] eventsByProcess;
+  final NameTable<ColumnBuilder> variables = new NameTable<>();
+  final NameTable<ColumnBuilder> fields = new NameTable<>();
+  final NameTable<MapBuilder> maps = new NameTable<>();
   final StringTable strings = StringTable.of(List.of(""));
-  final List<MapBuilder> maps = new ArrayList<>();
+  final LineNumbers.Builder lineNumbers = new LineNumbers.Builder(allocator);
   final TimestampsBuilder timestamps;
-  final MessageIds ids;
-  final LineNumbers.Builder lineNumbers = new LineNumbers.Builder();
+
+  /** Events with the codes of their labels. */
+  final EntryBuffer labels = new EntryBuffer(allocator);
 
   /** For each message, its send event and its destination. */
-  final LongBlockList routes = new LongBlockList();
+  final EntryBuffer routes = new EntryBuffer(allocator);
 
-  // A mention's payload has its event in the high half, and its message or slot in the low half.
-  final IdPartitions sends = new IdPartitions();
-  final IdPartitions receipts = new IdPartitions();
-  final IdPartitions repeats = new IdPartitions();
+  final IdPartitions sentIds = new IdPartitions(allocator);
+  final Deliveries receipts = new Deliveries(allocator);
+  final Deliveries redeliveries = new Deliveries(allocator);
 
-  private final StringTable mapNames = new StringTable();
-
-  /** Events with their labels. */
-  private final LongBlockList labels = new LongBlockList();
+  /** The ids in {@code recv}, or those in {@code recv_again}, and the event of each. */
+  record Deliveries(IdPartitions ids, EntryBuffer events) {
+    Deliveries(SlabAllocator allocator) {
+      this(new IdPartitions(allocator), new EntryBuffer(allocator));
+    }
+  }
 
   private final MemoryAccount memory;
   private final int eventLimit;
-  private final int[] firstEvent;
   private int process = -1;
   private int eventCount;
-  private int messageCount;
-  private int receiptCount;
-  private int repeatCount;
   private int number;
   private String file;
   private long otherLines;
 
-  PartialTrace(List<String> processNames, Limits limits) {
-    memory = new MemoryAccount(limits.memoryBytes());
-    eventLimit = limits.events();
-    processes = StringTable.of(processNames);
-    variables = new ColumnTable(processNames.size(), memory);
-    fields = new ColumnTable(0, memory);
-    timestamps = new TimestampsBuilder(memory);
-    ids = new MessageIds(memory);
-    firstEvent = new int[processNames.size() + 1];
+  PartialTrace(
+      StringTable processes,
+      int firstProcess,
+      int processCount,
+      int eventLimit,
+      MemoryAccount memory) {
+    this.processes = processes;
+    this.firstProcess = firstProcess;
+    this.eventsByProcess = new int[processCount];
+    this.eventLimit = eventLimit;
+    this.memory = memory;
+    this.timestamps = new TimestampsBuilder(memory, allocator);
   }
 
   void startProcess(String logFile) {
-    firstEvent[++process] = eventCount;
+    process++;
     file = logFile;
     number = 1;
     otherLines = 0;
@@ -64,18 +76,18 @@ final class PartialTrace {
     return number;
   }
 
-  /** The event that is being read, in the numbering of the whole run. */
+  /** The event that is being read, which is also how many have been. */
   int event() {
     return eventCount;
-  }
-
-  SourceLine sourceLine() {
-    return new SourceLine(file, line());
   }
 
   /** The line that is being read. */
   long line() {
     return number + otherLines;
+  }
+
+  SourceLine sourceLine() {
+    return new SourceLine(file, line());
   }
 
   /** Passes lines that are no events. */
@@ -90,80 +102,74 @@ final class PartialTrace {
     }
     memory.spend(MemoryAccount.EVENT);
     eventCount++;
-    number++;
+    eventsByProcess[process] = number++;
   }
 
-  void initialise(ColumnBuilder variable, long value) {
-    memory.spend(MemoryAccount.VALUE);
-    variable.add(process, 0, value);
+  ColumnBuilder addColumn(NameTable<ColumnBuilder> columns, JsonString name, ValueType type) {
+    boolean isField = columns == fields;
+    payForName(name, isField ? 0 : processes.size());
+    int processCount = isField ? 0 : eventsByProcess.length;
+    return columns.add(
+        name,
+        new ColumnBuilder(
+            columns.all().size(), name.toString(), type, processCount, sourceLine(), allocator));
   }
 
-  /** Sets a variable, or a field of the message that is being read. */
-  void set(ColumnBuilder column, boolean addressed, long value) {
-    if (column.isField) {
-      memory.spend(MemoryAccount.VALUE);
-      column.add(0, message(addressed), value);
-    } else if (!column.has(process, value)) {
-      memory.spend(MemoryAccount.VALUE);
-      column.add(process, number, value);
+  /** The map of this name, which is added if the name is new. */
+  MapBuilder map(JsonString name) {
+    MapBuilder map = maps.find(name);
+    if (map != null) {
+      return map;
     }
+    memory.spend(2 * MemoryAccount.NAME);
+    payForName(name, processes.size());
+    int processCount = eventsByProcess.length;
+    return maps.add(
+        name, new MapBuilder(maps.all().size(), name.toString(), processCount, memory, allocator));
+  }
+
+  private void payForName(JsonString name, int processCount) {
+    memory.spend(
+        MemoryAccount.NAME + 8L * processCount + (long) MemoryAccount.TEXT_BYTE * name.length);
+  }
+
+  void startPatch(MapBuilder map, int state) {
+    map.startPatch(process, state);
+  }
+
+  void assign(ColumnBuilder variable, int state, long value) {
+    if (variable.assign(process, state, value)) {
+      memory.spend(MemoryAccount.VALUE);
+    }
+  }
+
+  void setField(ColumnBuilder field, int message, long value) {
+    memory.spend(MemoryAccount.VALUE);
+    field.entries.add(message, value);
+  }
+
+  /** The message that is being read. It is counted at its {@code to}, which may be any key. */
+  int message(boolean addressed) {
+    return addressed ? routes.size() - 1 : routes.size();
+  }
+
+  void address(int destination) {
+    routes.add(eventCount, destination);
+  }
+
+  void send(JsonString id) {
+    memory.spend(MemoryAccount.MESSAGE_END + id.length);
+    sentIds.add(id);
+  }
+
+  void deliver(Deliveries deliveries, JsonString id) {
+    memory.spend(MemoryAccount.MESSAGE_END + id.length);
+    deliveries.ids.add(id);
+    deliveries.events.add(eventCount, 0);
   }
 
   void label(JsonString text) {
     labels.add(eventCount, codeOf(text));
-  }
-
-  /** Null for a name that has not stood with an object or {@code null} yet. */
-  MapBuilder findMap(JsonString name) {
-    int found = mapNames.find(name);
-    return found == StringTable.ABSENT ? null : maps.get(found);
-  }
-
-  /** The map of this name, ready for the current process's changes. */
-  MapBuilder map(JsonString name) {
-    MapBuilder map = findMap(name);
-    if (map == null) {
-      memory.spend(
-          2 * MemoryAccount.NAME
-              + 4L * processes.size()
-              + (long) MemoryAccount.TEXT_BYTE * name.length);
-      mapNames.add(name.bytes, name.from, name.length);
-      map = new MapBuilder(name.toString(), processes.size(), memory);
-      maps.add(map);
-    }
-    map.moveTo(process);
-    return map;
-  }
-
-  Labels labels(Events events) {
-    var codes = new PackedLongs(eventCount, 0, labels.size() == 0 ? 0 : strings.size());
-    var occurring = new BitSet();
-    occurring.set(0, labels.size() < eventCount);
-    for (long pair : labels.drain()) {
-      codes.set((int) (pair >>> 32), (int) pair);
-      occurring.set((int) pair);
-    }
-    return new Labels(events, codes, occurring);
-  }
-
-  /** A message is counted when its destination is read, which may be before its other keys. */
-  void address(int destination) {
-    routes.add(eventCount, destination);
-    messageCount++;
-  }
-
-  private int message(boolean addressed) {
-    return addressed ? messageCount - 1 : messageCount;
-  }
-
-  /** The role is {@link ShapeStep#ID}, {@link ShapeStep#RECV} or {@link ShapeStep#RECV_AGAIN}. */
-  void mention(int role, boolean addressed, JsonString id) {
-    IdPartitions list = role == ShapeStep.ID ? sends : role == ShapeStep.RECV ? receipts : repeats;
-    int index =
-        role == ShapeStep.ID
-            ? message(addressed)
-            : role == ShapeStep.RECV ? receiptCount++ : repeatCount++;
-    ids.mention(list, id.bytes, id.from, id.length, (long) eventCount << 32 | index);
   }
 
   int codeOf(JsonString text) {
@@ -174,14 +180,5 @@ final class PartialTrace {
   private int addString(JsonString text) {
     memory.spend(MemoryAccount.STRING + (long) MemoryAccount.TEXT_BYTE * text.length);
     return strings.add(text.bytes, text.from, text.length);
-  }
-
-  int receiptCount() {
-    return receiptCount;
-  }
-
-  Events events() {
-    firstEvent[process + 1] = eventCount;
-    return new Events(firstEvent);
   }
 }

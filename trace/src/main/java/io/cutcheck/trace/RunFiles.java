@@ -128,6 +128,11 @@ final class RunFiles implements Closeable {
     return input;
   }
 
+  /** An input of the caller's own, for reading beside other threads. */
+  LogInput newInput() {
+    return new LogInput();
+  }
+
   /** Null if there is none. */
   Archive.Entry manifest() {
     return manifest;

@@ -9,15 +9,18 @@ import java.util.Map;
  * {@link ShapeStep} in a graph, which {@link FastLineParser} follows without looking at keys at
  * all.
  *
- * <p>Each place in the graph stands for one full state of the parser, the keys seen so far
+ * <p>Each place in the graph stands for one state of the parser, the line's keys seen so far
  * included. The parser is deterministic, so every path spells a line that it would accept, and the
- * elements of an array form a loop.
+ * elements of an array or a map form a loop. Only a repeated name in one object can't be seen from
+ * the path; the fast parser tests for that itself.
  */
 final class ShapeLearner {
-  private static final int MOST_PLACES = 1 << 12;
-  private static final int MOST_ALTERNATIVES = 24;
+  private static final int MOST_PLACES = 1 << 13;
+  private static final int MOST_ALTERNATIVES = 48;
+  private static final ShapeStep.Meaning MORE_TEXT =
+      new ShapeStep.Meaning(ShapeStep.NOTHING, null, null, false);
 
-  final ShapeStep.Place start = new ShapeStep.Place(0);
+  final ShapeStep.Place start = new ShapeStep.Place();
 
   private final Map<Long, ShapeStep.Place> byState = new HashMap<>();
   private int placeCount = 1;
@@ -40,44 +43,48 @@ final class ShapeLearner {
   }
 
   /**
-   * The parser has accepted a value.
+   * The parser has accepted a value, which lies from here to there.
    *
-   * @param keys its state, but for the names in the object of variables or fields that it is in
-   * @param inSameObject whether the last value was in that object too
+   * @param keys the parser's state, apart from the value's own meaning
    */
-  void learn(
-      int value,
-      ColumnBuilder column,
-      int from,
-      int to,
-      int keys,
-      boolean addressed,
-      boolean inSameObject) {
+  void learn(ShapeStep.Meaning meaning, int from, int to, int keys) {
     if (place == null) {
       return;
     }
-    long names =
-        column == null ? 0 : (column.number + 1L) * MOST_PLACES + (inSameObject ? place.number : 0);
-    long state = names << LineParser.STATE_BITS | keys;
-    int textEnd = value >= ShapeStep.STRING ? from + 1 : from;
+    int textEnd = meaning.value() >= ShapeStep.STRING ? from + 1 : from;
     while (place != null && textEnd - position > ShapeStep.MOST_TEXT_BYTES) {
-      follow(ShapeStep.MOST_TEXT_BYTES, ShapeStep.NOTHING, null, false, null);
+      follow(ShapeStep.MOST_TEXT_BYTES, MORE_TEXT, null);
     }
     if (place != null) {
-      follow(textEnd - position, value, column, addressed, state);
+      follow(textEnd - position, meaning, stateAfter(meaning, keys));
     }
     position = to;
   }
 
+  /** The name is part of the state because it is the best guide to the name that comes next. */
+  private static long stateAfter(ShapeStep.Meaning meaning, int keys) {
+    long name =
+        meaning.column() != null
+            ? 2L * meaning.column().number + 1
+            : meaning.map() != null ? 2L * meaning.map().number + 2 : 0;
+    int position =
+        switch (meaning.value()) {
+          case ShapeStep.FIRST_KEY, ShapeStep.NEXT_KEY -> 1;
+          case ShapeStep.EMPTY_PATCH, ShapeStep.CLEAR_MAP -> 2;
+          default -> 0;
+        };
+    return (4 * name + position) << LineParser.STATE_BITS | keys;
+  }
+
   /** Moves along a step, which is added if it is new. With no state, it leads to a new place. */
-  private void follow(int length, int value, ColumnBuilder column, boolean addressed, Long state) {
+  private void follow(int length, ShapeStep.Meaning meaning, Long state) {
     ShapeStep step = ShapeStep.find(place.first, line, position);
-    while (step != null && (step.length != length || step.value != value)) {
+    while (step != null && (step.length != length || step.value != meaning.value())) {
       step = ShapeStep.find(step.alternative, line, position);
     }
     if (step == null && placeCount < MOST_PLACES && alternatives() < MOST_ALTERNATIVES) {
-      ShapeStep.Place next = value == ShapeStep.END_OF_EVENT ? start : placeFor(state);
-      step = new ShapeStep(line, position, length, value, column, addressed, next);
+      ShapeStep.Place next = meaning.value() == ShapeStep.END_OF_EVENT ? start : placeFor(state);
+      step = new ShapeStep(line, position, length, meaning, next);
       append(step);
     }
     place = step == null ? null : step.next;
@@ -87,7 +94,8 @@ final class ShapeLearner {
   private ShapeStep.Place placeFor(Long state) {
     ShapeStep.Place known = byState.get(state);
     if (known == null) {
-      known = new ShapeStep.Place(placeCount++);
+      known = new ShapeStep.Place();
+      placeCount++;
       if (state != null) {
         byState.put(state, known);
       }

@@ -16,31 +16,41 @@ final class ShapeStep {
   static final int INTEGER = 5;
   static final int BOOLEAN = 6;
 
+  // These are all fixed text: a map's {}, a map's null, and a key's null.
+  static final int EMPTY_PATCH = 7;
+  static final int CLEAR_MAP = 8;
+  static final int REMOVE_KEY = 9;
+
   // These are strings, and their opening quote belongs to the fixed text.
-  static final int STRING = 7;
-  static final int LABEL = 8;
-  static final int RECV = 9;
-  static final int RECV_AGAIN = 10;
-  static final int ID = 11;
-  static final int TO = 12;
+  static final int STRING = 10;
+  static final int LABEL = 11;
+  static final int RECV = 12;
+  static final int RECV_AGAIN = 13;
+  static final int ID = 14;
+  static final int TO = 15;
+  static final int FIRST_KEY = 16;
+  static final int NEXT_KEY = 17;
 
   /** A place between two steps. */
   static final class Place {
-    final int number;
     ShapeStep first;
-
-    Place(int number) {
-      this.number = number;
-    }
   }
 
+  /**
+   * What a value is, and where it goes.
+   *
+   * @param column its variable or field, or null
+   * @param map its map, or null
+   * @param addressed whether the message's {@code to} comes before it
+   */
+  record Meaning(int value, ColumnBuilder column, MapBuilder map, boolean addressed) {}
+
   final int length;
+
+  // The meaning, copied to save a load.
   final int value;
-
-  /** Where a variable's or field's value goes. */
   final ColumnBuilder column;
-
-  /** Whether the message's {@code to} comes before this step. */
+  final MapBuilder map;
   final boolean addressed;
 
   final Place next;
@@ -53,18 +63,12 @@ final class ShapeStep {
   private final long mask1;
   private final long mask2;
 
-  ShapeStep(
-      byte[] line,
-      int from,
-      int length,
-      int value,
-      ColumnBuilder column,
-      boolean addressed,
-      Place next) {
+  ShapeStep(byte[] line, int from, int length, Meaning meaning, Place next) {
     this.length = length;
-    this.value = value;
-    this.column = column;
-    this.addressed = addressed;
+    this.value = meaning.value;
+    this.column = meaning.column;
+    this.map = meaning.map;
+    this.addressed = meaning.addressed;
     this.next = next;
     mask0 = ByteWords.mask(Math.min(length, 8));
     mask1 = ByteWords.mask(Math.clamp(length - 8, 0, 8));

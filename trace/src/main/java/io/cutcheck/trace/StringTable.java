@@ -8,9 +8,13 @@ import java.util.Arrays;
 final class StringTable {
   static final int ABSENT = -1;
 
+  private static final int HEAD_BYTES = 15;
+
   private byte[] texts = new byte[2 * ByteWords.SLACK];
   private int[] starts = new int[9];
-  private long[] heads = new long[8];
+
+  /** Two words for each text: its first bytes and its length, which is all of a short one. */
+  private long[] heads = new long[16];
 
   /** Open addressing; a slot holds a number plus one. At most a quarter full, for speed. */
   private int[] slots = new int[32];
@@ -43,11 +47,15 @@ final class StringTable {
   }
 
   private int find(byte[] bytes, int from, int length) {
-    long head = head(bytes, from, length);
-    for (int slot = home(head, bytes, from, length); ; slot = slot + 1 & slots.length - 1) {
+    long first = firstWord(bytes, from, length);
+    long second = secondWord(bytes, from, length);
+    long hash =
+        length <= HEAD_BYTES ? ByteWords.hash(first, second) : ByteWords.hash(bytes, from, length);
+    for (int slot = home(hash); ; slot = slot + 1 & slots.length - 1) {
       int number = slots[slot] - 1;
       if (number == ABSENT
-          || heads[number] == head && (length < 8 || matches(number, bytes, from, length))) {
+          || (heads[2 * number] ^ first | heads[2 * number + 1] ^ second) == 0
+              && (length <= HEAD_BYTES || matches(number, bytes, from, length))) {
         return number;
       }
     }
@@ -55,7 +63,7 @@ final class StringTable {
 
   /** Adds a text that is absent. */
   int add(byte[] bytes, int from, int length) {
-    if (size == heads.length) {
+    if (2 * size == heads.length) {
       grow();
     }
     int start = starts[size];
@@ -68,7 +76,8 @@ final class StringTable {
     }
     System.arraycopy(bytes, from, texts, start, length);
     starts[size + 1] = start + length;
-    heads[size] = head(bytes, from, length);
+    heads[2 * size] = firstWord(bytes, from, length);
+    heads[2 * size + 1] = secondWord(bytes, from, length);
     place(size);
     return size++;
   }
@@ -104,26 +113,39 @@ final class StringTable {
   }
 
   long memoryBytes() {
-    return starts[size] + 44L * size;
+    return starts[size] + 56L * size;
   }
 
-  /** Up to seven bytes and the length, which is all that there is to a short text. */
-  private static long head(byte[] bytes, int from, int length) {
-    return ByteWords.word(bytes, from) & ByteWords.mask(Math.min(length, 7))
-        | (long) Math.min(length, 8) << 56;
+  private static long firstWord(byte[] bytes, int from, int length) {
+    return ByteWords.word(bytes, from) & ByteWords.mask(lesser(length, 8));
+  }
+
+  private static long secondWord(byte[] bytes, int from, int length) {
+    long mask = ByteWords.mask(lesser(length, HEAD_BYTES) - lesser(length, 8));
+    return ByteWords.word(bytes, from + 8) & mask | (long) lesser(length, HEAD_BYTES + 1) << 56;
+  }
+
+  /** Without a branch, which the processor could not predict. */
+  private static int lesser(int one, int other) {
+    return other + (one - other & one - other >> 31);
   }
 
   private boolean matches(int number, byte[] bytes, int from, int length) {
-    return Arrays.equals(texts, starts[number], starts[number + 1], bytes, from, from + length);
+    return starts[number + 1] - starts[number] == length
+        && ByteWords.equal(texts, starts[number], bytes, from, length);
   }
 
-  private int home(long head, byte[] bytes, int from, int length) {
-    long hash = length < 8 ? ByteWords.hash(head, 0) : ByteWords.hash(bytes, from, length);
+  private int home(long hash) {
     return (int) (hash >>> 32) & slots.length - 1;
   }
 
   private void place(int number) {
-    int slot = home(heads[number], texts, starts[number], starts[number + 1] - starts[number]);
+    int length = starts[number + 1] - starts[number];
+    int slot =
+        home(
+            length <= HEAD_BYTES
+                ? ByteWords.hash(heads[2 * number], heads[2 * number + 1])
+                : ByteWords.hash(texts, starts[number], length));
     while (slots[slot] != 0) {
       slot = slot + 1 & slots.length - 1;
     }
@@ -131,7 +153,7 @@ final class StringTable {
   }
 
   private void grow() {
-    heads = Arrays.copyOf(heads, 2 * size);
+    heads = Arrays.copyOf(heads, 4 * size);
     starts = Arrays.copyOf(starts, 2 * size + 1);
     slots = new int[8 * size];
     for (int number = 0; number < size; number++) {

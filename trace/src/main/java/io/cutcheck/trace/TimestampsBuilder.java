@@ -3,38 +3,37 @@ package io.cutcheck.trace;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 
-/** The events' timestamps while they are read. */
+/** The timestamps of a {@link PartialTrace}, by event. */
 final class TimestampsBuilder {
   private final MemoryAccount memory;
-  private final BitSet own = new BitSet();
-  private final LongBlockList floors = new LongBlockList();
-
-  /** Events, each followed by its fraction. */
-  private final LongBlockList fractions = new LongBlockList();
-
+  private final EntryBuffer floors;
+  private final EntryBuffer fractions;
   private final Map<Integer, BigDecimal> oversized = new HashMap<>();
+
+  // The first event of each kind, or -1.
   private int beyond64Bits = -1;
   private int fractional = -1;
   private int incomparable = -1;
 
-  TimestampsBuilder(MemoryAccount memory) {
+  TimestampsBuilder(MemoryAccount memory, SlabAllocator allocator) {
     this.memory = memory;
+    this.floors = new EntryBuffer(allocator);
+    this.fractions = new EntryBuffer(allocator);
   }
 
   void add(int event, long integer) {
-    memory.spend(MemoryAccount.VALUE);
-    own.set(event);
-    floors.add(integer);
+    floors.add(event, integer);
   }
 
   void add(int event, DecimalNumber number) {
     add(event, number.floor());
     if (number.fraction() != 0) {
       memory.spend(MemoryAccount.VALUE);
-      fractions.add(event);
-      fractions.add(number.fraction());
+      fractions.add(event, number.fraction());
     }
     if (number.whole() != null) {
       memory.spend(MemoryAccount.OVERSIZED_TIMESTAMP + number.whole().precision());
@@ -46,20 +45,71 @@ final class TimestampsBuilder {
     fractional = number.isFractional() && fractional < 0 ? event : fractional;
   }
 
-  Timestamps toTimestamps(Events events) {
-    long[] read = floors.drain();
-    long[] carried = new long[own.isEmpty() ? 0 : events.count()];
-    for (int event = 0, next = 0; event < carried.length; event++) {
-      next += own.get(event) ? 1 : 0;
-      carried[event] = read[Math.max(0, next - 1)];
+  /** The timestamps of the whole run. */
+  static Timestamps merge(List<PartialTrace> parts, Events events) {
+    long least = Long.MAX_VALUE;
+    long greatest = Long.MIN_VALUE;
+    boolean hasFractions = false;
+    for (PartialTrace part : parts) {
+      least = Math.min(least, part.timestamps.floors.least());
+      greatest = Math.max(greatest, part.timestamps.floors.greatest());
+      hasFractions |= part.timestamps.fractions.size() > 0;
     }
-    long[] pairs = fractions.drain();
-    long[] byEvent = pairs.length == 0 ? null : new long[events.count()];
-    for (int at = 0; at < pairs.length; at += 2) {
-      byEvent[(int) pairs[at]] = pairs[at + 1];
+    PackedLongs floors = least > greatest ? null : new PackedLongs(events.count(), least, greatest);
+    long[] own = new long[events.count() / Long.SIZE + 1];
+    long[] fractions = hasFractions ? new long[events.count()] : null;
+    var oversized = new HashMap<Integer, BigDecimal>();
+    for (PartialTrace part : parts) {
+      int first = events.first(part.firstProcess);
+      part.timestamps.copyFloors(floors, own, first, first + part.event());
+      part.timestamps.copyFractions(fractions, first);
+      part.timestamps.oversized.forEach((event, ts) -> oversized.put(first + event, ts));
     }
-    var oddities = new Timestamps.Oddities(beyond64Bits, fractional, incomparable);
-    PackedLongs packed = own.isEmpty() ? null : PackedLongs.of(carried);
-    return new Timestamps(events, own, packed, byEvent, oversized, oddities);
+    var oddities =
+        new Timestamps.Oddities(
+            firstOf(parts, events, part -> part.beyond64Bits),
+            firstOf(parts, events, part -> part.fractional),
+            firstOf(parts, events, part -> part.incomparable));
+    return new Timestamps(events, BitSet.valueOf(own), floors, fractions, oversized, oddities);
+  }
+
+  /** An event with no timestamp gets the one before it. */
+  private void copyFloors(PackedLongs into, long[] own, int first, int end) {
+    int next = end;
+    long last = 0;
+    for (var batch = floors.batches(); batch.next(); ) {
+      for (int i = 0; i < batch.count; i++) {
+        int event = first + batch.positions[i];
+        for (; next < event; next++) {
+          into.set(next, last);
+        }
+        last = batch.values[i];
+        into.set(event, last);
+        own[event >>> 6] |= 1L << event;
+        next = event + 1;
+      }
+    }
+    for (; next < end; next++) {
+      into.set(next, last);
+    }
+  }
+
+  private void copyFractions(long[] into, int first) {
+    for (var batch = fractions.batches(); batch.next(); ) {
+      for (int i = 0; i < batch.count; i++) {
+        into[first + batch.positions[i]] = batch.values[i];
+      }
+    }
+  }
+
+  private static int firstOf(
+      List<PartialTrace> parts, Events events, ToIntFunction<TimestampsBuilder> kind) {
+    for (PartialTrace part : parts) {
+      int event = kind.applyAsInt(part.timestamps);
+      if (event >= 0) {
+        return events.first(part.firstProcess) + event;
+      }
+    }
+    return -1;
   }
 }

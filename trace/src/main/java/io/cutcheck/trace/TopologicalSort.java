@@ -37,6 +37,8 @@ final class TopologicalSort {
   private final int[] goals;
 
   private int depth;
+  private int closingSend;
+  private Sorted sorted;
 
   TopologicalSort(Events events, Messages messages) {
     this.events = events;
@@ -58,18 +60,27 @@ final class TopologicalSort {
   /** The event at each rank, and the rank of each event. */
   record Sorted(int[] events, int[] ranks) {}
 
-  Sorted sort(List<String> processNames, LineNumbers lineNumbers) throws RejectedRun {
+  /** Sorts the events, or stops at a cycle. */
+  void run() {
     int latest = 0;
     for (int process = 0; process < events.processCount(); process++) {
       if (nextEvent[process] < events.first(process + 1)) {
-        int closing = reach(events.first(process + 1) - 1);
-        if (closing >= 0) {
-          throw new RejectedRun(List.of(cycle(closing, processNames, lineNumbers)));
+        closingSend = reach(events.first(process + 1) - 1);
+        if (closingSend >= 0) {
+          return;
         }
       }
       latest = Math.max(latest, clocks[process]);
     }
-    return place(PrefixSums.of(countByTime(latest)));
+    sorted = place(PrefixSums.of(countByTime(latest)));
+  }
+
+  /** What {@link #run} found. */
+  Sorted result(List<String> processNames, LineNumbers lineNumbers) throws RejectedRun {
+    if (sorted == null) {
+      throw new RejectedRun(List.of(cycle(closingSend, processNames, lineNumbers)));
+    }
+    return sorted;
   }
 
   /** Times the event and all before it. Returns -1, or else the send that closes a cycle. */
@@ -77,7 +88,7 @@ final class TopologicalSort {
     push(event);
     while (depth > 0) {
       int process = events.processOf(goals[depth - 1]);
-      int needed = run(process, goals[depth - 1]);
+      int needed = advance(process, goals[depth - 1]);
       if (needed < 0) {
         waiting[process] = false;
         depth--;
@@ -96,7 +107,7 @@ final class TopologicalSort {
   }
 
   /** Runs the process through the goal. Returns -1, or else the send that it has to wait for. */
-  private int run(int process, int goal) {
+  private int advance(int process, int goal) {
     int clock = clocks[process];
     int slot = nextSlot[process];
     int event = nextEvent[process];

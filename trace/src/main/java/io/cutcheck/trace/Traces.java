@@ -16,8 +16,14 @@ public final class Traces {
   }
 
   public static Trace read(RunSource source, Limits limits) throws RejectedRun, IOException {
+    return read(source, limits, 1);
+  }
+
+  /** Reads with up to so many threads. The trace, or the rejection, is the same for any number. */
+  public static Trace read(RunSource source, Limits limits, int threads)
+      throws RejectedRun, IOException {
     try (var files = RunFiles.open(source, limits)) {
-      return new RunReader(files, limits).read();
+      return new RunReader(files, limits).read(threads);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

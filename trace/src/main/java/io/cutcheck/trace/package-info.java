@@ -6,13 +6,14 @@
  *
  * <ol>
  *   <li>Files: a {@code FolderArchive} or {@code TarArchive} lists them, and {@code RunFiles} picks
- *       the logs.
+ *       the logs. Each {@code LogGroup} of them is parsed by one thread.
  *   <li>Bytes: {@code LogInput} decompresses, and {@code LineBuffer} cuts chunks of whole lines.
  *   <li>Lines: {@code LineParser} knows the grammar, and teaches {@code ShapeLearner} the spellings
- *       that it meets; {@code FastLineParser} reads those fast. Both fill the columns of a {@code
+ *       that it meets; {@code FastLineParser} reads those fast. Both fill the group's {@code
  *       PartialTrace}.
  *   <li>Links: {@code MessageLinker} matches receipts with sends.
  *   <li>Order: {@code TopologicalSort} sorts the events, or finds a cycle.
+ *   <li>Columns: {@code TraceAssembler} merges the groups' variables, fields and maps.
  * </ol>
  */
 package io.cutcheck.trace;

@@ -4,6 +4,7 @@ import static io.cutcheck.trace.TestRuns.rejection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,6 +42,24 @@ class LimitsTest {
     assertThat(rejection(run, exact.withLogBytes(18))).containsExactly("too_large b.jsonl:1");
   }
 
+  @Test
+  void threadsShareTheLimits() throws Exception {
+    String log = "{'set':{'s':'a string that both logs have'}}\n".repeat(10);
+    RunSource run = TestRuns.of("a.jsonl", log, "b.jsonl", log);
+    var limits = new ArrayList<Limits>();
+    for (int slack = -1; slack <= 0; slack++) {
+      limits.add(Limits.DEFAULT.withEvents(20 + slack));
+      limits.add(Limits.DEFAULT.withLogBytes(2L * log.length() + slack));
+    }
+    for (int bytes = 1000; bytes < 3000; bytes += 50) {
+      limits.add(Limits.DEFAULT.withMemoryBytes(bytes));
+    }
+    for (Limits limit : limits) {
+      assertThat(TraceFacts.whenReadIn(run, 2, limit))
+          .isEqualTo(TraceFacts.whenReadIn(run, 1, limit));
+    }
+  }
+
   /** Each would be 64 GiB. */
   @Test
   void bombsEndInTooLarge() {
@@ -75,7 +94,7 @@ class LimitsTest {
     Trace trace =
         Traces.read(
             TestRuns.of("a.jsonl", state.repeat(5000), "b.jsonl", state.repeat(5000)),
-            Limits.DEFAULT.withMemoryBytes(forEvents + 5000));
+            Limits.DEFAULT.withMemoryBytes(forEvents + 8000));
     assertThat(trace.variables().get("a").first(2)).isEqualTo(2);
     assertThat(trace.maps().get("m").changeCount()).isEqualTo(4);
   }

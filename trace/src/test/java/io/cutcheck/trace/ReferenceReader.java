@@ -51,13 +51,19 @@ final class ReferenceReader {
 
   private final Map<List<String>, Map<String, String>> contents = new HashMap<>();
 
-  /** Checks that the reader gives the same trace, or a true problem. Tells which it was. */
+  /**
+   * Checks that the reader gives the same trace, or a true problem. Tells which it was. Reading in
+   * several groups must change nothing.
+   */
   static Set<Problem.Code> assertAgrees(Map<String, byte[]> logsByProcess) throws IOException {
     var reference = new ReferenceReader(new TreeMap<>(logsByProcess));
     var files = new HashMap<String, byte[]>();
     logsByProcess.forEach((process, log) -> files.put(process + ".jsonl", log));
+    RunSource run = RunSource.ofFiles("run", files);
+    assertThat(TraceFacts.whenReadIn(run, files.size() == 4 ? 2 : 4))
+        .isEqualTo(TraceFacts.whenReadIn(run, 1));
     try {
-      Trace trace = Traces.read(RunSource.ofFiles("run", files));
+      Trace trace = Traces.read(run);
       assertThat(reference.codes).isEmpty();
       if (trace.timestamps().firstIncomparable() >= 0) {
         reference.facts.removeIf(fact -> fact.matches("\\S+ has ts .*"));

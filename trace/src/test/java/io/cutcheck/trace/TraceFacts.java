@@ -2,6 +2,7 @@ package io.cutcheck.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -10,6 +11,39 @@ import java.util.List;
 /** Everything that a trace says, as sorted sentences, for comparing. Checks its invariants too. */
 final class TraceFacts {
   private TraceFacts() {}
+
+  /** The facts and every number that the reader gave out, or the problems. */
+  static List<?> whenReadIn(RunSource run, int groups) throws IOException {
+    return whenReadIn(run, groups, Limits.DEFAULT);
+  }
+
+  static List<?> whenReadIn(RunSource run, int groups, Limits limits) throws IOException {
+    try (var files = RunFiles.open(run, limits)) {
+      Trace trace = new RunReader(files, limits).read(Math.min(groups, 2), groups);
+      List<String> facts = of(trace);
+      for (int code = 0; code < trace.strings().size(); code++) {
+        facts.add(trace.strings().get(code));
+      }
+      for (MapVariable map : trace.maps().values()) {
+        for (int key = 0; key < map.keyCount(); key++) {
+          facts.add(map.keyText(key));
+        }
+        for (int change = 0; change < map.changeCount(); change++) {
+          facts.add("key " + map.key(change));
+        }
+      }
+      Timestamps ts = trace.timestamps();
+      for (int event = 0; event < trace.events().count(); event++) {
+        facts.add(
+            "ts " + ts.floorAt(trace.events().processOf(event), trace.events().numberOf(event)));
+      }
+      facts.add(ts.firstBeyond64Bits() + " " + ts.firstFractional() + " " + ts.firstIncomparable());
+      facts.add(trace.memoryBytes() + " bytes");
+      return facts;
+    } catch (RejectedRun rejected) {
+      return rejected.problems();
+    }
+  }
 
   static List<String> of(Trace trace) {
     var facts = new ArrayList<String>();

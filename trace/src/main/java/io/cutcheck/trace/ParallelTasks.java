@@ -1,0 +1,56 @@
+package io.cutcheck.trace;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Runs independent tasks on so many threads, the caller's among them. */
+record ParallelTasks(int threads) {
+  /**
+   * Starts the tasks in order, and returns when all have ended. After one throws, no more are
+   * started, and the caller gets that exception.
+   */
+  void run(List<Runnable> tasks) {
+    var next = new AtomicInteger();
+    var failure = new AtomicReference<Throwable>();
+    Runnable worker =
+        () -> {
+          try {
+            for (int task;
+                failure.get() == null && (task = next.getAndIncrement()) < tasks.size(); ) {
+              tasks.get(task).run();
+            }
+          } catch (RuntimeException | Error e) {
+            failure.compareAndSet(null, e);
+          }
+        };
+    var started = new ArrayList<Thread>();
+    while (started.size() + 1 < Math.min(threads, tasks.size())) {
+      started.add(Thread.ofPlatform().daemon().name("log-reader").start(worker));
+    }
+    worker.run();
+    started.forEach(ParallelTasks::join);
+    if (failure.get() instanceof Error error) {
+      throw error;
+    } else if (failure.get() instanceof RuntimeException exception) {
+      throw exception;
+    }
+  }
+
+  /** An interrupt is passed on to the thread, and kept for the caller. */
+  private static void join(Thread thread) {
+    boolean interrupted = false;
+    while (thread.isAlive()) {
+      try {
+        thread.join();
+      } catch (InterruptedException _) {
+        interrupted = true;
+        thread.interrupt();
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.cutcheck.trace;
+
+import java.util.Arrays;
+
+/**
+ * An immutable set of the numbers below a bound, which tells a member's rank: how many are smaller.
+ * A dense set is a bitmap, and answers in constant time; a sparse one is a sorted array.
+ */
+final class RankedSet {
+  static final int ABSENT = -1;
+
+  private final int size;
+
+  /** For each 32 numbers, the members before them in the high half, and their bits in the low. */
+  private final long[] words;
+
+  /** For a dense set, made only when it is asked for. */
+  private volatile int[] members;
+
+  private int added;
+
+  /** Room for the members, which {@link #add} fills in before anyone reads. */
+  RankedSet(int size, int bound) {
+    this.size = size;
+    boolean dense = size > bound / 16;
+    words = dense ? new long[bound / 32 + 1] : null;
+    members = dense ? null : new int[size];
+  }
+
+  /** Adds the batch's positions plus the offset. They must be greater than all before. */
+  void add(EntryBuffer.Batches batch, int offset) {
+    if (words == null) {
+      batch.copyPositions(members, added, offset);
+    } else {
+      for (int i = 0; i < batch.count; i++) {
+        int member = offset + batch.positions[i];
+        long word = words[member >>> 5];
+        words[member >>> 5] = (word == 0 ? (long) (added + i) << 32 : word) | 1L << (member & 31);
+      }
+    }
+    added += batch.count;
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** The member's rank, or a negative number if it is no member. */
+  int rankOf(int number) {
+    if (words == null) {
+      return Arrays.binarySearch(members, number);
+    }
+    long word = words[number >>> 5];
+    int upTo = (int) word << ~number; // the number's own bit is now the sign
+    return upTo < 0 ? (int) (word >>> 32) + Integer.bitCount(upTo) - 1 : ABSENT;
+  }
+
+  int memberAt(int rank) {
+    int[] listed = members;
+    return (listed != null ? listed : listMembers())[rank];
+  }
+
+  private synchronized int[] listMembers() {
+    if (members == null) {
+      int[] listed = new int[size];
+      for (int word = 0, rank = 0; word < words.length; word++) {
+        for (int bits = (int) words[word]; bits != 0; bits &= bits - 1) {
+          listed[rank++] = 32 * word + Integer.numberOfTrailingZeros(bits);
+        }
+      }
+      members = listed;
+    }
+    return members;
+  }
+
+  /** With the list of members, whether or not that is made yet. */
+  long memoryBytes() {
+    return 4L * size + (words == null ? 0 : 8L * words.length);
+  }
+}
