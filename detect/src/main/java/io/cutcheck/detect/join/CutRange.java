@@ -1,0 +1,89 @@
+package io.cutcheck.detect.join;
+
+import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.join.algebra.BoundName;
+import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
+import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.detect.join.algebra.StateTerm;
+import io.cutcheck.detect.join.column.ColumnStore;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.MovingCut;
+import io.cutcheck.query.meter.Meter;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The consistent cuts between two of them. */
+record CutRange(int[] least, int[] greatest) {
+  boolean isSingleCut() {
+    return Arrays.equals(least, greatest);
+  }
+
+  /**
+   * A range that still has all the cuts at which the query is true, or nothing if there are none.
+   * It goes by the conditions that bind no name of the join: {@code ended}, one on a named process,
+   * or one that all of some processes must meet.
+   */
+  Optional<CutRange> narrowedBy(
+      ConjunctiveQuery query, EventOrder order, ColumnStore columns, Meter meter) {
+    if (isSingleCut()) {
+      return Optional.of(this);
+    }
+    CutRange wanted = new CutRange(least.clone(), greatest.clone());
+    for (Scalar condition : query.conditions()) {
+      if (condition instanceof Scalar.AtFullCut) {
+        System.arraycopy(order.greatest(), 0, wanted.least, 0, least.length);
+      } else if (Scalars.not(condition) instanceof Scalar.Reduce exception
+          && exception.reduction() == Scalar.Reduction.EXISTS
+          && exception.names().size() == 1) {
+        wanted.keepWhere(
+            Scalars.not(Scalars.and(exception.conditions())), exception.names(), columns);
+      } else {
+        wanted.keepWhere(condition, query.namedProcesses(), columns);
+      }
+    }
+    if (Arrays.equals(least, wanted.least) && Arrays.equals(greatest, wanted.greatest)) {
+      return Optional.of(this);
+    }
+    meter.charge(order.events().count());
+    return wanted.madeConsistent(order);
+  }
+
+  /** If the condition reads just one of these current states, trims each of its processes. */
+  private void keepWhere(Scalar condition, Collection<BoundName> names, ColumnStore columns) {
+    Optional<BoundName> name =
+        ColumnStore.onlyState(condition)
+            .map(StateTerm::name)
+            .filter(it -> names.contains(it) && it.sort() == BoundName.Sort.CURRENT_STATE);
+    for (int process : name.map(BoundName::processes).orElse(new int[0])) {
+      StepFunction holds = columns.columnsOf(condition).apply(process).steps();
+      int last = holds.size() - 1;
+      if (holds.value(0) == 0) {
+        least[process] = Math.max(least[process], holds.end(0));
+      }
+      if (holds.value(last) == 0) {
+        greatest[process] = Math.min(greatest[process], holds.start(last) - 1);
+      }
+    }
+  }
+
+  private Optional<CutRange> madeConsistent(EventOrder order) {
+    MovingCut rising = order.frontierAt(true, order.least());
+    MovingCut falling = order.frontierAt(false, order.greatest());
+    for (int process = 0; process < least.length; process++) {
+      rising.moveTo(process, least[process]);
+      falling.moveTo(process, greatest[process]);
+    }
+    if (!rising.settle() || !falling.settle()) {
+      return Optional.empty();
+    }
+    CutRange range = new CutRange(rising.cut(), falling.cut());
+    return Optional.of(range)
+        .filter(
+            _ ->
+                IntStream.range(0, least.length)
+                    .allMatch(p -> range.least[p] <= range.greatest[p]));
+  }
+}

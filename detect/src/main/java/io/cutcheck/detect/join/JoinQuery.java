@@ -1,0 +1,103 @@
+package io.cutcheck.detect.join;
+
+import io.cutcheck.detect.join.algebra.BoundName;
+import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
+import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.algebra.ScalarTranslator;
+import io.cutcheck.detect.join.algebra.StringCodes;
+import io.cutcheck.query.Expr;
+import io.cutcheck.trace.Trace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A predicate that fits a run, as the alternatives that a {@link JoinSolver} works on. */
+public final class JoinQuery {
+  /**
+   * Planning a join takes time quadratic in these, so larger predicates are left to other rules.
+   */
+  private static final int MOST_PARTS = 2_000;
+
+  private static final int MOST_NAMES = 24;
+
+  private final StringCodes codes;
+  private final List<ConjunctiveQuery> alternatives;
+
+  private JoinQuery(StringCodes codes, List<ConjunctiveQuery> alternatives) {
+    this.codes = codes;
+    this.alternatives = alternatives;
+  }
+
+  /** Nothing, if the predicate is too long. */
+  public static Optional<JoinQuery> of(Expr predicate, Trace trace) {
+    if (isTooLong(predicate)) {
+      return Optional.empty();
+    }
+    StringCodes codes = new StringCodes(trace);
+    Scalar scalar = ScalarTranslator.translate(predicate, trace, codes);
+    return Optional.of(new JoinQuery(codes, ConjunctiveQuery.alternativesOf(scalar)));
+  }
+
+  /**
+   * Whether a join is likely to do better than writing the predicate out. That is so when it is
+   * about one cut, or about single keys, events or messages, or when equalities tie its processes
+   * together. Counts of all the messages on a channel are better left to the flows.
+   */
+  public boolean suitsJoin() {
+    return alternatives.stream().anyMatch(JoinQuery::suitsJoin);
+  }
+
+  StringCodes codes() {
+    return codes;
+  }
+
+  List<ConjunctiveQuery> alternatives() {
+    return alternatives;
+  }
+
+  private static boolean suitsJoin(ConjunctiveQuery query) {
+    if (query.conditions().contains(new Scalar.AtFullCut())) {
+      return true;
+    }
+    if (query.names().isEmpty() || query.parts().anyMatch(JoinQuery::readsWholeChannels)) {
+      return false;
+    }
+    return query.names().stream().anyMatch(name -> name.sort() != BoundName.Sort.CURRENT_STATE)
+        || query
+            .parts()
+            .anyMatch(
+                part ->
+                    ConjunctiveQuery.isLink(part)
+                        || part instanceof Scalar.OfEntry
+                        || part instanceof Scalar.HappensBefore);
+  }
+
+  /** An aggregate over messages that no equality narrows beyond their sender and receiver. */
+  private static boolean readsWholeChannels(Scalar part) {
+    return part instanceof Scalar.Reduce reduce
+        && reduce.names().stream().anyMatch(BoundName::isMessage)
+        && reduce.conditions().stream()
+            .filter(ConjunctiveQuery::isLink)
+            .allMatch(JoinQuery::comparesProcess);
+  }
+
+  private static boolean comparesProcess(Scalar link) {
+    return link.operands().stream()
+        .anyMatch(
+            side ->
+                side instanceof Scalar.OfState read
+                    && read.attribute() == Scalar.StateAttribute.NAME);
+  }
+
+  private static boolean isTooLong(Expr predicate) {
+    List<Expr> parts = new ArrayList<>(List.of(predicate));
+    int literals = 0;
+    int names = 0;
+    for (int i = 0; i < parts.size(); i++) {
+      parts.addAll(parts.get(i).children());
+      literals += parts.get(i) instanceof Expr.InList list ? list.literals().size() : 0;
+      names += parts.get(i) instanceof Expr.Aggregate aggregate ? aggregate.clauses().size() : 0;
+    }
+    return parts.size() + literals > MOST_PARTS || names > MOST_NAMES;
+  }
+}

@@ -1,0 +1,132 @@
+package io.cutcheck.detect.join;
+
+import io.cutcheck.detect.join.algebra.BoundName;
+import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
+import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.detect.join.algebra.Stability;
+import io.cutcheck.detect.join.causality.CutBounds;
+import io.cutcheck.detect.join.causality.GroupClockCache;
+import io.cutcheck.detect.join.causality.ProcessPartition;
+import io.cutcheck.detect.join.causality.Reachability;
+import io.cutcheck.detect.join.column.ColumnStore;
+import io.cutcheck.detect.join.scan.JoinContext;
+import io.cutcheck.detect.join.scan.JoinExecution;
+import io.cutcheck.detect.join.scan.StepAccount;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.MovingCut;
+import io.cutcheck.query.Span;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Finds a cut at which a predicate is true, by treating its outer {@code any}s as a relational
+ * join. Real invariants are about one shard, one key or one message at a time, so their equalities
+ * leave few tuples, and each tuple is about few processes.
+ *
+ * <p>Names are bound one after another, from hash indexes, each narrowing the cuts to those in
+ * which its member exists. What is left of a tuple is settled by branch and bound with interval
+ * arithmetic. The order that narrows the cuts is a projection, onto a group of processes and onto
+ * one chain of events, so a refutation is sound; a match is tested on the real order.
+ *
+ * <p>Cost: the rows of the tables plus the tuples that the equalities leave, for most invariants.
+ * One solver serves all questions about an order, on any threads.
+ */
+public final class JoinSolver {
+  private final EventOrder order;
+  private final GroupClockCache clocks;
+
+  /** The order must be a whole run's, not a slice. */
+  public JoinSolver(EventOrder order) {
+    this.order = order;
+    this.clocks = new GroupClockCache(order);
+  }
+
+  /** Looks at all consistent cuts. */
+  public JoinResult solve(JoinQuery query, Meter meter) {
+    return solve(query, order.least(), order.greatest(), meter);
+  }
+
+  /** Looks at the consistent cuts between two of them. */
+  public JoinResult solve(JoinQuery query, int[] least, int[] greatest, Meter meter) {
+    List<Span> spans = new ArrayList<>();
+    int[] earliest = null;
+    boolean complete = true;
+    for (ConjunctiveQuery alternative : query.alternatives()) {
+      switch (solveOne(query, alternative, new CutRange(least, greatest), meter)) {
+        case JoinResult.Match(int[] cut) ->
+            earliest = earliest == null || size(cut) < size(earliest) ? cut : earliest;
+        case JoinResult.NoMatch(List<Span> bound) -> spans.addAll(bound);
+        case JoinResult.Unfinished _ -> complete = false;
+      }
+    }
+    if (earliest != null) {
+      return new JoinResult.Match(earliest);
+    }
+    return complete ? new JoinResult.NoMatch(spans) : new JoinResult.Unfinished();
+  }
+
+  /** What stays true once it is true is decided at the greatest cut, where all is known. */
+  private JoinResult solveOne(
+      JoinQuery query, ConjunctiveQuery alternative, CutRange range, Meter meter) {
+    if (range.isSingleCut()
+        || !Stability.staysTrue(alternative)
+        || alternative.conditions().stream().noneMatch(Scalars::hasAggregate)) {
+      return join(query, alternative, range, meter);
+    }
+    JoinResult atEnd =
+        join(query, alternative, new CutRange(range.greatest(), range.greatest()), meter);
+    if (atEnd instanceof JoinResult.Match
+        && join(query, alternative, range, meter.share(JoinExecution.stepsForEarlierMatch(order)))
+            instanceof JoinResult.Match earlier) {
+      return earlier;
+    }
+    return atEnd;
+  }
+
+  private JoinResult join(
+      JoinQuery query, ConjunctiveQuery alternative, CutRange whole, Meter meter) {
+    try {
+      ColumnStore columns = new ColumnStore(order.trace(), query.codes(), meter);
+      Optional<CutRange> range = whole.narrowedBy(alternative, order, columns, meter);
+      if (range.isEmpty()) {
+        return new JoinResult.NoMatch(List.of());
+      }
+      ProcessPartition partition =
+          new ProcessPartition(clocks, ProcessGrouping.of(alternative, columns), meter);
+      Reachability reachability = new Reachability(order, partition, meter);
+      CutBounds bounds =
+          new CutBounds(
+              order, partition, reachability, range.get().least(), range.get().greatest());
+      return resultOf(
+          new JoinExecution(
+              alternative,
+              new JoinContext(
+                  order, query.codes(), columns, bounds, reachability, new StepAccount(meter))));
+    } catch (OutOfSteps _) {
+      return new JoinResult.Unfinished();
+    }
+  }
+
+  private JoinResult resultOf(JoinExecution execution) {
+    if (execution.match().isPresent()) {
+      int[] needed = execution.match().get();
+      MovingCut closure = order.rising();
+      for (int process = 0; process < needed.length; process++) {
+        closure.moveTo(process, needed[process]);
+      }
+      closure.settle();
+      return new JoinResult.Match(closure.cut());
+    }
+    return execution.isComplete()
+        ? new JoinResult.NoMatch(execution.order().stream().map(BoundName::span).toList())
+        : new JoinResult.Unfinished();
+  }
+
+  private static long size(int[] cut) {
+    return Arrays.stream(cut).asLongStream().sum();
+  }
+}

@@ -1,0 +1,77 @@
+package io.cutcheck.detect.join.algebra;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * "There are members for these names that meet all these conditions": what one join answers. A
+ * condition may have aggregates of its own.
+ */
+public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
+  private static final int MOST_ALTERNATIVES = 16;
+
+  /** Queries of which, at each cut, some is true just if the predicate is. */
+  public static List<ConjunctiveQuery> alternativesOf(Scalar predicate) {
+    List<ConjunctiveQuery> found = new ArrayList<>();
+    for (Scalar alternative : Scalars.operandsOf(ScalarOperator.OR, predicate)) {
+      expand(List.of(), List.of(alternative), MOST_ALTERNATIVES, found);
+    }
+    return found;
+  }
+
+  private static void expand(
+      List<BoundName> names,
+      List<Scalar> conditions,
+      int mostAlternatives,
+      List<ConjunctiveQuery> found) {
+    if (!(Scalars.exists(names, conditions) instanceof Scalar.Reduce flat)) {
+      return;
+    }
+    for (Scalar condition : flat.conditions()) {
+      List<Scalar> options = Scalars.operandsOf(ScalarOperator.OR, condition);
+      if (options.size() > 1
+          && options.size() <= mostAlternatives
+          && options.stream().anyMatch(ConjunctiveQuery::helpsJoin)) {
+        for (Scalar option : options) {
+          List<Scalar> chosen =
+              flat.conditions().stream().map(it -> it.equals(condition) ? option : it).toList();
+          expand(flat.names(), chosen, mostAlternatives / options.size(), found);
+        }
+        return;
+      }
+    }
+    found.add(new ConjunctiveQuery(flat.names(), flat.conditions()));
+  }
+
+  /** Whether one side of an {@code or} binds more names or links two, and so is better alone. */
+  private static boolean helpsJoin(Scalar option) {
+    return Scalars.operandsOf(ScalarOperator.AND, option).stream()
+        .anyMatch(part -> isLink(part) || part instanceof Scalar.Reduce);
+  }
+
+  /** Whether this is an equality between the values of different names. */
+  public static boolean isLink(Scalar condition) {
+    if (!(condition instanceof Scalar.Apply(ScalarOperator operator, List<Scalar> sides))
+        || operator != ScalarOperator.EQUAL) {
+      return false;
+    }
+    Set<BoundName> left = Scalars.freeNames(sides.getFirst());
+    Set<BoundName> right = Scalars.freeNames(sides.getLast());
+    return !left.isEmpty() && !right.isEmpty() && Collections.disjoint(left, right);
+  }
+
+  /** The processes that the conditions name with {@code proc("n1")}. */
+  public Set<BoundName> namedProcesses() {
+    Set<BoundName> free = Scalars.freeNames(Scalars.and(conditions));
+    names.forEach(free::remove);
+    return free;
+  }
+
+  /** The conditions, and all that is inside them. */
+  public Stream<Scalar> parts() {
+    return conditions.stream().flatMap(Scalars::parts);
+  }
+}

@@ -1,0 +1,118 @@
+package io.cutcheck.detect.join.algebra;
+
+import io.cutcheck.trace.Field;
+import io.cutcheck.trace.MapVariable;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** An expression with an integer value, given a cut and a member for each of its free names. */
+public sealed interface Scalar {
+  Scalar FALSE = new Literal(0);
+  Scalar TRUE = new Literal(1);
+
+  /** The expressions directly inside this one. */
+  default List<Scalar> operands() {
+    return List.of();
+  }
+
+  /** The states that this node itself reads. */
+  default List<StateTerm> states() {
+    return List.of();
+  }
+
+  record Literal(long value) implements Scalar {}
+
+  record Apply(ScalarOperator operator, List<Scalar> operands) implements Scalar {}
+
+  /** {@code variable} is the name of the variable or map, where the attribute has one. */
+  record OfState(StateTerm state, StateAttribute attribute, String variable) implements Scalar {
+    @Override
+    public List<StateTerm> states() {
+      return List.of(state);
+    }
+  }
+
+  /** {@code field} is null unless that is the attribute. */
+  record OfMessage(BoundName message, MessageAttribute attribute, Field field) implements Scalar {}
+
+  /** A key's integer, or the code of its text. */
+  record OfKey(BoundName key, boolean asText) implements Scalar {}
+
+  /** A map's value at a key or, with {@code presence}, whether it has the key. */
+  record OfEntry(StateTerm state, MapVariable map, Scalar key, boolean keyIsText, boolean presence)
+      implements Scalar {
+    @Override
+    public List<Scalar> operands() {
+      return List.of(key);
+    }
+
+    @Override
+    public List<StateTerm> states() {
+      return List.of(state);
+    }
+
+    /** Whether both read the same entry of the same state. */
+    public boolean isSameEntry(OfEntry other) {
+      return state.equals(other.state) && map == other.map && key.equals(other.key);
+    }
+  }
+
+  record HappensBefore(StateTerm earlier, StateTerm later) implements Scalar {
+    @Override
+    public List<StateTerm> states() {
+      return List.of(earlier, later);
+    }
+  }
+
+  /**
+   * Where a state's event stands in the order. Each never falls along a process; state 0 has -1.
+   */
+  record OfPosition(StateTerm state, Position position) implements Scalar {
+    @Override
+    public List<StateTerm> states() {
+      return List.of(state);
+    }
+  }
+
+  record AtFullCut() implements Scalar {}
+
+  /** Combines the body's values for all members of the names that meet the conditions. */
+  record Reduce(Reduction reduction, List<BoundName> names, List<Scalar> conditions, Scalar body)
+      implements Scalar {
+    @Override
+    public List<Scalar> operands() {
+      return Stream.concat(conditions.stream(), Stream.of(body)).toList();
+    }
+  }
+
+  enum StateAttribute {
+    VARIABLE,
+    MAP_SIZE,
+    NAME,
+    SEQ,
+    LABEL,
+    TS
+  }
+
+  /** The rank in a topological order, and the ticks of the timeline between which an event lies. */
+  enum Position {
+    RANK,
+    FIRST_TICK,
+    LAST_TICK
+  }
+
+  enum MessageAttribute {
+    FIELD,
+    NUMBER,
+    LOST,
+    DELIVERIES
+  }
+
+  /** Over no members, each gives 0. The body of {@code EXISTS} is always true. */
+  enum Reduction {
+    EXISTS,
+    SUM,
+    MIN,
+    MAX
+  }
+}

@@ -1,0 +1,162 @@
+package io.cutcheck.detect.join.algebra;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Builds scalars with constants folded and negations pushed in, and inspects them. */
+public final class Scalars {
+  private Scalars() {}
+
+  public static Scalar apply(ScalarOperator operator, Scalar... operands) {
+    return apply(operator, List.of(operands));
+  }
+
+  public static Scalar apply(ScalarOperator operator, List<Scalar> operands) {
+    if (operator == ScalarOperator.AND || operator == ScalarOperator.OR) {
+      return connect(operator, operands);
+    }
+    if (operands.stream().allMatch(Scalar.Literal.class::isInstance)) {
+      long[] values = operands.stream().mapToLong(it -> ((Scalar.Literal) it).value()).toArray();
+      return new Scalar.Literal(operator.apply(values, values.length));
+    }
+    if (operator == ScalarOperator.IF && operands.getFirst() instanceof Scalar.Literal(long test)) {
+      return operands.get(test != 0 ? 1 : 2);
+    }
+    if (operator == ScalarOperator.MULTIPLY && operands.contains(Scalar.FALSE)) {
+      return Scalar.FALSE;
+    }
+    return operator == ScalarOperator.NOT
+        ? not(operands.getFirst())
+        : new Scalar.Apply(operator, operands);
+  }
+
+  public static Scalar and(List<Scalar> operands) {
+    return connect(ScalarOperator.AND, operands);
+  }
+
+  public static Scalar not(Scalar operand) {
+    if (operand instanceof Scalar.Literal(long value)) {
+      return new Scalar.Literal(1 - value);
+    }
+    if (operand instanceof Scalar.Apply(ScalarOperator operator, List<Scalar> inner)) {
+      if (operator == ScalarOperator.NOT) {
+        return inner.getFirst();
+      }
+      if (operator == ScalarOperator.AND || operator == ScalarOperator.OR) {
+        return connect(
+            operator == ScalarOperator.AND ? ScalarOperator.OR : ScalarOperator.AND,
+            inner.stream().map(Scalars::not).toList());
+      }
+    }
+    return new Scalar.Apply(ScalarOperator.NOT, List.of(operand));
+  }
+
+  /** Whether some members meet the conditions. An {@code any} directly inside is merged in. */
+  static Scalar exists(List<BoundName> names, List<Scalar> conditions) {
+    List<BoundName> allNames = new ArrayList<>(names);
+    List<Scalar> flat = new ArrayList<>();
+    for (Scalar condition : operandsOf(ScalarOperator.AND, and(conditions))) {
+      if (condition instanceof Scalar.Reduce inner
+          && inner.reduction() == Scalar.Reduction.EXISTS
+          && Collections.disjoint(allNames, inner.names())) {
+        allNames.addAll(inner.names());
+        flat.addAll(inner.conditions());
+      } else {
+        flat.add(condition);
+      }
+    }
+    return reduce(Scalar.Reduction.EXISTS, allNames, flat, Scalar.TRUE);
+  }
+
+  static Scalar reduce(
+      Scalar.Reduction reduction, List<BoundName> names, List<Scalar> conditions, Scalar body) {
+    Scalar condition = and(conditions);
+    return condition.equals(Scalar.FALSE) || body.equals(Scalar.FALSE)
+        ? Scalar.FALSE
+        : new Scalar.Reduce(reduction, names, operandsOf(ScalarOperator.AND, condition), body);
+  }
+
+  /** The operands of an {@code and} or an {@code or}. Anything else is its own only operand. */
+  public static List<Scalar> operandsOf(ScalarOperator connective, Scalar scalar) {
+    if (scalar.equals(connective == ScalarOperator.AND ? Scalar.TRUE : Scalar.FALSE)) {
+      return List.of();
+    }
+    return scalar instanceof Scalar.Apply apply && apply.operator() == connective
+        ? apply.operands()
+        : List.of(scalar);
+  }
+
+  /** The scalar and all that is inside it. */
+  public static Stream<Scalar> parts(Scalar scalar) {
+    List<Scalar> found = new ArrayList<>(List.of(scalar));
+    for (int i = 0; i < found.size(); i++) {
+      found.addAll(found.get(i).operands());
+    }
+    return found.stream();
+  }
+
+  /** The names that the scalar reads and does not bind, in the order of their first use. */
+  public static Set<BoundName> freeNames(Scalar scalar) {
+    Set<BoundName> names = new LinkedHashSet<>();
+    scalar.states().forEach(state -> names.add(state.name()));
+    scalar.operands().forEach(operand -> names.addAll(freeNames(operand)));
+    switch (scalar) {
+      case Scalar.OfMessage read -> names.add(read.message());
+      case Scalar.OfKey read -> names.add(read.key());
+      case Scalar.Reduce reduce -> reduce.names().forEach(names::remove);
+      default -> {}
+    }
+    return names;
+  }
+
+  public static boolean hasAggregate(Scalar scalar) {
+    return parts(scalar).anyMatch(Scalar.Reduce.class::isInstance);
+  }
+
+  /** Whether the value follows from the member of this name alone, whatever else the cut holds. */
+  public static boolean readsOnly(Scalar scalar, BoundName name) {
+    return freeNames(scalar).equals(Set.of(name))
+        && parts(scalar)
+            .noneMatch(part -> part instanceof Scalar.Reduce || part instanceof Scalar.AtFullCut);
+  }
+
+  /** The map entries without whose key the scalar is 0. */
+  public static List<Scalar.OfEntry> requiredEntries(Scalar scalar) {
+    List<Scalar.OfEntry> required = new ArrayList<>();
+    for (Scalar part : parts(scalar).toList()) {
+      if (part instanceof Scalar.OfEntry entry
+          && required.stream().noneMatch(entry::isSameEntry)
+          && withoutEntry(scalar, entry).equals(Scalar.FALSE)) {
+        required.add(entry);
+      }
+    }
+    return required;
+  }
+
+  private static Scalar withoutEntry(Scalar scalar, Scalar.OfEntry absent) {
+    return switch (scalar) {
+      case Scalar.OfEntry entry when entry.isSameEntry(absent) -> Scalar.FALSE;
+      case Scalar.Apply(ScalarOperator operator, List<Scalar> operands) ->
+          apply(operator, operands.stream().map(it -> withoutEntry(it, absent)).toList());
+      default -> scalar;
+    };
+  }
+
+  private static Scalar connect(ScalarOperator connective, List<Scalar> operands) {
+    Scalar decisive = connective == ScalarOperator.AND ? Scalar.FALSE : Scalar.TRUE;
+    List<Scalar> flat =
+        operands.stream().flatMap(operand -> operandsOf(connective, operand).stream()).toList();
+    if (flat.contains(decisive)) {
+      return decisive;
+    }
+    return switch (flat.size()) {
+      case 0 -> not(decisive);
+      case 1 -> flat.getFirst();
+      default -> new Scalar.Apply(connective, flat);
+    };
+  }
+}

@@ -1,0 +1,29 @@
+package io.cutcheck.detect.join.algebra;
+
+import io.cutcheck.trace.Strings;
+import io.cutcheck.trace.Trace;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Codes for a query's strings: the run's own codes, and new ones for strings that it lacks. */
+public final class StringCodes {
+  private final Strings strings;
+  private final Map<String, Integer> added = new HashMap<>();
+  private final long[] processNames;
+
+  public StringCodes(Trace trace) {
+    this.strings = trace.strings();
+    this.processNames = trace.processNames().stream().mapToLong(this::codeOf).toArray();
+  }
+
+  long codeOf(String text) {
+    int code = strings.codeOf(text);
+    return code != Strings.ABSENT
+        ? code
+        : added.computeIfAbsent(text, _ -> strings.size() + added.size());
+  }
+
+  public long nameOf(int process) {
+    return processNames[process];
+  }
+}

@@ -1,0 +1,118 @@
+package io.cutcheck.detect.join.causality;
+
+import io.cutcheck.detect.order.Edges;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.trace.Events;
+import java.util.Arrays;
+
+/**
+ * Vector clocks of a few processes, over only the messages among them. This is the run projected
+ * onto the group: every order that it shows is real, but it misses what passes through outsiders.
+ * Cost: the group's events times its size, in time and in memory.
+ */
+final class GroupClocks {
+  private final Events events;
+  private final int[] members;
+
+  /**
+   * For each member, by state and then by member: the least state of that one beside this state.
+   */
+  private final int[][] least;
+
+  /** Likewise, the greatest. */
+  private final int[][] greatest;
+
+  GroupClocks(EventOrder order, int[] members, Meter meter) {
+    this.events = order.events();
+    this.members = members;
+    this.least = new int[members.length][];
+    this.greatest = new int[members.length][];
+    for (int member = 0; member < members.length; member++) {
+      least[member] = new int[(events.countOf(members[member]) + 1) * members.length];
+      greatest[member] = new int[least[member].length];
+    }
+    int[] position = new int[events.processCount()];
+    Arrays.fill(position, -1);
+    for (int member = 0; member < members.length; member++) {
+      position[members[member]] = member;
+    }
+    sweepForward(order, position, meter);
+    for (int member = 0; member < members.length; member++) {
+      for (int other = 0; other < members.length; other++) {
+        invert(member, other);
+        meter.poll(least[member].length / members.length);
+      }
+    }
+  }
+
+  /** How many entries the clocks of such a group have. */
+  static long sizeOf(Events events, int[] members) {
+    return Arrays.stream(members).mapToLong(it -> events.countOf(it) + 1L).sum() * members.length;
+  }
+
+  int[] members() {
+    return members;
+  }
+
+  /** No cut has the member in this state or a later one, and the other below the result. */
+  int least(int member, int state, int other) {
+    return least[member][state * members.length + other];
+  }
+
+  /** No cut has the member in this state or an earlier one, and the other above the result. */
+  int greatest(int member, int state, int other) {
+    return greatest[member][state * members.length + other];
+  }
+
+  /** Advances each member until it waits for a send that has no clock yet, round after round. */
+  private void sweepForward(EventOrder order, int[] position, Meter meter) {
+    int[] done = new int[members.length];
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      for (int member = 0; member < members.length; member++) {
+        while (done[member] < events.countOf(members[member])
+            && stamp(order.needs(), position, done, member)) {
+          done[member]++;
+          moved = true;
+        }
+      }
+      meter.poll(16L * members.length);
+    }
+  }
+
+  private boolean stamp(Edges needs, int[] position, int[] done, int member) {
+    int width = members.length;
+    int[] clocks = least[member];
+    int row = (done[member] + 1) * width;
+    System.arraycopy(clocks, row - width, clocks, row, width);
+    int event = events.first(members[member]) + done[member];
+    for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
+      int send = needs.target(edge);
+      int sender = position[events.processOf(send)];
+      if (sender >= 0) {
+        int state = send - events.first(members[sender]) + 1;
+        if (state > done[sender]) {
+          return false;
+        }
+        for (int other = 0; other < width; other++) {
+          clocks[row + other] = Math.max(clocks[row + other], least(sender, state, other));
+        }
+      }
+    }
+    clocks[row + member] = done[member] + 1;
+    return true;
+  }
+
+  /** The other may go on for as long as it knows of no later state of the member. */
+  private void invert(int member, int other) {
+    int last = events.countOf(members[other]);
+    int reached = 0;
+    for (int state = 0; state <= events.countOf(members[member]); state++) {
+      while (reached < last && least(other, reached + 1, member) <= state) {
+        reached++;
+      }
+      greatest[member][state * members.length + other] = reached;
+    }
+  }
+}

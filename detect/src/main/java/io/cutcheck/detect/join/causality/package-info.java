@@ -1,0 +1,2 @@
+/** Sets of cuts given by bounds, and the happened-before tests that narrow them. */
+package io.cutcheck.detect.join.causality;

@@ -1,0 +1,32 @@
+package io.cutcheck.detect.join.scan;
+
+import io.cutcheck.detect.join.algebra.BoundName;
+import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.algebra.StateTerm;
+import java.util.List;
+import java.util.Optional;
+
+/** How a join finds the members of one name, given the names that are bound before it. */
+sealed interface AccessPath {
+  BoundName name();
+
+  /** An equality between a value of the name's rows and a value of names bound earlier. */
+  record Link(Scalar condition, Scalar own, Scalar probe) {}
+
+  /** From a table, by its links, and by an entry of the name's map whose key is known. */
+  record Rows(RowTable table, List<Link> links, Optional<Scalar.OfEntry> neededEntry)
+      implements AccessPath {
+    @Override
+    public BoundName name() {
+      return table.name;
+    }
+  }
+
+  /** The one key that equals a known value. */
+  record EqualKey(BoundName name, Scalar value, boolean isText) implements AccessPath {}
+
+  /** The keys that the process of a known state ever has. */
+  record KeysOfState(BoundName name, StateTerm state) implements AccessPath {}
+
+  record EveryKey(BoundName name) implements AccessPath {}
+}

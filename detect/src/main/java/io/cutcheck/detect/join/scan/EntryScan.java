@@ -1,0 +1,54 @@
+package io.cutcheck.detect.join.scan;
+
+import io.cutcheck.detect.join.algebra.BoundName;
+import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.interval.IntervalNode;
+import io.cutcheck.detect.join.interval.KeyHistory;
+import io.cutcheck.detect.join.interval.NameCursor;
+import io.cutcheck.detect.join.interval.StateRange;
+
+/**
+ * Narrows a state to each stretch in which its map has one value for a key that the conditions
+ * need. So the cost of a map follows its changes, never its keys times its states.
+ */
+final class EntryScan implements Stage {
+  private final CaseSplitter splitter;
+  private final NameCursor cursor;
+  private final boolean current;
+  private final StateRange state;
+  private final KeyHistory history;
+  private final IntervalNode key;
+  private final Stage next;
+
+  /** An earlier stage evaluates the key. */
+  EntryScan(NodeCompiler scope, Scalar.OfEntry entry, IntervalNode key, Stage next) {
+    BoundName name = entry.state().name();
+    this.splitter = new CaseSplitter(scope);
+    this.cursor = scope.cursorOf(name);
+    this.current = name.sort() == BoundName.Sort.CURRENT_STATE;
+    this.state = scope.range(entry.state());
+    this.history = scope.historyOf(entry);
+    this.key = key;
+    this.next = next;
+  }
+
+  @Override
+  public boolean run() {
+    state.load();
+    int process = state.process();
+    int last = state.to();
+    history.seek(process, key.min());
+    int end = history.endSlot();
+    int first = Math.max(history.firstSlot(), history.slotAt(state.from()));
+    for (int slot = first; slot < end && history.stateOf(slot) <= last; slot++) {
+      int from = state.nameStateAt(history.stateOf(slot));
+      int to =
+          slot + 1 < end ? state.nameStateAt(history.stateOf(slot + 1)) - 1 : Integer.MAX_VALUE;
+      if (!history.map().isRemoval(history.map().changeAt(slot))
+          && splitter.within(current ? null : cursor, process, from, to, next)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,142 @@
+package io.cutcheck.detect.join.scan;
+
+import io.cutcheck.detect.join.algebra.BoundName;
+import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
+import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.algebra.Scalars;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Chooses the order in which to bind names, and each one's {@link AccessPath}. From each possible
+ * first name it goes on greedily to the name that is best reached from those bound. It keeps the
+ * order with the fewest cross products, and of those the one that starts with the fewest rows.
+ */
+final class JoinOrder {
+  private static final int UNCONNECTED = 3;
+  private static final int MOST_STARTS = 8;
+
+  private final List<BoundName> names;
+  private final List<Scalar> links;
+  private final List<Scalar.OfEntry> neededEntries;
+  private final Map<BoundName, RowTable> tables = new HashMap<>();
+
+  /** {@code neededEntries} are those whose key a match must have. */
+  JoinOrder(
+      NodeCompiler scope,
+      List<BoundName> names,
+      List<Scalar> conditions,
+      List<Scalar.OfEntry> neededEntries) {
+    this.names = names;
+    this.links = conditions.stream().filter(ConjunctiveQuery::isLink).toList();
+    this.neededEntries = neededEntries;
+    for (BoundName name : names) {
+      if (name.isMessage()) {
+        tables.put(name, new MessageTable(scope.context(), name, conditions));
+      } else if (name.isState()) {
+        boolean counted = !scope.isOutermost() && name.sort() == BoundName.Sort.CURRENT_STATE;
+        boolean keyed = neededEntries.stream().anyMatch(entry -> isKeyedBy(entry, name));
+        tables.put(name, new StateTable(scope.context(), name, conditions, counted || keyed));
+      }
+    }
+  }
+
+  /** Whether the entry is of this name's map, at a key that comes from other names. */
+  private static boolean isKeyedBy(Scalar.OfEntry entry, BoundName name) {
+    Set<BoundName> keyNames = Scalars.freeNames(entry.key());
+    return entry.state().name() == name && !keyNames.isEmpty() && !keyNames.contains(name);
+  }
+
+  List<AccessPath> choose() {
+    return names.stream()
+        .limit(MOST_STARTS)
+        .map(this::startingWith)
+        .min(
+            Comparator.<List<AccessPath>>comparingLong(
+                    paths -> paths.stream().filter(path -> difficulty(path) >= UNCONNECTED).count())
+                .thenComparingLong(paths -> sizeOf(paths.getFirst())))
+        .orElse(List.of());
+  }
+
+  private List<AccessPath> startingWith(BoundName first) {
+    List<BoundName> unbound = new ArrayList<>(names);
+    List<AccessPath> paths = new ArrayList<>(List.of(pathTo(first, unbound)));
+    unbound.remove(first);
+    while (!unbound.isEmpty()) {
+      AccessPath best =
+          unbound.stream()
+              .map(name -> pathTo(name, unbound))
+              .min(
+                  Comparator.comparingInt(JoinOrder::difficulty)
+                      .thenComparingLong(JoinOrder::sizeOf))
+              .orElseThrow();
+      paths.add(best);
+      unbound.remove(best.name());
+    }
+    return paths;
+  }
+
+  /** A process's keys come straight after it, before other names multiply the times it is met. */
+  private static int difficulty(AccessPath path) {
+    return switch (path) {
+      case AccessPath.EqualKey _ -> 0;
+      case AccessPath.KeysOfState _ -> 1;
+      case AccessPath.Rows rows ->
+          rows.links().isEmpty() && rows.neededEntry().isEmpty() ? UNCONNECTED : 2;
+      case AccessPath.EveryKey _ -> UNCONNECTED + 1;
+    };
+  }
+
+  private static long sizeOf(AccessPath path) {
+    return path instanceof AccessPath.Rows rows
+        ? rows.table().size()
+        : path.name().map().changeCount();
+  }
+
+  private AccessPath pathTo(BoundName name, List<BoundName> unbound) {
+    Predicate<Scalar> isKnown = scalar -> Collections.disjoint(Scalars.freeNames(scalar), unbound);
+    List<AccessPath.Link> usable = new ArrayList<>();
+    for (Scalar link : links) {
+      for (int side = 0; side < 2; side++) {
+        Scalar own = link.operands().get(side);
+        Scalar probe = link.operands().get(1 - side);
+        if (isKnown.test(probe)
+            && (name.isKey() ? isKey(own, name) : tables.get(name).canIndex(own))) {
+          usable.add(new AccessPath.Link(link, own, probe));
+        }
+      }
+    }
+    if (!name.isKey()) {
+      Optional<Scalar.OfEntry> needed =
+          neededEntries.stream()
+              .filter(
+                  entry -> name.isState() && isKeyedBy(entry, name) && isKnown.test(entry.key()))
+              .findFirst();
+      return new AccessPath.Rows(tables.get(name), usable, needed);
+    }
+    if (!usable.isEmpty()) {
+      AccessPath.Link link = usable.getFirst();
+      return new AccessPath.EqualKey(name, link.probe(), ((Scalar.OfKey) link.own()).asText());
+    }
+    return neededEntries.stream()
+        .filter(
+            entry ->
+                entry.map() == name.map()
+                    && isKey(entry.key(), name)
+                    && !unbound.contains(entry.state().name()))
+        .<AccessPath>map(entry -> new AccessPath.KeysOfState(name, entry.state()))
+        .findFirst()
+        .orElse(new AccessPath.EveryKey(name));
+  }
+
+  private static boolean isKey(Scalar scalar, BoundName name) {
+    return scalar instanceof Scalar.OfKey read && read.key() == name;
+  }
+}

@@ -1,0 +1,183 @@
+package io.cutcheck.detect.join.scan;
+
+import io.cutcheck.detect.join.algebra.BoundName;
+import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.detect.join.interval.IntervalNode;
+import io.cutcheck.detect.join.interval.SplitCandidates;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Builds the stages of a nested-loop join with indexes. After each name come the conditions that it
+ * makes complete. Conditions with aggregates are dear, and are left to the last stage.
+ */
+final class PipelineBuilder {
+  private final NodeCompiler scope;
+  private final List<AccessPath> paths;
+  private final List<Scalar> conditions;
+  private final List<Scalar.OfEntry> neededEntries;
+  private final Predicate<SplitCandidates> unresolved;
+
+  /**
+   * @param needed is 0 for all members that don't count
+   * @param unresolved as for {@link ProbeResolver}
+   */
+  PipelineBuilder(
+      NodeCompiler scope,
+      List<BoundName> names,
+      List<Scalar> conditions,
+      List<Scalar> needed,
+      Predicate<SplitCandidates> unresolved) {
+    this.scope = scope;
+    this.unresolved = unresolved;
+    this.neededEntries = new ArrayList<>();
+    needed.stream()
+        .flatMap(scalar -> Scalars.requiredEntries(scalar).stream())
+        .filter(
+            entry ->
+                neededEntries.stream().noneMatch(entry::isSameEntry)
+                    && !Scalars.hasAggregate(entry))
+        .forEachOrdered(neededEntries::add);
+    this.paths = new JoinOrder(scope, names, conditions, neededEntries).choose();
+    this.conditions =
+        conditions.stream()
+            .filter(
+                condition ->
+                    paths.stream()
+                        .noneMatch(
+                            path ->
+                                path instanceof AccessPath.Rows rows
+                                    && rows.table().guarantees(condition)))
+            .toList();
+  }
+
+  /** The names in the order in which they are bound. */
+  List<BoundName> order() {
+    return paths.stream().map(AccessPath::name).toList();
+  }
+
+  /** The conditions that the last stage must test: the cheap ones first. */
+  List<Scalar> remainingConditions() {
+    return conditions.stream().sorted(Comparator.comparing(Scalars::hasAggregate)).toList();
+  }
+
+  Stage endingIn(Stage last) {
+    Stage stage = last;
+    for (int position = paths.size() - 1; position >= 0; position--) {
+      if (scope.isOutermost() || position < paths.size() - 1) {
+        stage = filter(completedAt(position), stage);
+      }
+      stage = scan(position, entryScans(position, stage));
+    }
+    return stage;
+  }
+
+  /** The position of the last name that the scalar needs, or -1 if it needs only outer ones. */
+  private int positionOf(Scalar scalar) {
+    return Scalars.freeNames(scalar).stream().mapToInt(order()::indexOf).max().orElse(-1);
+  }
+
+  /** The links of the index come last, since they are nearly always true. */
+  private List<Scalar> completedAt(int position) {
+    List<Scalar> links = linksAt(position);
+    return conditions.stream()
+        .filter(condition -> positionOf(condition) == position && !Scalars.hasAggregate(condition))
+        .sorted(
+            Comparator.comparing(
+                condition -> links.contains(condition) || condition instanceof Scalar.OfEntry))
+        .toList();
+  }
+
+  private List<Scalar> linksAt(int position) {
+    return paths.get(position) instanceof AccessPath.Rows rows
+        ? rows.links().stream().map(AccessPath.Link::condition).toList()
+        : List.of();
+  }
+
+  private Stage filter(List<Scalar> tests, Stage next) {
+    if (tests.isEmpty()) {
+      return next;
+    }
+    IntervalNode[] nodes = scope.compile(tests).toArray(IntervalNode[]::new);
+    int[] costs = tests.stream().mapToInt(test -> NodeCompiler.costOf(List.of(test))).toArray();
+    StepAccount steps = scope.context().steps();
+    return () -> {
+      for (int i = 0; i < nodes.length; i++) {
+        steps.charge(costs[i]);
+        nodes[i].evaluate();
+        if (nodes[i].isFalse()) {
+          return false;
+        }
+      }
+      return next.run();
+    };
+  }
+
+  /** Only the join itself may narrow a current state, and an aggregate only its own past states. */
+  private Stage entryScans(int position, Stage next) {
+    Stage stage = next;
+    for (Scalar.OfEntry entry : neededEntries.reversed()) {
+      BoundName name = entry.state().name();
+      boolean ownPast = name.sort() == BoundName.Sort.PAST_STATE && order().contains(name);
+      if (positionOf(entry) == position && (scope.isOutermost() ? name.isState() : ownPast)) {
+        IntervalNode key = scope.compile(entry.key());
+        stage = resolving(List.of(key), position - 1, new EntryScan(scope, entry, key, stage));
+      }
+    }
+    return stage;
+  }
+
+  private Stage scan(int position, Stage next) {
+    return switch (paths.get(position)) {
+      case AccessPath.EveryKey(BoundName name) -> KeyScans.everyKey(scope, name, next);
+      case AccessPath.KeysOfState path -> KeyScans.keysOfState(scope, path, next);
+      case AccessPath.EqualKey path -> {
+        IntervalNode value = scope.compile(path.value());
+        yield resolving(List.of(value), position - 1, KeyScans.equalKey(scope, path, value, next));
+      }
+      case AccessPath.Rows path -> tableScan(path, position, next);
+    };
+  }
+
+  private Stage tableScan(AccessPath.Rows path, int position, Stage next) {
+    List<IntervalNode> probes =
+        scope.compile(path.links().stream().map(AccessPath.Link::probe).toList());
+    Optional<TableScan.NeededKey> neededKey =
+        path.neededEntry()
+            .map(
+                entry ->
+                    new TableScan.NeededKey(scope.historyOf(entry), scope.compile(entry.key())));
+    List<Scalar> others =
+        completedAt(position).stream()
+            .filter(condition -> !linksAt(position).contains(condition))
+            .toList();
+    Stage scan =
+        new TableScan(
+            scope,
+            path,
+            probes,
+            neededKey.orElse(null),
+            new ZoneFilter(scope, path.name(), others),
+            next);
+    return resolving(
+        Stream.concat(probes.stream(), neededKey.map(TableScan.NeededKey::value).stream()).toList(),
+        position - 1,
+        scan);
+  }
+
+  private Stage resolving(List<IntervalNode> probes, int lastBound, Stage next) {
+    List<Scalar> known =
+        conditions.stream()
+            .filter(
+                condition -> positionOf(condition) <= lastBound && !Scalars.hasAggregate(condition))
+            .toList();
+    return probes.isEmpty()
+        ? next
+        : new ProbeResolver(scope, probes, stage -> filter(known, stage), unresolved, next);
+  }
+}

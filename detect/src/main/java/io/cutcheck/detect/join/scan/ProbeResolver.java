@@ -1,0 +1,53 @@
+package io.cutcheck.detect.join.scan;
+
+import io.cutcheck.detect.join.interval.IntervalNode;
+import io.cutcheck.detect.join.interval.SplitCandidates;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** Splits the case until the values that the next stage looks up are single. */
+final class ProbeResolver implements Stage {
+  private final int level;
+  private final IntervalNode[] probes;
+  private final CaseSplitter splitter;
+  private final SplitCandidates candidates;
+  private final Stage again;
+  private final Predicate<SplitCandidates> unresolved;
+  private final Stage next;
+
+  /**
+   * @param filtered puts the conditions known so far before a stage, to drop halves early
+   * @param unresolved is told when only an outer level can split further; it returns as a stage
+   *     does
+   */
+  ProbeResolver(
+      NodeCompiler scope,
+      List<IntervalNode> probes,
+      UnaryOperator<Stage> filtered,
+      Predicate<SplitCandidates> unresolved,
+      Stage next) {
+    this.level = scope.level();
+    this.probes = probes.toArray(IntervalNode[]::new);
+    this.splitter = new CaseSplitter(scope);
+    this.candidates = new SplitCandidates(level);
+    this.again = filtered.apply(this);
+    this.unresolved = unresolved;
+    this.next = next;
+  }
+
+  @Override
+  public boolean run() {
+    for (IntervalNode probe : probes) {
+      probe.evaluate();
+      if (!probe.isPoint()) {
+        candidates.clear();
+        probe.proposeSplits(candidates);
+        return candidates.weight(level) > 0
+            ? splitter.inHalves(candidates, again)
+            : unresolved.test(candidates);
+      }
+    }
+    return next.run();
+  }
+}

@@ -1,0 +1,70 @@
+package io.cutcheck.detect.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.Queries;
+import io.cutcheck.query.Query;
+import io.cutcheck.query.Status;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.testkit.BruteForce;
+import io.cutcheck.testkit.RandomHistoryQueries;
+import io.cutcheck.testkit.RandomQueries;
+import io.cutcheck.testkit.RandomRun;
+import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.trace.Trace;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The join against brute force, on every kind of predicate, whether or not it suits a join. */
+class JoinSolverTest {
+  private static final long FIRST_SEED = Long.getLong("seed", 1);
+  private static final int RUNS = Integer.getInteger("runs", 400);
+  private static final int QUERIES_PER_RUN = 25;
+
+  @Test
+  void agreesWithBruteForceOnKeysHistoryAndMessages() {
+    compare(RandomRuns::withHistory, seed -> new RandomHistoryQueries(seed)::next);
+  }
+
+  @Test
+  void agreesWithBruteForceOnCurrentStates() {
+    compare(RandomRuns::tiny, seed -> new RandomQueries(seed)::next);
+  }
+
+  private static void compare(
+      Function<Long, RandomRun> runs, Function<Long, Supplier<String>> queries) {
+    AtomicInteger matches = new AtomicInteger();
+    AtomicInteger refutations = new AtomicInteger();
+    LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
+        .parallel()
+        .forEach(
+            seed -> {
+              RandomRun run = runs.apply(seed);
+              Trace trace = run.trace();
+              BruteForce truth = new BruteForce(trace);
+              JoinSolver solver = new JoinSolver(EventOrder.of(trace));
+              Supplier<String> texts = queries.apply(seed);
+              for (int i = 0; i < QUERIES_PER_RUN; i++) {
+                Query query = Queries.parse(texts.get().replaceFirst("^definitely", "possibly"));
+                JoinResult result =
+                    solver.solve(
+                        JoinQuery.of(query.predicate(), trace).orElseThrow(), Meter.unlimited());
+                String where = run + ": " + query.text();
+                if (result instanceof JoinResult.Match(int[] cut)) {
+                  assertThat(truth.isWitness(query, cut)).as(where).isTrue();
+                  matches.incrementAndGet();
+                } else {
+                  assertThat(result).as(where).isInstanceOf(JoinResult.NoMatch.class);
+                  assertThat(truth.status(query)).as(where).isEqualTo(Status.NEVER_HELD);
+                  refutations.incrementAndGet();
+                }
+              }
+            });
+    assertThat(List.of(matches.get(), refutations.get())).allMatch(count -> count > RUNS);
+  }
+}
