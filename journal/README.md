@@ -11,6 +11,8 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [baseline](baseline.md) | the first version that did the whole job, against which later ones are timed |
 | reading | [reading-logs](reading-logs.md) | learn the shapes of a run's lines, and read them without looking at keys |
 | | [query-front-end](query-front-end.md) | a parser by hand, and how a query is fitted to a run |
+| | [span-order](span-order.md) | ordering OpenTelemetry spans whose clock is coarse |
+| | [logging-libraries](logging-libraries.md) | one write for each event, and tests that run the program |
 | deciding | [planning](planning.md) | go by a query's meaning, not its spelling |
 | | [pairs-and-clocks](pairs-and-clocks.md) | two intervals at once: walks first, clocks last |
 | | [sums](sums.md) | bound first, and solve flows only where the bound allows |

@@ -27,11 +27,14 @@ class ArchitectureTest {
   void modulesKnowOnlyThoseBeforeThem() {
     var modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String module :
-        "trace query detect verify generate importer testkit check view cluster cli".split(" ")) {
+        "trace query detect verify generate importer log testkit check view cluster cli"
+            .split(" ")) {
       modules = modules.layer(module).definedBy("io.cutcheck." + module + "..");
     }
     modules
         .whereLayer("trace")
+        .mayNotAccessAnyLayer()
+        .whereLayer("log")
         .mayNotAccessAnyLayer()
         .whereLayer("importer")
         .mayOnlyAccessLayers("trace")
