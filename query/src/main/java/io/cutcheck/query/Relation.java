@@ -7,5 +7,17 @@ public enum Relation {
   LESS,
   AT_MOST,
   GREATER,
-  AT_LEAST
+  AT_LEAST;
+
+  /** The relation that holds exactly where this one does not. */
+  public Relation opposite() {
+    return switch (this) {
+      case EQUAL -> NOT_EQUAL;
+      case NOT_EQUAL -> EQUAL;
+      case LESS -> AT_LEAST;
+      case AT_MOST -> GREATER;
+      case GREATER -> AT_MOST;
+      case AT_LEAST -> LESS;
+    };
+  }
 }

@@ -8,16 +8,18 @@ import io.cutcheck.trace.Trace;
 /** Turns predicates that fit one run into formulas. They share how the messages are grouped. */
 public final class Binder {
   private final Trace trace;
-  private final Flights flights;
+  private final InFlightSums flights;
 
   public Binder(Trace trace) {
     this.trace = trace;
-    this.flights = new Flights(trace);
+    this.flights = new InFlightSums(trace);
   }
 
   public Formula bind(Expr predicate, FormulaFactory formulas) {
     try {
-      return new Translator(trace, formulas, flights).formula(predicate).get();
+      return new ExpressionTranslator(trace, formulas, flights)
+          .formula(ClauseNesting.of(predicate))
+          .get();
     } finally {
       flights.trim();
     }

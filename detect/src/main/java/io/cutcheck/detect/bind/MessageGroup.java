@@ -37,8 +37,8 @@ final class MessageGroup {
 
   private final Family family;
   private final int[] messages;
-  private Map<Attribute, Split> splits;
-  private Map<Attribute, List<Pick>> picked;
+  private Map<MessageAttribute, Split> splits;
+  private Map<MessageAttribute, List<Pick>> picked;
 
   private MessageGroup(Family family, int[] messages) {
     this.family = family;
@@ -66,7 +66,7 @@ final class MessageGroup {
   /**
    * Picking out a few values is quicker than sorting all, which pays only if more are asked for.
    */
-  MessageGroup where(Attribute attribute, long value) {
+  MessageGroup where(MessageAttribute attribute, long value) {
     if (messages.length < LEAST_KEPT) {
       return new MessageGroup(family, attribute.select(family.trace, messages, value));
     }
@@ -90,12 +90,17 @@ final class MessageGroup {
     return place < 0 ? new MessageGroup(family, new int[0]) : split.part(place);
   }
 
+  /** The group of this one member. */
+  MessageGroup only(int message) {
+    return new MessageGroup(family, new int[] {message});
+  }
+
   /** Visits the parts of this group that agree on all these attributes. None of them is empty. */
-  void forEachPart(List<Attribute> attributes, Consumer<MessageGroup> visitor) {
+  void forEachPart(List<MessageAttribute> attributes, Consumer<MessageGroup> visitor) {
     if (messages.length == 1 || attributes.isEmpty() && messages.length > 0) {
       visitor.accept(this);
     } else if (messages.length > 0) {
-      List<Attribute> others = attributes.subList(1, attributes.size());
+      List<MessageAttribute> others = attributes.subList(1, attributes.size());
       Split split = split(attributes.getFirst());
       for (int place = 0; place < split.placeOfValue.size(); place++) {
         split.part(place).forEachPart(others, visitor);
@@ -103,7 +108,7 @@ final class MessageGroup {
     }
   }
 
-  private Split split(Attribute attribute) {
+  private Split split(MessageAttribute attribute) {
     if (messages.length < LEAST_KEPT) {
       return new Split(attribute);
     }
@@ -120,7 +125,7 @@ final class MessageGroup {
     private final int[] sorted = new int[messages.length];
     private final Int2ObjectMap<MessageGroup> kept = new Int2ObjectOpenHashMap<>(0);
 
-    Split(Attribute attribute) {
+    Split(MessageAttribute attribute) {
       placeOfValue.defaultReturnValue(-1);
       long[] places = toPlaces(attribute.valuesOf(family.trace, messages));
       starts = endsOf(places);

@@ -2,59 +2,65 @@ package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.query.Expr;
+import io.cutcheck.trace.Messages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The messages that can matter to an aggregate. Making this puts its name in scope. */
+/** The messages that can matter to an aggregate. */
 final class MessageMembers {
   private static final int WORK_PER_GROUP = 40;
   private static final int MOST_CHOICES = 4;
 
   /** {@code attribute == value}, where the value does not depend on the message. */
-  private record Demand(Attribute attribute, Supplier<Term> value) {}
+  private record Demand(MessageAttribute attribute, Supplier<Term> value) {}
 
   /** A demand whose value is, just now, the same at every cut. */
-  private record Fixed(Attribute attribute, long value) {}
+  private record Fixed(MessageAttribute attribute, long value) {}
 
-  private final Translator translator;
-  private final Scope.Slot slot;
+  private final ExpressionTranslator translator;
+  private final BindingScope.Slot slot;
+  private final boolean receivedOnly;
 
   /** Every message that matters meets a demand of each list. */
   private final List<List<Demand>> demands = new ArrayList<>();
 
-  MessageMembers(Translator translator, Expr.Aggregate aggregate) {
+  MessageMembers(
+      ExpressionTranslator translator, Expr.Aggregate aggregate, BindingScope.Slot slot) {
     this.translator = translator;
-    this.slot = translator.scope.enter(((Expr.Domain.MessageSet) aggregate.domain()).name());
-    for (List<Equality> equalities : Equality.demandedBy(aggregate)) {
-      List<Equality> choices =
+    this.slot = slot;
+    this.receivedOnly =
+        ((Expr.Domain.MessageSet) slot.domain).stage() == Expr.MessageStage.RECEIVED;
+    for (List<RequiredEquality> equalities : RequiredEquality.demandedBy(aggregate)) {
+      List<RequiredEquality> choices =
           equalities.stream().map(it -> isDemand(it) ? it : it.exchanged()).toList();
       if (choices.size() <= MOST_CHOICES && choices.stream().allMatch(this::isDemand)) {
         demands.add(
             choices.stream()
-                .map(it -> new Demand(attributeOf(it.side()), translator.term(it.other())))
+                .map(
+                    it ->
+                        new Demand(
+                            attributeOf(it.side()), translator.operand(it.other(), it.side())))
                 .toList());
       }
     }
   }
 
-  private boolean isDemand(Equality equality) {
+  private boolean isDemand(RequiredEquality equality) {
     return attributeOf(equality.side()) != null
-        && switch (equality.other()) {
-          case Expr.IntegerLiteral _, Expr.StringLiteral _, Expr.NameOf _, Expr.VariableOf _ ->
-              true;
-          case Expr.FieldOf _, Expr.EnvelopeOf _ -> attributeOf(equality.other()) == null;
-          default -> false;
-        };
+        && !FreeNames.mention(equality.other(), slot.name)
+        && !OuterReads.hasAggregate(equality.other());
   }
 
   /** Null unless the expression reads this aggregate's message. */
-  private Attribute attributeOf(Expr expr) {
+  private MessageAttribute attributeOf(Expr expr) {
     return switch (expr) {
-      case Expr.FieldOf of when of.message().equals(slot.name) -> new Attribute(of.field(), null);
-      case Expr.EnvelopeOf of when of.message().equals(slot.name) -> new Attribute(null, of.part());
+      case Expr.FieldOf of when of.message().equals(slot.name) ->
+          new MessageAttribute(of.field(), null);
+      case Expr.EnvelopeOf of when of.message().equals(slot.name) ->
+          new MessageAttribute(null, of.part());
       default -> null;
     };
   }
@@ -62,7 +68,7 @@ final class MessageMembers {
   /** Visits each group that the body can't tell apart, with the name standing for one of it. */
   void forEach(Consumer<MessageGroup> visitor) {
     MessageGroup candidates = translator.flights.all();
-    List<Attribute> open = new ArrayList<>(slot.attributesRead);
+    List<MessageAttribute> open = new ArrayList<>(slot.attributesRead);
     List<Fixed> either = List.of();
     for (List<Demand> choices : demands) {
       List<Fixed> fixed = choices.stream().map(this::fixed).filter(Objects::nonNull).toList();
@@ -93,11 +99,10 @@ final class MessageMembers {
   /** Leaves out what an earlier choice has taken. The query reads it, so groups agree on it. */
   private void visit(
       MessageGroup candidates,
-      List<Attribute> open,
+      List<MessageAttribute> open,
       List<Fixed> taken,
       Consumer<MessageGroup> visitor) {
-    candidates.forEachPart(
-        open,
+    Consumer<MessageGroup> visitOne =
         group -> {
           translator.formulas.meter().charge(WORK_PER_GROUP);
           int message = group.messages()[0];
@@ -108,6 +113,15 @@ final class MessageMembers {
           }
           slot.bind(message);
           visitor.accept(group);
-        });
+        };
+    if (!slot.isReadWhole()) {
+      candidates.forEachPart(open, visitOne);
+      return;
+    }
+    for (int message : candidates.messages()) {
+      if (!receivedOnly || translator.trace.messages().receiveEvent(message) != Messages.LOST) {
+        visitOne.accept(candidates.only(message));
+      }
+    }
   }
 }

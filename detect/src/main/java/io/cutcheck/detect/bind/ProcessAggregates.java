@@ -4,25 +4,21 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.query.Expr;
-import io.cutcheck.query.Glob;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Writes out aggregates over processes and over pairs of them. */
 final class ProcessAggregates {
   private static final int WORK_PER_MEMBER = 20;
 
-  private final Translator translator;
+  private final ExpressionTranslator translator;
 
-  ProcessAggregates(Translator translator) {
+  ProcessAggregates(ExpressionTranslator translator) {
     this.translator = translator;
   }
 
@@ -79,65 +75,35 @@ final class ProcessAggregates {
 
   /** A domain, with its names in scope until {@link #leave}. */
   private final class Members {
+    private final Expr.Domain domain;
+    private final BindingScope.Slot first;
+    private final BindingScope.Slot second;
     private final int[] processes;
-    private final Scope.Slot first;
-    private final Scope.Slot second;
-
-    /** The one name that a process must have in order to matter, if it is demanded. */
-    private final Supplier<Term> wanted;
+    private final Supplier<int[]> candidates;
 
     Members(Expr.Aggregate aggregate) {
-      Expr.Domain domain = aggregate.domain();
-      Glob glob;
+      domain = aggregate.domain();
+      List<BindingScope.Slot> slots = translator.scope.enter(domain);
+      first = slots.getFirst();
       if (domain instanceof Expr.Domain.ProcessPairs pairs) {
-        glob = pairs.glob();
-        first = translator.scope.enter(pairs.first());
-        second = translator.scope.enter(pairs.second());
+        second = slots.getLast();
+        processes = translator.schema.matching(pairs.glob());
+        candidates = () -> processes;
       } else {
-        Expr.Domain.Processes singles = (Expr.Domain.Processes) domain;
-        glob = singles.glob();
-        first = translator.scope.enter(singles.name());
         second = null;
+        processes = translator.schema.matching(((Expr.Domain.Processes) domain).glob());
+        candidates = ProcessLookup.of(translator, aggregate, processes);
       }
-      List<String> names = translator.trace.processNames();
-      processes =
-          IntStream.range(0, names.size()).filter(p -> glob.matches(names.get(p))).toArray();
-      wanted =
-          Equality.demandedBy(aggregate).stream()
-              .filter(choices -> choices.size() == 1)
-              .flatMap(choices -> Stream.of(choices.getFirst(), choices.getFirst().exchanged()))
-              .filter(equality -> second == null && namesMember(equality))
-              .findFirst()
-              .map(equality -> translator.term(equality.other()))
-              .orElse(null);
-    }
-
-    private boolean namesMember(Equality equality) {
-      return equality.side() instanceof Expr.NameOf(Expr.StateRef.Bound(String name), _)
-          && name.equals(first.name)
-          && equality.other() instanceof Expr.EnvelopeOf;
-    }
-
-    /** A query reaches a message's sender or receiver only by looking for it among them all. */
-    private int[] candidates() {
-      if (wanted != null && wanted.get() instanceof Term.Constant(long code)) {
-        int process = translator.values.processNamed(code);
-        return Arrays.binarySearch(processes, process) < 0 ? new int[0] : new int[] {process};
-      }
-      return processes;
     }
 
     void leave() {
-      translator.scope.leave();
-      if (second != null) {
-        translator.scope.leave();
-      }
+      translator.scope.leave(domain);
     }
 
     /** The visitor says whether the member added anything. */
     void forEach(BooleanSupplier visitor) {
-      for (int process : candidates()) {
-        first.bind(process);
+      for (int process : candidates.get()) {
+        first.bind(BoundState.current(process), process);
         translator
             .formulas
             .meter()
@@ -152,7 +118,7 @@ final class ProcessAggregates {
 
     private void forEachOther(int process, BooleanSupplier visitor) {
       for (int other : processes) {
-        second.bind(other);
+        second.bind(BoundState.current(other), other);
         if (other != process && !visitor.getAsBoolean() && !second.wasConsulted()) {
           return;
         }

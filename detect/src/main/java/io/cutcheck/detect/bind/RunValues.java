@@ -1,8 +1,8 @@
 package io.cutcheck.detect.bind;
 
-import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Strings;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
@@ -11,17 +11,18 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 
-/** A run's variables, strings and names as terms. */
+/** A run's variables, strings and names as terms, for one query. */
 final class RunValues {
   private final Trace trace;
-  private final Map<String, Term[]> variables = new HashMap<>();
+  private final FormulaFactory formulas;
+  private final Map<Object, StateColumn> columns = new HashMap<>();
   private final Map<String, Long> otherStrings = new HashMap<>();
-  private final StepFunction.Builder builder = new StepFunction.Builder();
   private final Term.Constant[] names;
   private final Long2IntMap processOfName = new Long2IntOpenHashMap();
 
-  RunValues(Trace trace) {
+  RunValues(Trace trace, FormulaFactory formulas) {
     this.trace = trace;
+    this.formulas = formulas;
     this.names = new Term.Constant[trace.processNames().size()];
     for (int process = 0; process < names.length; process++) {
       names[process] = string(trace.processNames().get(process));
@@ -47,29 +48,29 @@ final class RunValues {
     return processOfName.getOrDefault(code, -1);
   }
 
-  Term attribute(Attribute attribute, int message) {
+  Term attribute(MessageAttribute attribute, int message) {
     long value = attribute.valueOf(trace, message);
     return attribute.namesProcess() ? names[(int) value] : new Term.Constant(value);
   }
 
-  Term variable(String name, int process) {
-    Variable variable = trace.variables().get(name);
-    if (variable == null) {
-      return TermFactory.ZERO;
-    }
-    Term[] known = variables.computeIfAbsent(name, _ -> new Term[names.length]);
-    if (known[process] == null) {
-      known[process] = TermFactory.of(stepsOf(variable, process));
-    }
-    return known[process];
+  StateColumn variable(Variable variable) {
+    return columns.computeIfAbsent(
+        variable, _ -> new StateColumn(variable::valueAt, variable, trace.events(), formulas));
   }
 
-  private StepFunction stepsOf(Variable variable, int process) {
-    int end = variable.first(process + 1);
-    builder.start(process, end - variable.first(process));
-    for (int assignment = variable.first(process); assignment < end; assignment++) {
-      builder.set(variable.state(assignment), variable.value(assignment));
-    }
-    return builder.build();
+  StateColumn property(Expr.Property property) {
+    return column(
+        property,
+        switch (property) {
+          case SEQ -> (_, state) -> state;
+          case LABEL -> trace.labels()::codeAt;
+          case TS -> trace.timestamps()::floorAt;
+        });
+  }
+
+  /** The column with this identity, which may change at every state. */
+  StateColumn column(Object identity, StateColumn.Values values) {
+    return columns.computeIfAbsent(
+        identity, _ -> new StateColumn(values, null, trace.events(), formulas));
   }
 }

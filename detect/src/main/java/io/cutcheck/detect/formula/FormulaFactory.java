@@ -73,7 +73,7 @@ public final class FormulaFactory {
     if (leftRange.always(relation, rightRange)) {
       return Formula.TRUE;
     }
-    if (leftRange.always(opposite(relation), rightRange)) {
+    if (leftRange.always(relation.opposite(), rightRange)) {
       return Formula.FALSE;
     }
     if (LocalArithmetic.canCombine(left, right)) {
@@ -89,7 +89,7 @@ public final class FormulaFactory {
       case Local(StepFunction holds) ->
           of(locals.apply(LocalOperation.EQUAL, holds, TermFactory.ZERO));
       case Compare(Relation relation, Term left, Term right) ->
-          compare(opposite(relation), left, right);
+          compare(relation.opposite(), left, right);
       case All(List<Formula> parts) -> negated(formula, parts, false);
       case Any(List<Formula> parts) -> negated(formula, parts, true);
     };
@@ -184,16 +184,5 @@ public final class FormulaFactory {
       negations.put(whole, result);
     }
     return result;
-  }
-
-  private static Relation opposite(Relation relation) {
-    return switch (relation) {
-      case EQUAL -> Relation.NOT_EQUAL;
-      case NOT_EQUAL -> Relation.EQUAL;
-      case LESS -> Relation.AT_LEAST;
-      case AT_MOST -> Relation.GREATER;
-      case GREATER -> Relation.AT_MOST;
-      case AT_LEAST -> Relation.LESS;
-    };
   }
 }

@@ -15,6 +15,9 @@ final class LocalArithmetic {
   /** The {@link #processOf} all that is not about a single process. */
   static final int SEVERAL = -2;
 
+  /** The most steps that a result is worked out from, if it may be forgotten. */
+  private static final int SMALL = 16;
+
   private record Key(
       LocalOperation operation, StepFunction left, StepFunction right, long constant) {
     // Written out because the generated ones are slow until the compiler has warmed up.
@@ -39,6 +42,7 @@ final class LocalArithmetic {
   private final MemoryLimit memory;
 
   private final Meter meter;
+  private boolean forgetting;
 
   LocalArithmetic(MemoryLimit memory, Meter meter) {
     this.meter = meter;
@@ -72,21 +76,46 @@ final class LocalArithmetic {
           ? new Term.Constant(operation.applyAsLong(((Term.Constant) left).value(), value))
           : apply(operation.exchanged(), right, left);
     }
+    if (forgetting
+        && steps.size() + (right instanceof StepFunction other ? other.size() : 0) <= SMALL) {
+      return TermFactory.of(combine(operation, steps, right));
+    }
     Key key =
         right instanceof Term.Constant(long value)
             ? new Key(operation, steps, null, value)
             : new Key(operation, steps, (StepFunction) right, 0);
     Term result = results.get(key);
     if (result == null) {
-      StepFunction combined =
-          key.right == null
-              ? steps.with(key.constant, operation, builder)
-              : steps.with(key.right, operation, builder);
-      meter.charge(steps.size() + (key.right == null ? 0 : key.right.size()));
+      StepFunction combined = combine(operation, steps, right);
       memory.keep(24 + combined.size());
       result = TermFactory.of(combined);
       results.put(key, result);
     }
     return result;
+  }
+
+  private StepFunction combine(LocalOperation operation, StepFunction left, Term right) {
+    if (right instanceof StepFunction steps) {
+      meter.charge(left.size() + steps.size());
+      return left.with(steps, operation, builder);
+    }
+    meter.charge(left.size());
+    return left.with(((Term.Constant) right).value(), operation, builder);
+  }
+
+  void account(StepFunction steps) {
+    if (!forgetting || steps.size() > SMALL) {
+      memory.keep(12 + steps.size());
+    }
+  }
+
+  void forgettingSmallResults(Runnable work) {
+    boolean before = forgetting;
+    forgetting = true;
+    try {
+      work.run();
+    } finally {
+      forgetting = before;
+    }
   }
 }

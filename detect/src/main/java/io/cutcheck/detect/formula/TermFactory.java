@@ -34,6 +34,19 @@ public final class TermFactory {
     return steps.size() == 1 ? new Constant(steps.value(0)) : steps;
   }
 
+  /** Charges the memory of a step function that was built elsewhere. */
+  public void account(StepFunction steps) {
+    locals.account(steps);
+  }
+
+  /**
+   * Runs work that builds very many small step functions and drops nearly all of them. They are
+   * neither remembered nor charged as memory, so the caller charges for those that it keeps.
+   */
+  public void forgettingSmallResults(Runnable work) {
+    locals.forgettingSmallResults(work);
+  }
+
   /** The term's addends: the term itself, unless it is a sum. */
   public static List<Addend> addends(Term term) {
     return term instanceof Term.Sum sum ? sum.addends() : List.of(new Addend(1, term));

@@ -13,8 +13,8 @@ import java.util.Optional;
  * The greatest or least value in flight, ordered against a number, as a question about single
  * messages. That costs one term, where the extreme itself costs one for each different value.
  */
-final class Extremes {
-  private Extremes() {}
+final class InFlightExtremes {
+  private InFlightExtremes() {}
 
   /** Empty if the comparison has some other shape. */
   static Optional<Expr> rewritten(Comparison comparison) {
@@ -23,7 +23,7 @@ final class Extremes {
     // The filter is written twice, which must not double again at each level of nesting.
     if (!((onLeft ? comparison.left() : comparison.right()) instanceof Aggregate extreme
             && (onLeft ? comparison.right() : comparison.left()) instanceof Expr.IntegerLiteral)
-        || !(extreme.domain() instanceof Expr.Domain.MessageSet)
+        || !ExpressionTranslator.isInFlight(extreme.domain())
         || extreme.filter().filter(OuterReads::hasAggregate).isPresent()
         || extreme.fold() != Fold.MAX && extreme.fold() != Fold.MIN
         || relation == Relation.EQUAL

@@ -13,8 +13,8 @@ import java.util.List;
  * very many, so they are put in the form that costs least: one process's value against another's,
  * each worked out once.
  */
-final class Distances {
-  private Distances() {}
+final class AbsoluteComparisons {
+  private AbsoluteComparisons() {}
 
   /** Whether {@code abs(term)} is so related to the bound, which is not negative. */
   static Formula ofMagnitude(FormulaFactory formulas, Relation relation, Term term, long bound) {

@@ -8,7 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /** Something that a query can read of a message: a field, or else a part of its envelope. */
-record Attribute(String field, Expr.Envelope part) {
+record MessageAttribute(String field, Expr.Envelope part) {
   /** The values for these messages, which ascend. A sender or receiver is given as its index. */
   long[] valuesOf(Trace trace, int[] messages) {
     Field column = field == null ? null : trace.fields().get(field);
@@ -109,7 +109,7 @@ record Attribute(String field, Expr.Envelope part) {
       case SRC -> trace.events().processOf(trace.messages().sendEvent(message));
       case DST -> trace.messages().destination(message);
       case LOST -> trace.messages().receiveEvent(message) == Messages.LOST ? 1 : 0;
-      default -> throw new UnsupportedOperationException("a form of 2.0");
+      case DELIVERIES -> trace.messages().deliveries(message);
     };
   }
 

@@ -14,12 +14,12 @@ import java.util.Map;
  * Weighted groups of one run's messages as terms. The groups, and the last large term, are kept
  * from one query to the next: a suite asks several things of the same sum.
  */
-final class Flights {
-  record Weighed(MessageGroup group, long weight) {
+final class InFlightSums {
+  record WeightedGroup(MessageGroup group, long weight) {
     // Small groups are made afresh, so they are told apart by their messages.
     @Override
     public boolean equals(Object object) {
-      return object instanceof Weighed other
+      return object instanceof WeightedGroup other
           && weight == other.weight
           && Arrays.equals(group.messages(), other.group.messages());
     }
@@ -36,13 +36,13 @@ final class Flights {
   private final Trace trace;
 
   /** An inner aggregate often comes to the same messages for many of the outer one's members. */
-  private final Map<List<Weighed>, Term> ofThisQuery = new HashMap<>();
+  private final Map<List<WeightedGroup>, Term> ofThisQuery = new HashMap<>();
 
   private MessageGroup all;
-  private List<Weighed> lastGroups = List.of();
+  private List<WeightedGroup> lastGroups = List.of();
   private InFlightSum last;
 
-  Flights(Trace trace) {
+  InFlightSums(Trace trace) {
     this.trace = trace;
   }
 
@@ -64,8 +64,8 @@ final class Flights {
   }
 
   /** The memory is charged the same whether or not the term was kept. */
-  Term of(List<Weighed> groups, MemoryLimit memory) {
-    List<Weighed> weighty = groups.stream().filter(group -> group.weight != 0).toList();
+  Term of(List<WeightedGroup> groups, MemoryLimit memory) {
+    List<WeightedGroup> weighty = groups.stream().filter(group -> group.weight != 0).toList();
     int size = weighty.stream().mapToInt(group -> group.group.messages().length).sum();
     if (size == 0) {
       return TermFactory.ZERO;
@@ -75,7 +75,7 @@ final class Flights {
         : ofThisQuery.computeIfAbsent(weighty, _ -> make(weighty, size, memory));
   }
 
-  private Term make(List<Weighed> weighty, int size, MemoryLimit memory) {
+  private Term make(List<WeightedGroup> weighty, int size, MemoryLimit memory) {
     memory.keep(12 + size * 3L / 2);
     if (size < LARGE) {
       return build(weighty, size);
@@ -87,11 +87,11 @@ final class Flights {
     return last.alias();
   }
 
-  private static InFlightSum build(List<Weighed> groups, int size) {
+  private static InFlightSum build(List<WeightedGroup> groups, int size) {
     int[] messages = new int[size];
     long[] weights = new long[size];
     int at = 0;
-    for (Weighed group : groups) {
+    for (WeightedGroup group : groups) {
       int[] members = group.group.messages();
       System.arraycopy(members, 0, messages, at, members.length);
       Arrays.fill(weights, at, at + members.length, group.weight);

@@ -2,45 +2,52 @@ package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Relation;
+import io.cutcheck.query.fit.RunSchema;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.ValueType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
  * Binds one predicate. Each expression is translated once, into a supplier that binds it for
  * whatever its names then stand for; aggregates call it for each member.
  */
-final class Translator {
+final class ExpressionTranslator {
   private static final long WORDS_PER_READ = 16;
+  private static final long WORK_PER_EXPRESSION = 100;
 
   final Trace trace;
   final FormulaFactory formulas;
   final TermFactory terms;
   final RunValues values;
-  final Flights flights;
-  final Scope scope;
-  private final ProcessAggregates processAggregates = new ProcessAggregates(this);
-  private final MessageAggregates messageAggregates = new MessageAggregates(this);
+  final InFlightSums flights;
+  final BindingScope scope;
+  final RunSchema schema;
+  final ReadTranslator reads;
+  private final AggregateTranslator aggregates = new AggregateTranslator(this);
 
-  Translator(Trace trace, FormulaFactory formulas, Flights flights) {
+  ExpressionTranslator(Trace trace, FormulaFactory formulas, InFlightSums flights) {
     this.flights = flights;
     this.trace = trace;
     this.formulas = formulas;
     this.terms = formulas.terms();
-    this.scope = new Scope(formulas.memory());
-    this.values = new RunValues(trace);
+    this.scope = new BindingScope(formulas.memory());
+    this.values = new RunValues(trace, formulas);
+    this.schema = new RunSchema(trace, Map.of());
+    this.reads = new ReadTranslator(this);
   }
 
   Supplier<Formula> formula(Expr expr) {
+    formulas.meter().charge(WORK_PER_EXPRESSION);
     return scope.hoisted(() -> shared(expr, translateFormula(expr)));
   }
 
@@ -51,16 +58,16 @@ final class Translator {
 
   /** Binds an inner aggregate once for all outer processes that look the same to it. */
   private <T> Supplier<T> shared(Expr expr, Supplier<T> plain) {
-    List<Supplier<Term>> reads =
+    List<Supplier<Term>> outerReads =
         expr instanceof Expr.Aggregate || expr instanceof Expr.Comparison
             ? OuterReads.of(expr).stream().map(this::translateTerm).toList()
             : List.of();
-    if (reads.isEmpty()) {
+    if (outerReads.isEmpty()) {
       return plain;
     }
     Map<List<Term>, T> results = new HashMap<>();
     return () -> {
-      List<Term> key = reads.stream().map(Supplier::get).toList();
+      List<Term> key = outerReads.stream().map(Supplier::get).toList();
       if (!key.stream().allMatch(Term.Constant.class::isInstance)) {
         return plain.get();
       }
@@ -82,7 +89,7 @@ final class Translator {
       case Expr.And and -> junction(true, and.operands());
       case Expr.Or or -> junction(false, or.operands());
       case Expr.Comparison comparison
-          when Extremes.rewritten(comparison).orElse(null) instanceof Expr plain ->
+          when InFlightExtremes.rewritten(comparison).orElse(null) instanceof Expr plain ->
           translateFormula(plain);
       case Expr.Comparison(
               Relation relation,
@@ -91,14 +98,22 @@ final class Translator {
               _)
           when bound >= 0 && !OuterReads.hasAggregate(operand) -> {
         Supplier<Term> inner = term(operand);
-        yield () -> Distances.ofMagnitude(formulas, relation, inner.get(), bound);
+        yield () -> AbsoluteComparisons.ofMagnitude(formulas, relation, inner.get(), bound);
       }
       case Expr.Comparison comparison -> {
-        Supplier<Term> left = term(comparison.left());
-        Supplier<Term> right = term(comparison.right());
+        Supplier<Term> left = operand(comparison.left(), comparison.right());
+        Supplier<Term> right = operand(comparison.right(), comparison.left());
         yield () -> formulas.compare(comparison.relation(), left.get(), right.get());
       }
       case Expr.InList membership -> membership(membership);
+      case Expr.Before before -> reads.before(before);
+      case Expr.SameState same -> reads.sameState(same);
+      case Expr.SameMessage same -> reads.sameMessage(same);
+      case Expr.Ended _ -> reads::ended;
+      case Expr.HasKey has -> {
+        Supplier<Term> present = reads.entry(has.map(), has.key(), true);
+        yield () -> has.negated() ? formulas.not(isOne(present.get())) : isOne(present.get());
+      }
       case Expr.Conditional conditional -> {
         Supplier<Formula> condition = formula(conditional.condition());
         Supplier<Formula> then = formula(conditional.then());
@@ -109,15 +124,32 @@ final class Translator {
               formulas.and(holds, then.get()), formulas.and(formulas.not(holds), otherwise.get()));
         };
       }
-      case Expr.Aggregate aggregate ->
-          aggregate.domain() instanceof Expr.Domain.MessageSet
-              ? messageAggregates.formula(aggregate)
-              : processAggregates.formula(aggregate);
+      case Expr.Aggregate aggregate -> aggregates.formula(aggregate);
       default -> {
         Supplier<Term> value = translateTerm(expr);
-        yield () -> FormulaFactory.of(value.get());
+        yield () -> isOne(value.get());
       }
     };
+  }
+
+  private Formula isOne(Term flag) {
+    return flag instanceof Term.Constant || flag instanceof StepFunction
+        ? FormulaFactory.of(flag)
+        : formulas.compare(Relation.AT_LEAST, flag, 1);
+  }
+
+  /** One side of a comparison. A key that meets a string stands for its text. */
+  Supplier<Term> operand(Expr side, Expr other) {
+    return side instanceof Expr.KeyName key && isText(other) ? reads.key(key, true) : term(side);
+  }
+
+  boolean isText(Expr expr) {
+    return schema.typeOf(expr, name -> scope.find(name).domain) == ValueType.STRING;
+  }
+
+  static boolean isInFlight(Expr.Domain domain) {
+    return domain instanceof Expr.Domain.MessageSet messages
+        && messages.stage() == Expr.MessageStage.IN_FLIGHT;
   }
 
   private Supplier<Formula> junction(boolean all, List<Expr> operands) {
@@ -135,6 +167,14 @@ final class Translator {
   }
 
   private Supplier<Formula> membership(Expr.InList membership) {
+    if (membership.value() instanceof Expr.KeyName key) {
+      Relation each = membership.negated() ? Relation.NOT_EQUAL : Relation.EQUAL;
+      return junction(
+          membership.negated(),
+          membership.literals().stream()
+              .<Expr>map(it -> new Expr.Comparison(each, key, it, it.span()))
+              .toList());
+    }
     Supplier<Term> value = term(membership.value());
     List<Term> literals = membership.literals().stream().map(item -> term(item).get()).toList();
     Relation relation = membership.negated() ? Relation.NOT_EQUAL : Relation.EQUAL;
@@ -152,17 +192,20 @@ final class Translator {
       case Expr.IntegerLiteral literal -> () -> new Term.Constant(literal.value());
       case Expr.BooleanLiteral literal ->
           () -> literal.value() ? TermFactory.ONE : TermFactory.ZERO;
-      case Expr.StringLiteral literal -> () -> values.string(literal.value());
-      case Expr.VariableOf variable -> {
-        IntSupplier process = process(variable.state());
-        yield () -> values.variable(variable.variable(), process.getAsInt());
+      case Expr.StringLiteral literal -> {
+        Term code = values.string(literal.value());
+        yield () -> code;
       }
-      case Expr.NameOf name -> {
-        IntSupplier process = process(name.state());
-        yield () -> values.name(process.getAsInt());
-      }
-      case Expr.FieldOf field -> attribute(field.message(), new Attribute(field.field(), null));
-      case Expr.EnvelopeOf of -> attribute(of.message(), new Attribute(null, of.part()));
+      case Expr.VariableOf variable -> reads.variable(variable);
+      case Expr.NameOf name -> reads.name(name);
+      case Expr.StateProperty property -> reads.property(property);
+      case Expr.MapEntry entry -> reads.entry(entry.map(), entry.key(), false);
+      case Expr.MapSize size -> reads.size(size);
+      case Expr.KeyName key -> reads.key(key, isText(key));
+      case Expr.FieldOf field ->
+          reads.attribute(field.message(), new MessageAttribute(field.field(), null));
+      case Expr.EnvelopeOf of ->
+          reads.attribute(of.message(), new MessageAttribute(null, of.part()));
       case Expr.Arithmetic arithmetic -> arithmetic(arithmetic);
       case Expr.Negate negate -> {
         Supplier<Term> operand = term(negate.operand());
@@ -189,19 +232,11 @@ final class Translator {
       }
       case Expr.Aggregate aggregate
           when aggregate.fold() != Expr.Fold.ALL && aggregate.fold() != Expr.Fold.ANY ->
-          aggregate.domain() instanceof Expr.Domain.MessageSet
-              ? messageAggregates.term(aggregate)
-              : processAggregates.term(aggregate);
-      case Expr.Aggregate _,
-          Expr.Not _,
-          Expr.And _,
-          Expr.Or _,
-          Expr.Comparison _,
-          Expr.InList _ -> {
+          aggregates.term(aggregate);
+      default -> {
         Supplier<Formula> condition = translateFormula(expr);
         yield () -> terms.indicator(condition.get());
       }
-      default -> throw new UnsupportedOperationException("a form of 2.0");
     };
   }
 
@@ -240,26 +275,6 @@ final class Translator {
   private static boolean isAdditive(Expr.Arithmetic arithmetic) {
     return arithmetic.operator() == Expr.Operator.ADD
         || arithmetic.operator() == Expr.Operator.SUBTRACT;
-  }
-
-  private Supplier<Term> attribute(String message, Attribute attribute) {
-    Scope.Slot slot = scope.read(message);
-    slot.attributesRead.add(attribute);
-    return () -> values.attribute(attribute, slot.value());
-  }
-
-  private IntSupplier process(Expr.StateRef reference) {
-    return switch (reference) {
-      case Expr.StateRef.Bound(String name) -> {
-        Scope.Slot slot = scope.read(name);
-        yield slot::value;
-      }
-      case Expr.StateRef.Named(String name, _) -> {
-        int process = trace.processNamed(name);
-        yield () -> process;
-      }
-      default -> throw new UnsupportedOperationException("a form of 2.0");
-    };
   }
 
   /** An aggregate's filter, which is true if there is none. */

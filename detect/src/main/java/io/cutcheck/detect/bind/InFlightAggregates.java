@@ -1,6 +1,6 @@
 package io.cutcheck.detect.bind;
 
-import io.cutcheck.detect.bind.Flights.Weighed;
+import io.cutcheck.detect.bind.InFlightSums.WeightedGroup;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
@@ -16,28 +16,29 @@ import java.util.function.Supplier;
  * Writes out aggregates over the messages in flight. Messages for which the body comes out the same
  * share one term, so a body that reads only the message leaves a single weighted one.
  */
-final class MessageAggregates {
+final class InFlightAggregates {
   private static final int WORDS_PER_OUTCOME = 48;
 
-  private final Translator translator;
+  private final ExpressionTranslator translator;
 
-  MessageAggregates(Translator translator) {
+  InFlightAggregates(ExpressionTranslator translator) {
     this.translator = translator;
   }
 
   Supplier<Formula> formula(Expr.Aggregate aggregate) {
     boolean all = aggregate.fold() == Expr.Fold.ALL;
-    MessageMembers members = new MessageMembers(translator, aggregate);
+    BindingScope.Slot slot = translator.scope.enter(aggregate.domain()).getFirst();
+    MessageMembers members = new MessageMembers(translator, aggregate, slot);
     Supplier<Formula> filter = translator.filter(aggregate);
     Supplier<Formula> body = translator.formula(aggregate.body());
-    translator.scope.leave();
+    translator.scope.leave(aggregate.domain());
     return () -> {
       Map<Object, Alike<Formula>> byOutcome = new LinkedHashMap<>();
       members.forEach(
           group -> {
             Formula outcome = translator.verdictOn(all, filter.get(), body);
             if (!(outcome instanceof Formula.Truth(boolean value) && value == all)) {
-              byOutcome.computeIfAbsent(keyOf(outcome), _ -> charged(outcome)).add(group);
+              byOutcome.computeIfAbsent(OutcomeKey.of(outcome), _ -> charged(outcome)).add(group);
             }
           });
       List<Formula> parts = new ArrayList<>();
@@ -51,12 +52,13 @@ final class MessageAggregates {
 
   Supplier<Term> term(Expr.Aggregate aggregate) {
     boolean extreme = aggregate.fold() == Expr.Fold.MIN || aggregate.fold() == Expr.Fold.MAX;
-    MessageMembers members = new MessageMembers(translator, aggregate);
+    BindingScope.Slot slot = translator.scope.enter(aggregate.domain()).getFirst();
+    MessageMembers members = new MessageMembers(translator, aggregate, slot);
     Supplier<Formula> filter = translator.filter(aggregate);
     Supplier<Term> body = translator.term(aggregate.body());
-    translator.scope.leave();
+    translator.scope.leave(aggregate.domain());
     return () -> {
-      List<Weighed> fixed = new ArrayList<>();
+      List<WeightedGroup> fixed = new ArrayList<>();
       Map<Object, Alike<Term.Option>> byOutcome = new LinkedHashMap<>();
       members.forEach(
           group -> {
@@ -68,11 +70,10 @@ final class MessageAggregates {
             if (!extreme
                 && Formula.TRUE.equals(selected)
                 && value instanceof Term.Constant weight) {
-              fixed.add(new Weighed(group, weight.value()));
+              fixed.add(new WeightedGroup(group, weight.value()));
             } else {
-              Object key = List.of(keyOf(selected), keyOf(value));
               Term.Option outcome = new Term.Option(selected, value);
-              byOutcome.computeIfAbsent(key, _ -> charged(outcome)).add(group);
+              byOutcome.computeIfAbsent(OutcomeKey.of(outcome), _ -> charged(outcome)).add(group);
             }
           });
       List<Alike<Term.Option>> varying = List.copyOf(byOutcome.values());
@@ -101,7 +102,7 @@ final class MessageAggregates {
     return translator.terms.extreme(greatest, options);
   }
 
-  private Term sum(List<Weighed> fixed, List<Alike<Term.Option>> varying) {
+  private Term sum(List<WeightedGroup> fixed, List<Alike<Term.Option>> varying) {
     List<Term.Addend> addends = new ArrayList<>(List.of(new Term.Addend(1, flight(fixed))));
     for (Alike<Term.Option> alike : varying) {
       Term each =
@@ -115,41 +116,21 @@ final class MessageAggregates {
     return translator.formulas.compare(Relation.AT_LEAST, flight(alike.groups), 1);
   }
 
-  private Term flight(List<Weighed> groups) {
+  private Term flight(List<WeightedGroup> groups) {
     return translator.flights.of(groups, translator.formulas.memory());
-  }
-
-  /** Small outcomes are the same if they are equal; comparing large ones would cost too much. */
-  private static Object keyOf(Object outcome) {
-    return switch (outcome) {
-      case Formula.Truth _, Formula.Local _, Term.Constant _ -> outcome;
-      default -> new Identity(outcome);
-    };
-  }
-
-  private record Identity(Object object) {
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof Identity identity && identity.object == object;
-    }
-
-    @Override
-    public int hashCode() {
-      return System.identityHashCode(object);
-    }
   }
 
   /** The groups of messages for which the body is this outcome. */
   private static final class Alike<T> {
     final T outcome;
-    final List<Weighed> groups = new ArrayList<>(1);
+    final List<WeightedGroup> groups = new ArrayList<>(1);
 
     Alike(T outcome) {
       this.outcome = outcome;
     }
 
     void add(MessageGroup group) {
-      groups.add(new Weighed(group, 1));
+      groups.add(new WeightedGroup(group, 1));
     }
   }
 }

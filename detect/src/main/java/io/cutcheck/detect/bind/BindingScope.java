@@ -1,0 +1,153 @@
+package io.cutcheck.detect.bind;
+
+import io.cutcheck.detect.formula.MemoryLimit;
+import io.cutcheck.query.Expr.Domain;
+import io.cutcheck.trace.Variable;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** The names that the enclosing aggregates bind, and which of them an expression reads. */
+final class BindingScope {
+  /** A name, and the state, message or key that it stands for just now. */
+  static final class Slot {
+    final String name;
+    final Domain domain;
+
+    /** Unless it {@link #isReadWhole}, members that agree on these are alike to the query. */
+    final Set<MessageAttribute> attributesRead = new LinkedHashSet<>();
+
+    final Set<Variable> variablesRead = new LinkedHashSet<>();
+    private boolean readWhole;
+    private int value;
+    private BoundState state;
+    private boolean consulted;
+    private int reads;
+
+    private Slot(String name, Domain domain) {
+      this.name = name;
+      this.domain = domain;
+    }
+
+    /** Lets the name stand for a message or a key. */
+    void bind(int member) {
+      value = member;
+      consulted = false;
+    }
+
+    /** Lets the name stand for a state. The number tells it from the domain's other members. */
+    void bind(BoundState member, int number) {
+      bind(number);
+      state = member;
+    }
+
+    BoundState state() {
+      consulted = true;
+      return state;
+    }
+
+    boolean isReadWhole() {
+      return readWhole;
+    }
+
+    boolean isCurrentState() {
+      return domain instanceof Domain.Processes || domain instanceof Domain.ProcessPairs;
+    }
+
+    /** Whether it may stand for too many members to remember a result for each. */
+    private boolean hasManyMembers() {
+      return !isCurrentState() && !ExpressionTranslator.isInFlight(domain);
+    }
+
+    int value() {
+      consulted = true;
+      return value;
+    }
+
+    /** If not, all that was bound since {@link #bind} would be the same for any other member. */
+    boolean wasConsulted() {
+      return consulted;
+    }
+  }
+
+  private static final int WORDS_PER_RESULT = 4;
+
+  private final List<Slot> slots = new ArrayList<>();
+  private final MemoryLimit memory;
+
+  BindingScope(MemoryLimit memory) {
+    this.memory = memory;
+  }
+
+  /** Puts the domain's names in scope. */
+  List<Slot> enter(Domain domain) {
+    List<Slot> entered = domain.names().stream().map(name -> new Slot(name, domain)).toList();
+    slots.addAll(entered);
+    return entered;
+  }
+
+  void leave(Domain domain) {
+    domain.names().forEach(_ -> slots.removeLast());
+  }
+
+  Slot find(String name) {
+    return slots.reversed().stream().filter(s -> s.name.equals(name)).findFirst().orElseThrow();
+  }
+
+  /** The caller adds what it reads to the slot's attributes or variables. */
+  Slot read(String name) {
+    Slot slot = find(name);
+    slot.reads++;
+    return slot;
+  }
+
+  /** For a read that may tell any two members apart. */
+  Slot readWhole(String name) {
+    Slot slot = read(name);
+    slot.readWhole = true;
+    return slot;
+  }
+
+  /**
+   * Translates an expression. If it reads fewer names than are bound, and at most one, its results
+   * are remembered: in an aggregate over pairs, what is about {@code p} alone is done once for it.
+   */
+  <T> Supplier<T> hoisted(Supplier<Supplier<T>> translation) {
+    int[] before = slots.stream().mapToInt(slot -> slot.reads).toArray();
+    Supplier<T> plain = translation.get();
+    List<Slot> read = new ArrayList<>();
+    for (int i = 0; i < before.length; i++) {
+      if (slots.get(i).reads != before[i]) {
+        read.add(slots.get(i));
+      }
+    }
+    if (read.size() > 1 || read.size() == slots.size()) {
+      return plain;
+    }
+    Slot key = read.isEmpty() ? new Slot("", null) : read.getFirst();
+    boolean many = !read.isEmpty() && key.hasManyMembers();
+    if (many && key == slots.getLast()) {
+      return plain;
+    }
+    // The outermost name never comes back to a member that it has left.
+    boolean onlyLatest = many || key == slots.getFirst();
+    Int2ObjectMap<T> results = new Int2ObjectOpenHashMap<>(1);
+    return () -> {
+      T result = results.get(key.value());
+      if (result == null) {
+        result = plain.get();
+        if (onlyLatest) {
+          results.clear();
+        } else {
+          memory.keep(WORDS_PER_RESULT);
+        }
+        results.put(key.value, result);
+      }
+      return result;
+    };
+  }
+}

@@ -1,0 +1,81 @@
+package io.cutcheck.detect.bind;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.fit.RunSchema;
+import io.cutcheck.trace.MapVariable;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Writes out an aggregate over the keys of a map. Over the keys that a state has, it visits only
+ * those that its process ever changes, so the cost follows the changes.
+ */
+final class KeyAggregate {
+  private static final int WORK_PER_KEY = 40;
+
+  private final FormulaFactory formulas;
+  private final MapVariable map;
+  private final MapReads presence;
+
+  /** The state whose keys these are; null for all keys of the run. */
+  private final Supplier<BoundState> source;
+
+  private final BindingScope.Slot slot;
+  private final MemberValue member;
+
+  /** The run has the map. */
+  KeyAggregate(ExpressionTranslator translator, Expr.Aggregate aggregate) {
+    this.formulas = translator.formulas;
+    this.map = translator.trace.maps().get(RunSchema.mapOf(aggregate.domain()));
+    this.presence = new MapReads(map, true, translator.trace.events(), formulas);
+    this.source = aggregate.domain().source().map(translator.reads::state).orElse(null);
+    this.slot = translator.scope.enter(aggregate.domain()).getFirst();
+    this.member = new MemberValue(translator, aggregate);
+    translator.scope.leave(aggregate.domain());
+  }
+
+  Accumulator fold() {
+    Accumulator result = new Accumulator(member.fold, formulas);
+    BoundState state = source == null ? null : source.get();
+    int[] keys = keysOf(state);
+    formulas
+        .terms()
+        .forgettingSmallResults(
+            () -> {
+              for (int at = 0; at < keys.length && !result.isSettled(); at++) {
+                add(keys[at], state, result);
+              }
+            });
+    return result;
+  }
+
+  private int[] keysOf(BoundState state) {
+    if (state == null) {
+      formulas.meter().charge(map.keyCount());
+      return IntStream.range(0, map.keyCount()).toArray();
+    }
+    int first = map.first(state.process());
+    int end = map.first(state.process() + 1);
+    formulas.meter().charge(4L * (end - first));
+    int[] sorted = IntStream.range(first, end).map(map::key).sorted().toArray();
+    return IntStream.range(0, sorted.length)
+        .filter(at -> at == 0 || sorted[at] != sorted[at - 1])
+        .map(at -> sorted[at])
+        .toArray();
+  }
+
+  private void add(int key, BoundState state, Accumulator result) {
+    formulas.meter().charge(WORK_PER_KEY);
+    Formula present = state == null ? Formula.TRUE : FormulaFactory.of(presence.atKey(state, key));
+    if (!MemberValue.isFalse(present)) {
+      slot.bind(key);
+      Term.Option option = member.get();
+      if (!MemberValue.isFalse(option.guard())) {
+        result.add(formulas.and(present, option.guard()), option.value());
+      }
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package io.cutcheck.detect.bind;
+
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.query.Relation;
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.MapVariable;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * The entries of one map as terms: their values, or else 1 where a key is present. At a fixed key
+ * that is a step function with a step for each change to the key. A key that itself changes with
+ * the same process gives one step function too; any other is split into its values.
+ */
+final class MapReads {
+  private static final int WORK_PER_LOOKUP = 10;
+
+  private final MapVariable map;
+  private final boolean presence;
+  private final Events events;
+  private final FormulaFactory formulas;
+  private final StepFunction.Builder builder = new StepFunction.Builder();
+
+  MapReads(MapVariable map, boolean presence, Events events, FormulaFactory formulas) {
+    this.map = map;
+    this.presence = presence;
+    this.events = events;
+    this.formulas = formulas;
+  }
+
+  /** {@code text}: the key's values are codes of strings, and not integers. */
+  Term at(BoundState state, Term key, boolean text) {
+    if (key instanceof Term.Constant(long value)) {
+      return atKey(state, keyOf(value, text));
+    }
+    if (key instanceof StepFunction steps
+        && (state.fixed() || steps.process() == state.process())) {
+      return following(state, steps, text);
+    }
+    LongStream values =
+        key instanceof StepFunction steps
+            ? IntStream.range(0, steps.size()).mapToLong(steps::value)
+            : IntStream.range(map.first(state.process()), map.first(state.process() + 1))
+                .map(map::key)
+                .mapToLong(text ? map::keyCode : map::keyInteger);
+    long[] all = values.sorted().toArray();
+    formulas.meter().charge((long) WORK_PER_LOOKUP * all.length);
+    long[] used =
+        Arrays.stream(all)
+            .distinct()
+            .filter(value -> !atKey(state, keyOf(value, text)).equals(TermFactory.ZERO))
+            .toArray();
+    return used.length == 0 ? TermFactory.ZERO : split(state, key, text, used, 0, used.length);
+  }
+
+  /** The key is its number in the map, or negative if the map never has it. */
+  Term atKey(BoundState state, int key) {
+    formulas.meter().charge(WORK_PER_LOOKUP);
+    if (key < 0 || state.fixed()) {
+      return new Term.Constant(after(map.changeIn(state.process(), state.number(), key)));
+    }
+    int from = firstSlot(key, state.process(), 0);
+    int to = firstSlot(key, state.process() + 1, 0);
+    if (from == to) {
+      return TermFactory.ZERO;
+    }
+    builder.start(state.process(), to - from);
+    addChanges(state, from, to, Integer.MAX_VALUE);
+    return built();
+  }
+
+  private Term following(BoundState state, StepFunction key, boolean text) {
+    int process = state.process();
+    formulas.meter().charge((long) WORK_PER_LOOKUP * key.size());
+    builder.start(key.process(), key.size() + map.first(process + 1) - map.first(process));
+    for (int step = 0; step < key.size(); step++) {
+      int number = keyOf(key.value(step), text);
+      int first = state.at(key.start(step));
+      builder.set(key.start(step), after(map.changeIn(process, first, number)));
+      if (number >= 0 && !state.fixed()) {
+        addChanges(
+            state,
+            firstSlot(number, process, first + 1),
+            firstSlot(number, process + 1, 0),
+            key.end(step));
+      }
+    }
+    return built();
+  }
+
+  /** A balanced tree of choices, so that its depth is the logarithm of the number of keys. */
+  private Term split(BoundState state, Term key, boolean text, long[] values, int from, int to) {
+    TermFactory terms = formulas.terms();
+    if (to - from == 1) {
+      Term entry = atKey(state, keyOf(values[from], text));
+      return terms.choice(
+          formulas.compare(Relation.EQUAL, key, values[from]), entry, TermFactory.ZERO);
+    }
+    int middle = (from + to) >>> 1;
+    return terms.choice(
+        formulas.compare(Relation.LESS, key, values[middle]),
+        split(state, key, text, values, from, middle),
+        split(state, key, text, values, middle, to));
+  }
+
+  /** Adds the changes in these slots that show while the process has done fewer than end events. */
+  private void addChanges(BoundState state, int fromSlot, int toSlot, int end) {
+    int limit = Math.min(end - 1, events.countOf(state.process()));
+    for (int slot = fromSlot; slot < toSlot; slot++) {
+      int change = map.changeAt(slot);
+      int shows = state.reaching(map.state(change));
+      if (shows > limit) {
+        return;
+      }
+      builder.set(shows, after(change));
+    }
+  }
+
+  private Term built() {
+    StepFunction steps = builder.build();
+    formulas.meter().charge(steps.size());
+    formulas.terms().account(steps);
+    return TermFactory.of(steps);
+  }
+
+  /** The first slot of the key's changes that is not before this state of this process. */
+  private int firstSlot(int key, int process, int state) {
+    int low = map.firstOfKey(key);
+    for (int high = map.firstOfKey(key + 1); low < high; ) {
+      int middle = (low + high) >>> 1;
+      int change = map.changeAt(middle);
+      if (change < map.first(process)
+          || (state > 0 && change < map.first(process + 1) && map.state(change) < state)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private long after(int change) {
+    if (change < 0 || map.isRemoval(change)) {
+      return 0;
+    }
+    return presence ? 1 : map.value(change);
+  }
+
+  private int keyOf(long value, boolean text) {
+    return text ? map.keyOfCode(value) : map.keyOfInteger(value);
+  }
+}

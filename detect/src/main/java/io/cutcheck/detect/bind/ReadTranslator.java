@@ -1,0 +1,187 @@
+package io.cutcheck.detect.bind;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Expr.StateRef;
+import io.cutcheck.query.Relation;
+import io.cutcheck.query.fit.RunSchema;
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.MapVariable;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Variable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+
+/** Translates the expressions that read the run: states, maps, keys and messages. */
+final class ReadTranslator {
+  /** A column of vector clocks, as the identity of a {@link StateColumn}. */
+  private record LastBefore(int process) {}
+
+  private record LiteralEntry(
+      String map, boolean presence, boolean text, Term key, BoundState state) {}
+
+  private final ExpressionTranslator translator;
+  private final Trace trace;
+  private final FormulaFactory formulas;
+  private final RunValues values;
+  private final BindingScope scope;
+  private final ClockColumns clocks;
+  private final Map<LiteralEntry, Term> literalEntries = new HashMap<>();
+
+  ReadTranslator(ExpressionTranslator translator) {
+    this.translator = translator;
+    this.trace = translator.trace;
+    this.formulas = translator.formulas;
+    this.values = translator.values;
+    this.scope = translator.scope;
+    this.clocks = new ClockColumns(trace, formulas);
+  }
+
+  Supplier<Term> variable(Expr.VariableOf read) {
+    Variable variable = trace.variables().get(read.variable());
+    if (variable == null) {
+      return () -> TermFactory.ZERO;
+    }
+    if (read.state() instanceof StateRef.Bound(String name)) {
+      scope.read(name).variablesRead.add(variable);
+      return at(values.variable(variable), resolve(read.state()));
+    }
+    return at(values.variable(variable), state(read.state()));
+  }
+
+  Supplier<Term> name(Expr.NameOf read) {
+    Supplier<BoundState> state = resolve(read.state());
+    return () -> values.name(state.get().process());
+  }
+
+  Supplier<Term> property(Expr.StateProperty read) {
+    return at(values.property(read.property()), state(read.state()));
+  }
+
+  Supplier<Term> size(Expr.MapSize read) {
+    return at(
+        values.variable(trace.maps().get(read.map().map()).sizes()), state(read.map().state()));
+  }
+
+  private static Supplier<Term> at(StateColumn column, Supplier<BoundState> state) {
+    return () -> column.at(state.get());
+  }
+
+  Supplier<Term> attribute(String message, MessageAttribute attribute) {
+    BindingScope.Slot slot = scope.read(message);
+    slot.attributesRead.add(attribute);
+    return () -> values.attribute(attribute, slot.value());
+  }
+
+  Supplier<Term> key(Expr.KeyName key, boolean asText) {
+    BindingScope.Slot slot = scope.read(key.name());
+    MapVariable map = trace.maps().get(RunSchema.mapOf(slot.domain));
+    return () ->
+        new Term.Constant(asText ? map.keyCode(slot.value()) : map.keyInteger(slot.value()));
+  }
+
+  /** The entry's value, or else 1 where its key is present and 0 elsewhere. */
+  Supplier<Term> entry(Expr.MapRef map, Expr key, boolean presence) {
+    MapReads reads = new MapReads(trace.maps().get(map.map()), presence, trace.events(), formulas);
+    Supplier<BoundState> state = state(map.state());
+    Supplier<Term> value = translator.term(key);
+    boolean text = translator.isText(key);
+    if (!(key instanceof Expr.StringLiteral || key instanceof Expr.IntegerLiteral)) {
+      return () -> reads.at(state.get(), value.get(), text);
+    }
+    // Like a variable, it is one object wherever it is read, which lets the rules recognise it.
+    return () -> {
+      var entry = new LiteralEntry(map.map(), presence, text, value.get(), state.get());
+      return entry.state.fixed()
+          ? reads.at(entry.state, entry.key, text)
+          : literalEntries.computeIfAbsent(entry, _ -> reads.at(entry.state, entry.key, text));
+    };
+  }
+
+  /** One state is before another if its number is at most the last that the other has heard of. */
+  Supplier<Formula> before(Expr.Before before) {
+    Supplier<BoundState> earlier = state(before.earlier());
+    Supplier<BoundState> later = state(before.later());
+    StateColumn numbers = values.property(Expr.Property.SEQ);
+    return () -> {
+      BoundState first = earlier.get();
+      int process = first.process();
+      StateColumn heard =
+          values.column(
+              new LastBefore(process), (of, state) -> clocks.lastBefore(process, of, state));
+      return formulas.compare(Relation.AT_MOST, numbers.at(first), heard.at(later.get()));
+    };
+  }
+
+  Supplier<Formula> sameState(Expr.SameState same) {
+    Supplier<BoundState> left = state(same.left());
+    Supplier<BoundState> right = state(same.right());
+    StateColumn numbers = values.property(Expr.Property.SEQ);
+    Relation relation = same.negated() ? Relation.NOT_EQUAL : Relation.EQUAL;
+    return () -> {
+      BoundState one = left.get();
+      BoundState other = right.get();
+      return one.process() != other.process() || one.equals(other)
+          ? FormulaFactory.truth(one.equals(other) != same.negated())
+          : formulas.compare(relation, numbers.at(one), numbers.at(other));
+    };
+  }
+
+  Supplier<Formula> sameMessage(Expr.SameMessage same) {
+    BindingScope.Slot left = scope.readWhole(same.left());
+    BindingScope.Slot right = scope.readWhole(same.right());
+    return () -> FormulaFactory.truth((left.value() == right.value()) != same.negated());
+  }
+
+  Formula ended() {
+    List<Formula> finished = new ArrayList<>();
+    for (int process = 0; process < trace.processNames().size(); process++) {
+      int last = trace.events().countOf(process);
+      if (last > 0) {
+        finished.add(
+            new Formula.Local(new StepFunction(process, new int[] {0, last}, new long[] {0, 1})));
+      }
+    }
+    return formulas.all(finished);
+  }
+
+  /** A state of which anything may be read. */
+  Supplier<BoundState> state(StateRef reference) {
+    reference.boundName().ifPresent(scope::readWhole);
+    return resolve(reference);
+  }
+
+  private Supplier<BoundState> resolve(StateRef reference) {
+    return switch (reference) {
+      case StateRef.Bound(String name) -> scope.read(name)::state;
+      case StateRef.Named(String name, _) -> {
+        BoundState state = BoundState.current(trace.processNamed(name));
+        yield () -> state;
+      }
+      case StateRef.Previous(StateRef later) -> {
+        Supplier<BoundState> state = resolve(later);
+        yield () -> state.get().previous();
+      }
+      case StateRef.Sender(String message) -> afterEvent(message, trace.messages()::sendEvent);
+      case StateRef.Receiver(String message, _) ->
+          afterEvent(message, trace.messages()::receiveEvent);
+    };
+  }
+
+  private Supplier<BoundState> afterEvent(String message, IntUnaryOperator eventOfMessage) {
+    BindingScope.Slot slot = scope.readWhole(message);
+    Events events = trace.events();
+    return () -> {
+      int event = eventOfMessage.applyAsInt(slot.value());
+      return BoundState.fixed(events.processOf(event), events.numberOf(event));
+    };
+  }
+}
