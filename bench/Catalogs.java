@@ -92,7 +92,7 @@ final class Catalogs {
           "ready=%s leads=%s heap=%d MiB, in %.1f s; all collections %.1f s"
               .formatted(
                   node.ready(),
-                  node.leadsKeepers(),
+                  node.leadsEnsemble(),
                   ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20,
                   secondsSince(before),
                   ManagementFactory.getGarbageCollectorMXBeans().stream()

@@ -24,10 +24,11 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [planted-truth](planted-truth.md) | knowing a generated run's verdicts without checking it |
 | | [wrong-verdicts](wrong-verdicts.md) | what an adversary got out of the detectors, and what held up |
 | the cluster | [zookeeper](zookeeper.md) | one ensemble for all agreement, and how far it goes |
-| | [old-disks](old-disks.md) | a keeper never trusts its own disk |
+| | [old-disks](old-disks.md) | a ZooKeeper server never trusts its own disk |
 | | [replication](replication.md) | copying files, and removing them safely |
 | | [catalog-recovery](catalog-recovery.md) | remove files only on evidence, and rebuild the catalog from manifests |
 | | [scheduling](scheduling.md) | who checks what and when; the cluster against its bars |
+| | [simulation](simulation.md) | the cluster's blocking code on virtual threads, in virtual time |
 | | [faults](faults.md) | the audit from outside, and each bug that it found |
 | | [stored-form](stored-form.md) | runs are stored as they were uploaded |
 | speed | [start-up-and-memory](start-up-and-memory.md) | the JVM's settings, and the launcher |

@@ -92,7 +92,8 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--query-space",
       paramLabel = "MIB",
-      description = "Heap of each keeper that the ad-hoc queries of all runs may take" + DEFAULT)
+      description =
+          "Heap of each ZooKeeper server that the ad-hoc queries of all runs may take" + DEFAULT)
   private long querySpaceMib = 256;
 
   @Option(

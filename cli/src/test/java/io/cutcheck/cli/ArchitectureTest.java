@@ -1,5 +1,9 @@
 package io.cutcheck.cli;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -89,6 +93,35 @@ class ArchitectureTest {
         .callMethod(System.class, "nanoTime")
         .orShould()
         .callMethod(System.class, "currentTimeMillis")
+        .check(PRODUCT);
+  }
+
+  /** Otherwise the simulation could not run them in virtual time. */
+  @Test
+  void theClustersRulesTakeTimeAndThreadsFromTheirSeams() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("..cluster.catalog..", "..cluster.peer..", "..cluster.store..")
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethodWhere(
+            target(nameMatching("sleep|startVirtualThread|ofVirtual|ofPlatform"))
+                .and(target(owner(type(Thread.class)))))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void zooKeeperStaysBehindItsModules() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(
+            "..cluster.zookeeper..", "..cluster.coordination..", "..cluster.security..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.apache.zookeeper..", "org.apache.curator..")
         .check(PRODUCT);
   }
 

@@ -16,7 +16,10 @@ record Gauges(MeterRegistry metrics) {
     new JvmMemoryMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
     add("ready", "1 while /readyz says 200", () -> ready.getAsBoolean() ? 1 : 0);
-    add("leader", "1 while this node leads the keepers", () -> coordination.leadsKeepers() ? 1 : 0);
+    add(
+        "leader",
+        "1 while this node leads the ZooKeeper servers",
+        () -> coordination.leadsEnsemble() ? 1 : 0);
     add("members", "nodes in the cluster", () -> coordination.members().list().size());
     add(
         "zookeeper.servers",

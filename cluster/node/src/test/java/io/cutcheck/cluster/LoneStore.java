@@ -23,14 +23,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** A real keeper, catalog and store in this process, with no background work to race a test. */
+/**
+ * A real ZooKeeper server, catalog and store in this process, with no background work to race a
+ * test.
+ */
 public record LoneStore(Coordination coordination, Catalog catalog, ReplicatedStore store)
     implements AutoCloseable {
   public static LoneStore start(Path data) throws IOException {
     int port = FreePorts.freeBlock(5);
     var flags = CoordinationFlags.parse("--keeper-port", "" + (port + 1));
     Coordination coordination = Coordination.start(flags.resolve(data, port));
-    Eventually.holds("the keeper", coordination::ready);
+    Eventually.holds("the ZooKeeper server", coordination::ready);
     var catalog = new Catalog(coordination.tree(), Clock.SYSTEM);
     catalog.open();
     var settings = new StoreSettings(1, Duration.ofDays(1), Duration.ZERO, 0);

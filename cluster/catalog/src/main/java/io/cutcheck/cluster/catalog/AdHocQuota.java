@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * How much of a keeper's heap the ad-hoc queries of all runs take. Each has an entry under its size
- * class, made and removed with its check. ZooKeeper counts those, so askers don't contend for a
- * sum.
+ * Measures how much of a ZooKeeper server's heap the ad-hoc queries of all runs take. Each query
+ * has an entry under its size class, made and removed with its check. ZooKeeper counts the entries,
+ * so writers don't contend for one sum.
  */
 public final class AdHocQuota {
   static final List<Integer> SIZES = List.of(256, 1 << 10, 4 << 10, 16 << 10, 64 << 10);

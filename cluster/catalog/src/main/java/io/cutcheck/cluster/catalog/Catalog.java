@@ -8,7 +8,10 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
-/** The way in to all records. Reads may lag a little, unless they follow {@link #catchUp}. */
+/**
+ * The cluster's records: runs, checks, job queues, suites and batches. Reads may lag a little,
+ * unless they follow {@link #catchUp}.
+ */
 public final class Catalog {
   /** How often a writer reads and decides again, after losing a race, before it gives up. */
   public static final int ATTEMPTS = 20;

@@ -4,7 +4,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Where each record lives. Children are spread so that no listing grows large. */
+/**
+ * The znode path of each record. Children are spread over shards, so that no listing grows large.
+ */
 final class CatalogPaths {
   static final String SUITES = "/suites";
   static final String RUNS = "/runs";

@@ -17,8 +17,8 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
- * The checks' records, which are written through a {@link RunTransaction}, and the alarms about
- * them.
+ * Reads the records of checks, and keeps the alarms about them. Checks are written through a {@link
+ * RunTransaction}.
  */
 public final class CheckTable {
   private static final int MAX_ALARMS = 1000;

@@ -5,7 +5,10 @@ import java.io.Closeable;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The unfinished checks, by owner. A node watches only its own queue, so there are no herds. */
+/**
+ * Each node's queue of unfinished checks. A node watches only its own queue, so a new job wakes one
+ * node.
+ */
 public final class QueueTable {
   /** One entry of a queue. */
   public record Queued(CheckId id, Lane lane) {}

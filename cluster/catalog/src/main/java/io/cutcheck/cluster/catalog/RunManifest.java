@@ -35,7 +35,7 @@ public record RunManifest(
   }
 
   public RunManifest withReplicas(List<String> nodes) {
-    return new RunManifest(run, record.withHolders(nodes), checks, suites, deletedBefore, entries);
+    return new RunManifest(run, record.withReplicas(nodes), checks, suites, deletedBefore, entries);
   }
 
   /** The trace, and then the reports. */

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutcheck.cluster.common.Blob;
 import java.util.List;
 import java.util.stream.Stream;
@@ -8,7 +9,7 @@ import java.util.stream.Stream;
  * An acknowledged run.
  *
  * @param trace the tar, as uploaded
- * @param holders the nodes that are to keep all of the run's files
+ * @param replicas the nodes that are to keep all of the run's files
  * @param memoryBytes the size of the trace once it is read
  * @param uploaded the time of day, for people only
  * @param clock the {@link ClusterClock} at the last acknowledgement, for retention
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
  */
 public record RunRecord(
     Blob trace,
-    List<String> holders,
+    @JsonProperty("holders") List<String> replicas,
     List<String> batches,
     int processes,
     int events,
@@ -26,18 +27,18 @@ public record RunRecord(
     long clock,
     long nonce) {
   public RunRecord {
-    holders = List.copyOf(holders);
+    replicas = List.copyOf(replicas);
     batches = List.copyOf(batches);
   }
 
-  public RunRecord withHolders(List<String> nodes) {
+  public RunRecord withReplicas(List<String> nodes) {
     return new RunRecord(
         trace, nodes, batches, processes, events, memoryBytes, sealed, uploaded, clock, nonce);
   }
 
   RunRecord withClock(long time) {
     return new RunRecord(
-        trace, holders, batches, processes, events, memoryBytes, sealed, uploaded, time, nonce);
+        trace, replicas, batches, processes, events, memoryBytes, sealed, uploaded, time, nonce);
   }
 
   /** Acknowledged once more: retention starts anew, and the batch, unless null, is joined. */
@@ -45,6 +46,6 @@ public record RunRecord(
     var all = Stream.concat(batches.stream(), Stream.ofNullable(batch)).distinct().toList();
     long latest = Math.max(clock, now);
     return new RunRecord(
-        trace, holders, all, processes, events, memoryBytes, sealed, uploaded, latest, nonce);
+        trace, replicas, all, processes, events, memoryBytes, sealed, uploaded, latest, nonce);
   }
 }

@@ -10,7 +10,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The runs' records. They are written through a {@link RunTransaction}. */
+/**
+ * Reads, moves and deletes the records of runs. Other writes go through a {@link RunTransaction}.
+ */
 public final class RunTable {
   private static final int DELETES_AT_ONCE = 1000;
 
@@ -79,10 +81,10 @@ public final class RunTable {
   }
 
   /**
-   * Changes the run's holders, if it is still as it was read and has no file but these. So a report
-   * is either among the files that the new holders were given, or is written to them.
+   * Changes the run's replicas, if it is still as it was read and has no file but these. So a
+   * report is either among the files that the new replicas were given, or is written to them.
    */
-  public boolean move(RunEntry run, List<String> holders, Set<Blob> given) throws Unavailable {
+  public boolean move(RunEntry run, List<String> replicas, Set<Blob> given) throws Unavailable {
     String filed = CatalogPaths.filed(run.name());
     int seen =
         znodes
@@ -97,7 +99,7 @@ public final class RunTable {
                     znodes.expect(CatalogPaths.shardOf(run.name()), run.fence()),
                     znodes.set(
                         CatalogPaths.run(run.name()),
-                        run.record().withHolders(holders),
+                        run.record().withReplicas(replicas),
                         run.version())));
     if (moved) {
       listeners.forEach(listener -> listener.checksChanged(run.name()));

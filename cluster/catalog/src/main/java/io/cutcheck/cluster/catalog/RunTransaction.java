@@ -103,7 +103,7 @@ public final class RunTransaction {
     return this;
   }
 
-  /** Unconditional, so that writers fail a change of holders, and not each other. */
+  /** Unconditional, so that writers fail a change of replicas, and not each other. */
   private void file(Blob old, Blob named) {
     if (named != null && !named.equals(old)) {
       operations.add(znodes.set(CatalogPaths.filed(run.name()), null, -1));

@@ -4,7 +4,7 @@
  * <pre>
  * /suites/SUITE                 its text
  * /runs/SHARD                   its version is the fence against clean-up
- * /runs/SHARD/RUN               the trace's hash and holders
+ * /runs/SHARD/RUN               the trace's hash and replicas
  * /runs/SHARD/RUN/CHECK         the job while there is one, the report's hash, the statuses
  * /filed/SHARD                  its version rises whenever a check there names a new file
  * /asked/SIZE/RUN,CHECK         an index of the ad-hoc queries, to bound them

@@ -20,22 +20,25 @@ import org.apache.curator.retry.ExponentialBackoffRetry;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.client.ZKClientConfig;
 
-/** A node's link to the cluster. It joins in the background, and joins again after any outage. */
+/**
+ * A node's connection to ZooKeeper, and its embedded server if it has one. It joins the cluster in
+ * the background, and joins again after any outage.
+ */
 public final class Coordination implements Membership, AutoCloseable {
   private static final String NAMESPACE = "cutcheck";
 
   /** An operation waits this long for a connection, on each of its three attempts. */
   private static final Duration CONNECTION_WAIT = Duration.ofSeconds(2);
 
-  private final Optional<EmbeddedServer> keeper;
+  private final Optional<EmbeddedServer> server;
   private final CuratorFramework curator;
   private final MemberList members = new MemberList();
-  private final MembershipWatcher roll;
-  private final Optional<Thread> enrolling;
+  private final MembershipWatcher watcher;
+  private final Optional<Thread> reconfiguring;
   private final boolean external;
 
-  private Coordination(CoordinationOptions options, Optional<EmbeddedServer> keeper) {
-    this.keeper = keeper;
+  private Coordination(CoordinationOptions options, Optional<EmbeddedServer> server) {
+    this.server = server;
     external = options.externalEnsemble();
     curator =
         client(options)
@@ -47,26 +50,28 @@ public final class Coordination implements Membership, AutoCloseable {
             .defaultData(new byte[0])
             .dontUseContainerParents()
             .build();
-    Member self = new Member(options.id(), 0, options.url(), options.zone(), keeper.isPresent());
-    roll = new MembershipWatcher(curator, members, self, () -> serverAddress().isPresent());
-    keeper.ifPresent(server -> server.onRoleChange(roll::refresh));
+    Member self = new Member(options.id(), 0, options.url(), options.zone(), server.isPresent());
+    watcher = new MembershipWatcher(curator, members, self, () -> serverAddress().isPresent());
+    server.ifPresent(embedded -> embedded.onRoleChange(watcher::refresh));
     curator.start();
-    enrolling =
+    reconfiguring =
         options
-            .keeper()
-            .flatMap(EmbeddedServerOptions::enrolment)
-            .map(enrolment -> Thread.startVirtualThread(() -> enrol(enrolment, options)));
+            .server()
+            .flatMap(EmbeddedServerOptions::reconfiguration)
+            .map(
+                reconfiguration ->
+                    Thread.startVirtualThread(() -> reconfigure(reconfiguration, options)));
   }
 
   /** Returns at once, without waiting for the other nodes. */
   public static Coordination start(CoordinationOptions options) throws IOException {
     System.setProperty(
         ZKClientConfig.JUTE_MAXBUFFER, String.valueOf(EmbeddedServer.MAX_PACKET_BYTES));
-    Optional<EmbeddedServer> keeper =
-        options.keeper().isEmpty()
+    Optional<EmbeddedServer> server =
+        options.server().isEmpty()
             ? Optional.empty()
-            : Optional.of(EmbeddedServer.start(options.keeper().get()));
-    return new Coordination(options, keeper);
+            : Optional.of(EmbeddedServer.start(options.server().get()));
+    return new Coordination(options, server);
   }
 
   /** Paths are within the cluster's own namespace, where {@code /members} is taken. */
@@ -74,19 +79,22 @@ public final class Coordination implements Membership, AutoCloseable {
     return curator;
   }
 
-  /** Whether the node is connected and a member, and its keeper, if it has one, has caught up. */
+  /**
+   * Whether the node is connected and a member, and its ZooKeeper server, if it has one, has caught
+   * up.
+   */
   public boolean ready() {
-    return roll.isPresent() && keeper.map(EmbeddedServer::isSettled).orElse(true);
+    return watcher.isPresent() && server.map(EmbeddedServer::isSettled).orElse(true);
   }
 
-  /** Whether this node's keeper leads ZooKeeper just now. For display only. */
-  public boolean leadsKeepers() {
-    return keeper.map(EmbeddedServer::isLeader).orElse(false);
+  /** Whether this node's ZooKeeper server leads ZooKeeper just now. For display only. */
+  public boolean leadsEnsemble() {
+    return server.map(EmbeddedServer::isLeader).orElse(false);
   }
 
   @Override
   public Member self() {
-    return roll.self();
+    return watcher.self();
   }
 
   @Override
@@ -106,7 +114,7 @@ public final class Coordination implements Membership, AutoCloseable {
 
   /** The address of this node's ZooKeeper server, unless it has none or that has been replaced. */
   public Optional<ServerAddress> serverAddress() {
-    return keeper.filter(server -> !server.isRetired()).map(EmbeddedServer::address);
+    return server.filter(embedded -> !embedded.isRetired()).map(EmbeddedServer::address);
   }
 
   /** The embedded servers that ZooKeeper's configuration lists, whether or not they are up. */
@@ -126,23 +134,23 @@ public final class Coordination implements Membership, AutoCloseable {
         Math.max(
             0,
             configuredServers().size()
-                - list().stream().filter(Member::keeper).map(Member::id).distinct().count());
+                - list().stream().filter(Member::runsZooKeeper).map(Member::id).distinct().count());
   }
 
   public MemberList members() {
     return members;
   }
 
-  /** The keepers are few, and go first. */
+  /** The ZooKeeper servers are few, and go first. */
   private int crowd() {
-    return keeper.isPresent() ? 1 : members.list().size();
+    return server.isPresent() ? 1 : members.list().size();
   }
 
   /** Reconfiguring takes ZooKeeper's administrative client, which Curator makes by default. */
-  private static void enrol(Reconfiguration enrolment, CoordinationOptions options) {
+  private static void reconfigure(Reconfiguration reconfiguration, CoordinationOptions options) {
     try (CuratorFramework admin = client(options).zkClientConfig(clientConfig(options)).build()) {
       admin.start();
-      enrolment.carryOut(admin);
+      reconfiguration.carryOut(admin);
     }
   }
 
@@ -171,10 +179,10 @@ public final class Coordination implements Membership, AutoCloseable {
 
   @Override
   public void close() {
-    enrolling.ifPresent(Thread::interrupt);
-    roll.close();
+    reconfiguring.ifPresent(Thread::interrupt);
+    watcher.close();
     members.close();
     curator.close();
-    keeper.ifPresent(EmbeddedServer::close);
+    server.ifPresent(EmbeddedServer::close);
   }
 }

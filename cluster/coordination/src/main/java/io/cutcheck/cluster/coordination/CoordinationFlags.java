@@ -51,30 +51,34 @@ public final class CoordinationFlags {
       description =
           "The 3 or 5 nodes that run ZooKeeper, the same list on every node. A node that finds"
               + " itself here is one of them (default: this node alone).")
-  private List<String> keepers = List.of();
+  private List<String> servers = List.of();
 
   @Option(
       names = "--keeper-port",
       paramLabel = "PORT",
-      description = "The first of a keeper's four ports (default: ${DEFAULT-VALUE}).")
-  private int keeperPort = ServerAddress.DEFAULT_PORT;
+      description = "The first of a ZooKeeper server's four ports (default: ${DEFAULT-VALUE}).")
+  private int serverPort = ServerAddress.DEFAULT_PORT;
 
   @Option(
       names = "--replace-keeper",
       paramLabel = "HOST[:PORT]",
-      description = "Become a keeper of the running cluster, in place of this one.")
-  private String replaceKeeper;
+      description = "Become a ZooKeeper server of the running cluster, in place of this one.")
+  private String replacedServer;
 
-  @Option(names = "--add-keeper", description = "Become one more keeper of the running cluster.")
-  private boolean addKeeper;
+  @Option(
+      names = "--add-keeper",
+      description = "Become one more ZooKeeper server of the running cluster.")
+  private boolean addServer;
 
-  @Option(names = "--no-keeper", description = "Not a keeper, though one is on this machine.")
-  private boolean noKeeper;
+  @Option(
+      names = "--no-keeper",
+      description = "Not a ZooKeeper server, though one is on this machine.")
+  private boolean noServer;
 
   @Option(
       names = "--zookeeper",
       paramLabel = "CONNECT",
-      description = "Use this existing ensemble, and no keepers.")
+      description = "Use this existing ensemble, and embed no server.")
   private String zookeeper;
 
   @Option(names = "--zookeeper-tls", description = "Show that ensemble the cluster's certificate.")
@@ -112,27 +116,27 @@ public final class CoordinationFlags {
             + address.getHostAddress()
             + ": give --credentials (see `cutcheck cluster credentials`), or --insecure");
     require(credentials == null || !insecure, "give --credentials or --insecure, not both");
-    require(zookeeper == null || keepers.isEmpty(), "give --keepers or --zookeeper, not both");
+    require(zookeeper == null || servers.isEmpty(), "give --keepers or --zookeeper, not both");
     require(!zookeeperTls || credentials != null, "--zookeeper-tls needs --credentials");
     require(sessionSeconds >= 1 && sessionSeconds <= 120, "--session-timeout is from 1 to 120");
     Optional<Credentials> secrets =
         credentials == null ? Optional.empty() : Optional.of(Credentials.read(credentials));
     String name = advertisedHost(address);
     List<ServerAddress> founders = founders(name);
-    Optional<Reconfiguration> enrolment = enrolment(name);
-    Optional<EmbeddedServerOptions> keeper =
-        enrolment
+    Optional<Reconfiguration> reconfiguration = reconfiguration(name);
+    Optional<EmbeddedServerOptions> server =
+        reconfiguration
             .map(Reconfiguration::newcomer)
             .or(() -> ownAddress(founders, name, address))
             .map(
                 self ->
                     new EmbeddedServerOptions(
-                        data.resolve("keeper"), self, address, founders, enrolment, secrets));
+                        data.resolve("keeper"), self, address, founders, reconfiguration, secrets));
     require(
-        keeper.isEmpty()
+        server.isEmpty()
             || address.isAnyLocalAddress()
-            || reaches(keeper.get().self().host(), address),
-        "a keeper's --host must be a name for its --listen address");
+            || reaches(server.get().self().host(), address),
+        "a ZooKeeper server's --host must be a name for its --listen address");
     return new CoordinationOptions(
         id != null ? id : name + ":" + httpPort,
         URI.create((secrets.isPresent() ? "https://" : "http://") + name + ":" + httpPort),
@@ -143,7 +147,7 @@ public final class CoordinationFlags {
             : founders.stream().map(ServerAddress::toString).collect(Collectors.joining(",")),
         zookeeper != null,
         zookeeper != null ? zookeeperTls : secrets.isPresent(),
-        keeper,
+        server,
         secrets,
         Duration.ofMillis((long) (sessionSeconds * 1000)));
   }
@@ -157,31 +161,31 @@ public final class CoordinationFlags {
   }
 
   private List<ServerAddress> founders(String name) {
-    if (keepers.isEmpty()) {
-      return zookeeper != null ? List.of() : List.of(new ServerAddress(name, keeperPort));
+    if (servers.isEmpty()) {
+      return zookeeper != null ? List.of() : List.of(new ServerAddress(name, serverPort));
     }
     List<ServerAddress> founders =
-        keepers.stream().map(keeper -> ServerAddress.parse(keeper, keeperPort)).toList();
+        servers.stream().map(server -> ServerAddress.parse(server, serverPort)).toList();
     require(founders.stream().distinct().count() == founders.size(), "--keepers names one twice");
     return founders;
   }
 
-  private Optional<Reconfiguration> enrolment(String name) {
-    if (!addKeeper && replaceKeeper == null) {
+  private Optional<Reconfiguration> reconfiguration(String name) {
+    if (!addServer && replacedServer == null) {
       return Optional.empty();
     }
-    require(!keepers.isEmpty(), "a new keeper needs --keepers, to find the present ones");
+    require(!servers.isEmpty(), "a new ZooKeeper server needs --keepers, to find the present ones");
     return Optional.of(
         new Reconfiguration(
-            new ServerAddress(name, keeperPort),
-            Optional.ofNullable(replaceKeeper).map(old -> ServerAddress.parse(old, keeperPort))));
+            new ServerAddress(name, serverPort),
+            Optional.ofNullable(replacedServer).map(old -> ServerAddress.parse(old, serverPort))));
   }
 
   private Optional<ServerAddress> ownAddress(
       List<ServerAddress> founders, String name, InetAddress address) {
     return founders.stream()
-        .filter(keeper -> !noKeeper && keeper.port() == keeperPort)
-        .filter(keeper -> keeper.host().equals(name) || reaches(keeper.host(), address))
+        .filter(server -> !noServer && server.port() == serverPort)
+        .filter(server -> server.host().equals(name) || reaches(server.host(), address))
         .findFirst();
   }
 

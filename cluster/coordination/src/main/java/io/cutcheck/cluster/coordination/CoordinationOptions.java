@@ -15,7 +15,7 @@ import java.util.Optional;
  * @param ensemble ZooKeeper's connect string
  * @param externalEnsemble whether that ensemble is the operator's own, and not embedded in nodes
  * @param ensembleTls whether that ensemble asks for the cluster's certificate
- * @param keeper present if this node is one of the keepers
+ * @param server present if this node is one of the ZooKeeper servers
  * @param sessionTimeout how long it may be silent before the others take it for dead
  */
 public record CoordinationOptions(
@@ -26,6 +26,6 @@ public record CoordinationOptions(
     String ensemble,
     boolean externalEnsemble,
     boolean ensembleTls,
-    Optional<EmbeddedServerOptions> keeper,
+    Optional<EmbeddedServerOptions> server,
     Optional<Credentials> credentials,
     Duration sessionTimeout) {}

@@ -19,7 +19,7 @@ final class MemberNames {
         member.url().getScheme(),
         member.url().getAuthority(),
         URLEncoder.encode(member.zone(), UTF_8),
-        member.keeper() ? "k" : "n");
+        member.runsZooKeeper() ? "k" : "n");
   }
 
   static Member decode(String name) {

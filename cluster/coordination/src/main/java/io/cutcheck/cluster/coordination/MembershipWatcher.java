@@ -22,13 +22,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps this node on the roll of members, one ephemeral znode a session, and keeps {@link
- * MemberList} equal to that roll, at a cost that does not grow with the cluster.
+ * Registers this node as a member, with one ephemeral znode a session, and keeps the {@link
+ * MemberList} current at a cost that does not grow with the cluster.
  *
- * <p>A node holds one persistent watch. A change costs it one small notice and no request, since
- * the znode's name is the whole record. The full list is read once a session, and again only if the
- * roll has had more changes than were heard of. In a storm, as when a thousand nodes start, the
- * node drops its watch and reads the list instead, the more seldom the longer it is.
+ * <p>A node holds one persistent watch. A change costs it one small notification and no request,
+ * since the znode's name is the whole record. The full list is read once a session, and again only
+ * if there were more changes than notifications. In a storm of changes, as when a thousand nodes
+ * start, the node drops its watch and polls the list instead, less often the longer the list is.
  */
 final class MembershipWatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipWatcher.class);
@@ -42,7 +42,8 @@ final class MembershipWatcher implements AutoCloseable {
   private final Watcher watcher = this::hear;
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicInteger changesKnown = new AtomicInteger();
-  private final Thread thread = Thread.ofPlatform().name("roll").daemon().unstarted(this::run);
+  private final Thread thread =
+      Thread.ofPlatform().name("membership").daemon().unstarted(this::run);
   private final BooleanSupplier runsServer;
   private volatile Member self;
   private volatile boolean storm;
@@ -84,7 +85,7 @@ final class MembershipWatcher implements AutoCloseable {
     return self;
   }
 
-  /** Whether the node is connected, and on the roll in its present session. */
+  /** Whether the node is connected, and a member in its present session. */
   boolean isPresent() {
     try {
       return curator.getZookeeperClient().isConnected() && self.incarnation() == session();
@@ -105,7 +106,7 @@ final class MembershipWatcher implements AutoCloseable {
         }
       }
     } catch (InterruptedException e) {
-      LOG.debug("the roll was closed");
+      LOG.debug("the membership watcher was closed");
     }
   }
 
@@ -133,17 +134,20 @@ final class MembershipWatcher implements AutoCloseable {
         watching = true;
       }
       return inOrder(
-              curator.checkExists(), roll -> roll.getStat().getCversion() == changesKnown.get())
+              curator.checkExists(), list -> list.getStat().getCversion() == changesKnown.get())
           || relist();
     } catch (InterruptedException e) {
       throw e;
     } catch (Exception | OutOfMemoryError e) {
-      LOG.debug("could not read the roll", e);
+      LOG.debug("could not read the list of members", e);
       return false;
     }
   }
 
-  /** A second machine of this name strikes this one off, and may then be shut down itself. */
+  /**
+   * A second machine of this name takes this one's place on the list, and may then be shut down
+   * itself.
+   */
   private boolean nameIsVacant() {
     return members.list().stream().noneMatch(member -> member.id().equals(self.id()));
   }

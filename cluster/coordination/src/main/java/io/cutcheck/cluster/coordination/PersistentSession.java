@@ -18,7 +18,7 @@ import org.apache.zookeeper.client.ZKClientConfig;
  */
 @SuppressWarnings("try") // ZooKeeper's own close() may be interrupted.
 final class PersistentSession extends ZooKeeper {
-  private final ReconnectBackoff pacing;
+  private final ReconnectBackoff backoff;
 
   /** {@code crowd} tells how many nodes may be reconnecting too, or 0 if that is not known. */
   PersistentSession(
@@ -26,7 +26,7 @@ final class PersistentSession extends ZooKeeper {
       throws IOException {
     var servers = new StaticHostProvider(new ConnectStringParser(ensemble).getServerAddresses());
     var paced = new ReconnectBackoff(servers, crowd);
-    pacing = paced;
+    backoff = paced;
     super(ensemble, timeoutMillis, watcher, false, paced, config);
   }
 
@@ -56,7 +56,7 @@ final class PersistentSession extends ZooKeeper {
 
   @Override
   public synchronized void close() throws InterruptedException {
-    pacing.end();
+    backoff.end();
     super.close();
   }
 }

@@ -9,10 +9,12 @@ import java.util.function.IntSupplier;
 import org.apache.zookeeper.client.HostProvider;
 
 /**
- * When a client tries the next keeper. With a session to save it hurries: it leaves out ZooKeeper's
- * rest after each round, and keeps only the random pause of up to a second. With none it takes its
- * turn in the crowd, so that keepers who are starting see the same few attempts a second from any
- * number of nodes.
+ * Decides how long ZooKeeper's client pauses before it tries the next server.
+ *
+ * <p>A client that still has a session hurries: it leaves out ZooKeeper's pause after each round,
+ * and keeps only the random one of up to a second. A client without one waits longer the larger the
+ * cluster is, so that servers which are starting see the same few attempts a second from any number
+ * of nodes.
  */
 final class ReconnectBackoff implements HostProvider {
   private static final int MILLIS_A_NODE = 8;

@@ -1,5 +1,5 @@
 /**
- * A node's place in the cluster: its ZooKeeper session, its own keeper if it is one, and who else
- * is there. {@link io.cutcheck.cluster.coordination.Coordination} is the entry point.
+ * A node's place in the cluster: its ZooKeeper session, its own ZooKeeper server if it is one, and
+ * who else is there. {@link io.cutcheck.cluster.coordination.Coordination} is the entry point.
  */
 package io.cutcheck.cluster.coordination;

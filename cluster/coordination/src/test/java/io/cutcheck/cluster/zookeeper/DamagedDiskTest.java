@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Keepers' files rot, tear and vanish, and their disks stop taking writes. */
+/** Servers' files rot, tear and vanish, and their disks stop taking writes. */
 @Execution(ExecutionMode.CONCURRENT)
 class DamagedDiskTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -53,8 +53,8 @@ class DamagedDiskTest {
           tear(logs.getLast());
           Files.writeString(keeper.resolve("version-2/currentEpoch"), "99");
           Files.writeString(keeper.resolve("version-2/acceptedEpoch"), "99");
-          Path seal = keeper.resolve("seal");
-          Files.writeString(seal, Files.readString(seal).replace("Epoch\":", "Epoch\":9"));
+          Path epochs = keeper.resolve("seal");
+          Files.writeString(epochs, Files.readString(epochs).replace("Epoch\":", "Epoch\":9"));
         }
       }
     }
@@ -79,20 +79,20 @@ class DamagedDiskTest {
     }
   }
 
-  /** Keeper 2 wins ties, and keeper 0 lags, so the harmed disk decides unless it is found out. */
+  /** Server 2 wins ties, and server 0 lags, so the harmed disk decides unless it is found out. */
   @Test
   void aHarmedDiskNeverDecidesAndIsMadeWholeAgain() throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 3)) {
-      keepers.start(0, 1, 2);
-      keepers.assertNothingLost(0, 1, 2);
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
       for (Harm harm : Harm.values()) {
-        keepers.kill(0);
-        keepers.write(450, 1, 2);
-        keepers.kill(1, 2);
-        harm.doTo(keepers.get(2).data().resolve("keeper"));
-        keepers.start(0, 1, 2);
+        servers.kill(0);
+        servers.write(450, 1, 2);
+        servers.kill(1, 2);
+        harm.doTo(servers.get(2).data().resolve("keeper"));
+        servers.start(0, 1, 2);
         for (int index = 0; index < 3; index++) {
-          assertThat(keepers.awaitMissingAt(index)).as("%s, at %d", harm, index).isEmpty();
+          assertThat(servers.awaitMissingAt(index)).as("%s, at %d", harm, index).isEmpty();
         }
       }
     }
@@ -100,39 +100,39 @@ class DamagedDiskTest {
 
   @Test
   void theOnlyCopyIsNeverThrownAway() throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 1)) {
-      keepers.start(0);
-      keepers.write(450, 0);
-      keepers.kill(0);
-      Path sound = keepers.get(0).copyDisk();
-      Harm.HOLE_IN_THE_LOGS.doTo(keepers.get(0).data().resolve("keeper"));
-      keepers.start(0);
-      keepers.awaitPhase(0, Phase.DAMAGED);
-      assertThat(keepers.missingAt(0)).isEmpty();
-      keepers.kill(0);
-      keepers.get(0).restoreDisk(sound);
-      keepers.start(0);
-      keepers.assertNothingLost(0);
+    try (TestEnsemble servers = TestEnsemble.of(folder, 1)) {
+      servers.start(0);
+      servers.write(450, 0);
+      servers.kill(0);
+      Path sound = servers.get(0).copyDisk();
+      Harm.HOLE_IN_THE_LOGS.doTo(servers.get(0).data().resolve("keeper"));
+      servers.start(0);
+      servers.awaitPhase(0, Phase.DAMAGED);
+      assertThat(servers.missingAt(0)).isEmpty();
+      servers.kill(0);
+      servers.get(0).restoreDisk(sound);
+      servers.start(0);
+      servers.assertNothingLost(0);
     }
   }
 
   /** With a file where its folder was, the leader can create nothing, even as root. */
   @Test
   void aLeaderWhoseDiskFailsStandsAsideAndReturnsWhenItWorks() throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 3)) {
-      keepers.start(0, 1, 2);
-      keepers.assertNothingLost(0, 1, 2);
-      int leader = keepers.leader();
-      Path data = keepers.get(leader).data();
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
+      int leader = servers.leader();
+      Path data = servers.get(leader).data();
       Path away = Files.move(data, folder.resolve("away"));
       Files.createFile(data);
-      keepers.write(300, (leader + 1) % 3, (leader + 2) % 3);
+      servers.write(300, (leader + 1) % 3, (leader + 2) % 3);
       Eventually.holds(
-          "it to stop", () -> keepers.get(leader).log().contains("the keeper stopped"));
-      assertThat(keepers.missingAt(leader)).isEmpty();
+          "it to stop", () -> servers.get(leader).log().contains("the ZooKeeper server stopped"));
+      assertThat(servers.missingAt(leader)).isEmpty();
       Files.delete(data);
       Files.createSymbolicLink(data, away);
-      keepers.assertNothingLost(0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
     }
   }
 }

@@ -24,28 +24,28 @@ class MembershipTest {
 
   @Test
   void everyReturnIsANewIncarnationAndEveryEndIsHeardOf() throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 1);
-        Coordination observer = start("--no-keeper", "--keepers", keepers.connectString(0))) {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 1);
+        Coordination observer = start("--no-keeper", "--keepers", servers.connectString(0))) {
       List<Member> departed = new CopyOnWriteArrayList<>();
       observer.members().onDeparture(departed::add);
-      int other = keepers.add("--zone", "rack 7/b,c");
-      keepers.start(0, other);
+      int other = servers.add("--zone", "rack 7/b,c");
+      servers.start(0, other);
       Member first = awaitAnother(observer, null);
       assertThat(first.zone()).isEqualTo("rack 7/b,c");
-      assertThat(first.keeper()).isFalse();
+      assertThat(first.runsZooKeeper()).isFalse();
 
-      keepers.kill(other);
-      keepers.start(other);
+      servers.kill(other);
+      servers.start(other);
       Member restarted = awaitAnother(observer, first);
 
-      keepers.get(other).pause();
+      servers.get(other).pause();
       Eventually.holds("its session to end", () -> departed.contains(restarted));
-      keepers.get(other).resume();
+      servers.get(other).resume();
       Member resumed = awaitAnother(observer, restarted);
 
-      keepers.kill(0, other);
+      servers.kill(0, other);
       Eventually.holds("the outage to show", () -> !observer.ready());
-      keepers.start(0);
+      servers.start(0);
       Eventually.holds("the death in the outage to show", () -> departed.contains(resumed));
       Eventually.holds("the observer to be back", observer::ready);
       assertThat(departed).contains(first);
@@ -56,14 +56,14 @@ class MembershipTest {
   @Test
   void afterAStormEveryNodeKnowsEveryOtherAndHearsOfTheNextDeparture() throws Exception {
     List<Coordination> nodes = new ArrayList<>();
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 1)) {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 1)) {
       for (int index = 0; index < 60; index++) {
-        nodes.add(start("--id=n" + index, "--no-keeper", "--keepers", keepers.connectString(0)));
+        nodes.add(start("--id=n" + index, "--no-keeper", "--keepers", servers.connectString(0)));
       }
-      keepers.start(0);
+      servers.start(0);
       for (int round = 0; round < 3; round++) {
         Eventually.holds(
-            "all to know the " + nodes.size() + " nodes and the keeper",
+            "all to know the " + nodes.size() + " nodes and the ZooKeeper server",
             () -> nodes.stream().allMatch(n -> n.members().list().size() == nodes.size() + 1));
         Thread.sleep(1500); // For the storm to pass.
         nodes.removeLast().close();
@@ -75,13 +75,13 @@ class MembershipTest {
 
   @Test
   void aNodeTakesItsNameBackWhenItsDoubleIsGone() throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 1);
-        Coordination node = start("--id=a", "--no-keeper", "--keepers", keepers.connectString(0))) {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 1);
+        Coordination node = start("--id=a", "--no-keeper", "--keepers", servers.connectString(0))) {
       List<Member> departed = new CopyOnWriteArrayList<>();
       node.members().onDeparture(departed::add);
-      keepers.start(0);
+      servers.start(0);
       Eventually.holds("it to join", node::ready);
-      try (var _ = start("--id=a", "--no-keeper", "--keepers", keepers.connectString(0))) {
+      try (var _ = start("--id=a", "--no-keeper", "--keepers", servers.connectString(0))) {
         Eventually.holds("it to be struck off", () -> departed.contains(node.self()));
       }
       Eventually.holds("it to be back", () -> node.members().list().contains(node.self()));

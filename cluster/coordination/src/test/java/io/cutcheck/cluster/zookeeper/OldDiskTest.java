@@ -16,7 +16,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Keepers come back with disks that are whole, but old or blank. */
+/** Servers come back with disks that are whole, but old or blank. */
 @Execution(ExecutionMode.CONCURRENT)
 class OldDiskTest {
   private static final int LAGGING = 0;
@@ -27,90 +27,90 @@ class OldDiskTest {
   Path folder;
 
   /** Leaves the last writes with the witness alone, which is down, and the other two running. */
-  private static void loseWritesFromOneDiskWhileAPeerLags(TestEnsemble keepers, boolean wipe)
+  private static void loseWritesFromOneDiskWhileAPeerLags(TestEnsemble servers, boolean wipe)
       throws Exception {
-    keepers.start(0, 1, 2);
-    keepers.write(20, 0, 1, 2);
-    keepers.assertNothingLost(0, 1, 2);
-    Path old = keepers.get(STALE).copyDisk();
-    keepers.kill(LAGGING);
-    keepers.write(30, STALE, WITNESS);
-    keepers.kill(STALE, WITNESS);
+    servers.start(0, 1, 2);
+    servers.write(20, 0, 1, 2);
+    servers.assertNothingLost(0, 1, 2);
+    Path old = servers.get(STALE).copyDisk();
+    servers.kill(LAGGING);
+    servers.write(30, STALE, WITNESS);
+    servers.kill(STALE, WITNESS);
     if (wipe) {
-      keepers.get(STALE).wipeDisk();
+      servers.get(STALE).wipeDisk();
     } else {
-      keepers.get(STALE).restoreDisk(old);
+      servers.get(STALE).restoreDisk(old);
     }
-    keepers.start(LAGGING, STALE);
+    servers.start(LAGGING, STALE);
   }
 
   @Test
   void canaryZooKeeperAloneLosesTheWrites() throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.stock(folder, 3)) {
-      loseWritesFromOneDiskWhileAPeerLags(keepers, false);
-      assertThat(keepers.awaitMissingAt(STALE)).hasSize(30);
+    try (TestEnsemble servers = TestEnsemble.stock(folder, 3)) {
+      loseWritesFromOneDiskWhileAPeerLags(servers, false);
+      assertThat(servers.awaitMissingAt(STALE)).hasSize(30);
     }
   }
 
   @ParameterizedTest(name = "wiped: {0}")
   @ValueSource(booleans = {false, true})
   void aStaleDiskAndALaggingPeerWaitForTheWitness(boolean wipe) throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 3)) {
-      loseWritesFromOneDiskWhileAPeerLags(keepers, wipe);
-      keepers.awaitPhase(LAGGING, Phase.WAITING);
-      keepers.awaitPhase(STALE, Phase.WAITING);
-      assertThat(keepers.missingAt(STALE)).isEmpty();
-      keepers.start(WITNESS);
-      keepers.assertNothingLost(0, 1, 2);
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      loseWritesFromOneDiskWhileAPeerLags(servers, wipe);
+      servers.awaitPhase(LAGGING, Phase.WAITING);
+      servers.awaitPhase(STALE, Phase.WAITING);
+      assertThat(servers.missingAt(STALE)).isEmpty();
+      servers.start(WITNESS);
+      servers.assertNothingLost(0, 1, 2);
     }
   }
 
-  /** The lagging keeper never restarts, so it trusts itself and votes. */
+  /** The lagging server never restarts, so it trusts itself and votes. */
   @Test
   void aStaleDiskLendsNoVoteToAPeerThatWasOnlyPaused() throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 3)) {
-      keepers.start(0, 1, 2);
-      keepers.write(20, 0, 1, 2);
-      keepers.assertNothingLost(0, 1, 2);
-      int lagging = keepers.leader();
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      servers.write(20, 0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
+      int lagging = servers.leader();
       int stale = (lagging + 1) % 3;
       int witness = (lagging + 2) % 3;
-      Path old = keepers.get(stale).copyDisk();
-      keepers.get(lagging).pause();
-      keepers.write(30, stale, witness);
-      keepers.kill(stale, witness);
-      keepers.get(stale).restoreDisk(old);
-      keepers.start(stale);
-      keepers.get(lagging).resume();
-      keepers.awaitPhase(stale, Phase.WAITING);
-      keepers.awaitPhase(lagging, Phase.JOINING);
-      assertThat(keepers.missingAt(stale)).isEmpty();
-      assertThat(keepers.missingAt(lagging)).isEmpty();
-      keepers.start(witness);
-      keepers.assertNothingLost(0, 1, 2);
+      Path old = servers.get(stale).copyDisk();
+      servers.get(lagging).pause();
+      servers.write(30, stale, witness);
+      servers.kill(stale, witness);
+      servers.get(stale).restoreDisk(old);
+      servers.start(stale);
+      servers.get(lagging).resume();
+      servers.awaitPhase(stale, Phase.WAITING);
+      servers.awaitPhase(lagging, Phase.JOINING);
+      assertThat(servers.missingAt(stale)).isEmpty();
+      assertThat(servers.missingAt(lagging)).isEmpty();
+      servers.start(witness);
+      servers.assertNothingLost(0, 1, 2);
     }
   }
 
   /** All three have compared their disks, and then the only one with the writes stops. */
   @Test
   void theWitnessDiesWhileTheOthersCatchUp() throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 3)) {
-      loseWritesFromOneDiskWhileAPeerLags(keepers, false);
-      keepers.kill(LAGGING, STALE);
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      loseWritesFromOneDiskWhileAPeerLags(servers, false);
+      servers.kill(LAGGING, STALE);
       // The witness answers, and says that it runs, but is never heard in an election.
-      keepers.start(WITNESS);
-      keepers.awaitPhase(WITNESS, Phase.WAITING);
-      ServerStatus witness = keepers.standing(WITNESS).orElseThrow();
-      keepers.kill(WITNESS);
-      try (var _ = lastWords(keepers.address(WITNESS), witness)) {
-        keepers.start(LAGGING, STALE);
-        keepers.awaitPhase(LAGGING, Phase.JOINING);
-        keepers.awaitPhase(STALE, Phase.JOINING);
+      servers.start(WITNESS);
+      servers.awaitPhase(WITNESS, Phase.WAITING);
+      ServerStatus witness = servers.status(WITNESS).orElseThrow();
+      servers.kill(WITNESS);
+      try (var _ = lastWords(servers.address(WITNESS), witness)) {
+        servers.start(LAGGING, STALE);
+        servers.awaitPhase(LAGGING, Phase.JOINING);
+        servers.awaitPhase(STALE, Phase.JOINING);
       }
-      Eventually.holds("a refusal", () -> keepers.get(STALE).log().contains("may lack writes"));
-      assertThat(keepers.missingAt(LAGGING)).isEmpty();
-      keepers.start(WITNESS);
-      keepers.assertNothingLost(0, 1, 2);
+      Eventually.holds("a refusal", () -> servers.get(STALE).log().contains("may lack writes"));
+      assertThat(servers.missingAt(LAGGING)).isEmpty();
+      servers.start(WITNESS);
+      servers.assertNothingLost(0, 1, 2);
     }
   }
 
@@ -119,25 +119,25 @@ class OldDiskTest {
         new ServerStatus(
             Phase.JOINING, was.position(), was.acceptedEpoch(), was.committed(), was.proposed(), 0);
     return new StatusProtocol(Optional.empty())
-        .serve(new InetSocketAddress(at.host(), at.standingPort()), () -> Optional.of(running));
+        .serve(new InetSocketAddress(at.host(), at.statusPort()), () -> Optional.of(running));
   }
 
   @Test
   void fourOfFiveRecoverFromAFullOutageThoughOneIsStale() throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 5)) {
-      keepers.start(0, 1, 2, 3, 4);
-      keepers.write(20, 0, 1, 2, 3, 4);
-      keepers.assertNothingLost(0, 1, 2, 3, 4);
-      Path old = keepers.get(2).copyDisk();
-      keepers.kill(0, 1);
-      keepers.write(30, 2, 3, 4);
-      keepers.kill(2, 3, 4);
-      keepers.get(2).restoreDisk(old);
-      keepers.start(0, 1, 2);
-      keepers.awaitPhase(2, Phase.WAITING);
-      assertThat(keepers.missingAt(0)).isEmpty();
-      keepers.start(3);
-      keepers.assertNothingLost(0, 1, 2, 3);
+    try (TestEnsemble servers = TestEnsemble.of(folder, 5)) {
+      servers.start(0, 1, 2, 3, 4);
+      servers.write(20, 0, 1, 2, 3, 4);
+      servers.assertNothingLost(0, 1, 2, 3, 4);
+      Path old = servers.get(2).copyDisk();
+      servers.kill(0, 1);
+      servers.write(30, 2, 3, 4);
+      servers.kill(2, 3, 4);
+      servers.get(2).restoreDisk(old);
+      servers.start(0, 1, 2);
+      servers.awaitPhase(2, Phase.WAITING);
+      assertThat(servers.missingAt(0)).isEmpty();
+      servers.start(3);
+      servers.assertNothingLost(0, 1, 2, 3);
     }
   }
 }

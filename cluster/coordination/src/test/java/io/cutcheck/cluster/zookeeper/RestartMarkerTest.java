@@ -31,29 +31,29 @@ class RestartMarkerTest {
 
   @Test
   void withOneGoneForGoodTheOthersMayRestartInAnyWay() throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 3)) {
-      keepers.start(0, 1, 2);
-      keepers.assertNothingLost(0, 1, 2);
-      keepers.kill(0);
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
+      servers.kill(0);
       for (int[] victims : new int[][] {{1}, {2}, {1, 2}}) {
-        keepers.write(20, 1, 2);
-        keepers.killProcesses(victims);
-        keepers.start(victims);
-        keepers.assertNothingLost(1, 2);
+        servers.write(20, 1, 2);
+        servers.killProcesses(victims);
+        servers.start(victims);
+        servers.assertNothingLost(1, 2);
       }
     }
   }
 
   @Test
   void aCurrentDiskBringsALaggingPeerUpToDate() throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 3)) {
-      keepers.start(0, 1, 2);
-      keepers.assertNothingLost(0, 1, 2);
-      keepers.killProcesses(2);
-      keepers.write(30, 0, 1);
-      keepers.killProcesses(0, 1);
-      keepers.start(0, 2);
-      keepers.assertNothingLost(0, 2);
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
+      servers.killProcesses(2);
+      servers.write(30, 0, 1);
+      servers.killProcesses(0, 1);
+      servers.start(0, 2);
+      servers.assertNothingLost(0, 2);
     }
   }
 
@@ -61,51 +61,51 @@ class RestartMarkerTest {
   @ParameterizedTest(name = "wiped: {0}")
   @ValueSource(booleans = {false, true})
   void aStaleDiskStillWaitsForTheWitness(boolean wipe) throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 3)) {
-      keepers.start(0, 1, 2);
-      keepers.assertNothingLost(0, 1, 2);
-      int witness = keepers.leader();
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
+      int witness = servers.leader();
       int stale = (witness + 1) % 3;
       int lagging = (witness + 2) % 3;
-      keepers.killProcesses(lagging);
-      Path old = keepers.get(stale).copyDisk();
-      keepers.write(1, stale, witness);
-      keepers.killProcesses(stale, witness);
+      servers.killProcesses(lagging);
+      Path old = servers.get(stale).copyDisk();
+      servers.write(1, stale, witness);
+      servers.killProcesses(stale, witness);
       if (wipe) {
-        keepers.get(stale).wipeDisk();
+        servers.get(stale).wipeDisk();
       } else {
-        keepers.get(stale).restoreDisk(old);
+        servers.get(stale).restoreDisk(old);
       }
-      keepers.start(lagging, stale);
-      keepers.awaitPhase(lagging, Phase.JOINING);
-      keepers.awaitPhase(stale, Phase.WAITING);
-      assertThat(keepers.missingAt(lagging)).isEmpty();
-      assertThat(keepers.missingAt(stale)).isEmpty();
-      keepers.start(witness);
-      keepers.assertNothingLost(0, 1, 2);
+      servers.start(lagging, stale);
+      servers.awaitPhase(lagging, Phase.JOINING);
+      servers.awaitPhase(stale, Phase.WAITING);
+      assertThat(servers.missingAt(lagging)).isEmpty();
+      assertThat(servers.missingAt(stale)).isEmpty();
+      servers.start(witness);
+      servers.assertNothingLost(0, 1, 2);
     }
   }
 
   @Test
   void aDiskThatWasCurrentOnceIsNotAfterALifeOnAnother() throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 3)) {
-      keepers.start(0, 1, 2);
-      keepers.assertNothingLost(0, 1, 2);
-      keepers.killProcesses(0);
-      Path onceCurrent = keepers.get(0).copyDisk();
-      keepers.get(0).wipeDisk();
-      keepers.start(0);
-      keepers.assertNothingLost(0);
-      keepers.killProcesses(1);
-      keepers.write(30, 0, 2);
-      keepers.killProcesses(0, 2);
-      keepers.get(0).restoreDisk(onceCurrent);
-      keepers.start(0, 1);
-      keepers.awaitPhase(1, Phase.JOINING);
-      keepers.awaitPhase(0, Phase.WAITING);
-      assertThat(keepers.missingAt(1)).isEmpty();
-      keepers.start(2);
-      keepers.assertNothingLost(0, 1, 2);
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
+      servers.killProcesses(0);
+      Path onceCurrent = servers.get(0).copyDisk();
+      servers.get(0).wipeDisk();
+      servers.start(0);
+      servers.assertNothingLost(0);
+      servers.killProcesses(1);
+      servers.write(30, 0, 2);
+      servers.killProcesses(0, 2);
+      servers.get(0).restoreDisk(onceCurrent);
+      servers.start(0, 1);
+      servers.awaitPhase(1, Phase.JOINING);
+      servers.awaitPhase(0, Phase.WAITING);
+      assertThat(servers.missingAt(1)).isEmpty();
+      servers.start(2);
+      servers.assertNothingLost(0, 1, 2);
     }
   }
 
@@ -115,27 +115,27 @@ class RestartMarkerTest {
     Ensemble ensemble = Ensemble.foundedBy(List.of(self));
     var disk = new AtomicReference<>(new ServerStatus(Phase.WAITING, 5, 1, ensemble, ensemble, 0));
     var now = new AtomicReference<>(Instant.now());
-    try (RestartMarker voucher = new RestartMarker(self, folder, disk::get, now::get)) {
-      assertThat(voucher.holds()).isFalse();
-      voucher.issue();
-      assertThat(voucher.holds()).isTrue();
+    try (RestartMarker marker = new RestartMarker(self, folder, disk::get, now::get)) {
+      assertThat(marker.holds()).isFalse();
+      marker.issue();
+      assertThat(marker.holds()).isTrue();
 
       ServerStatus beforeThePromise = disk.get();
       ServerStatus promised = new ServerStatus(Phase.WAITING, 5, 2, ensemble, ensemble, 0);
       disk.set(promised);
-      voucher.renew();
+      marker.renew();
       disk.set(beforeThePromise);
-      assertThat(voucher.holds()).isFalse();
+      assertThat(marker.holds()).isFalse();
       disk.set(promised);
 
       now.updateAndGet(time -> time.plus(RestartMarker.VALIDITY));
-      assertThat(voucher.holds()).isFalse();
-      voucher.renew();
-      assertThat(voucher.holds()).isTrue();
+      assertThat(marker.holds()).isFalse();
+      marker.renew();
+      assertThat(marker.holds()).isTrue();
 
       Files.writeString(folder.resolve("id"), "7");
-      assertThat(voucher.holds()).isFalse();
-      voucher.revoke();
+      assertThat(marker.holds()).isFalse();
+      marker.revoke();
       assertThat(RestartMarker.fileOf(self)).doesNotExist();
     }
   }

@@ -23,27 +23,27 @@ class RestartTest {
 
   @Test
   void theFirstBootNeedsEveryKeeperAndALaterOneOnlyAQuorum() throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 3)) {
-      keepers.start(0, 1);
-      keepers.awaitPhase(0, Phase.WAITING);
-      assertThat(keepers.tryToWrite(1, 0, 1)).as("two blank disks may be two wiped ones").isFalse();
-      keepers.start(2);
-      keepers.write(10, 0, 1, 2);
-      keepers.assertNothingLost(0, 1, 2);
-      int leader = keepers.leader();
-      keepers.kill(leader);
-      keepers.write(10, (leader + 1) % 3);
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1);
+      servers.awaitPhase(0, Phase.WAITING);
+      assertThat(servers.tryToWrite(1, 0, 1)).as("two blank disks may be two wiped ones").isFalse();
+      servers.start(2);
+      servers.write(10, 0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
+      int leader = servers.leader();
+      servers.kill(leader);
+      servers.write(10, (leader + 1) % 3);
     }
   }
 
   @Test
   void aLoneKeeperComesBack() throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 1)) {
-      keepers.start(0);
-      keepers.write(150, 0);
-      keepers.kill(0);
-      keepers.start(0);
-      keepers.assertNothingLost(0);
+    try (TestEnsemble servers = TestEnsemble.of(folder, 1)) {
+      servers.start(0);
+      servers.write(150, 0);
+      servers.kill(0);
+      servers.start(0);
+      servers.assertNothingLost(0);
     }
   }
 
@@ -55,30 +55,30 @@ class RestartTest {
     long seed = Long.getLong("seed", System.nanoTime());
     System.err.println("repeat with -Dseed=" + seed);
     Random random = new Random(seed);
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 3)) {
-      keepers.start(0, 1, 2);
-      keepers.assertNothingLost(0, 1, 2);
-      Thread load = Thread.ofPlatform().daemon().start(() -> writeUntilInterrupted(keepers));
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
+      Thread load = Thread.ofPlatform().daemon().start(() -> writeUntilInterrupted(servers));
       try {
         for (int round = 0; round < Integer.getInteger("rounds", 6); round++) {
           List<Integer> order = new ArrayList<>(List.of(0, 1, 2));
           Collections.shuffle(order, random);
           int[] victims = order.stream().limit(1 + round % 3).mapToInt(k -> k).toArray();
-          Path old = keepers.get(victims[0]).copyDisk();
-          keepers.write(20, 0, 1, 2);
-          keepers.kill(victims);
+          Path old = servers.get(victims[0]).copyDisk();
+          servers.write(20, 0, 1, 2);
+          servers.kill(victims);
           switch (random.nextInt(3)) {
-            case 0 -> keepers.get(victims[0]).wipeDisk();
-            case 1 -> keepers.get(victims[0]).restoreDisk(old);
+            case 0 -> servers.get(victims[0]).wipeDisk();
+            case 1 -> servers.get(victims[0]).restoreDisk(old);
             default -> {}
           }
-          keepers.start(victims);
+          servers.start(victims);
           if (random.nextBoolean()) {
             Thread.sleep(random.nextInt(2000)); // Some time in their recovery.
-            keepers.kill(order.getLast());
-            keepers.start(order.getLast());
+            servers.kill(order.getLast());
+            servers.start(order.getLast());
           }
-          keepers.assertNothingLost(0, 1, 2);
+          servers.assertNothingLost(0, 1, 2);
         }
       } finally {
         load.interrupt();
@@ -86,10 +86,10 @@ class RestartTest {
     }
   }
 
-  private static void writeUntilInterrupted(TestEnsemble keepers) {
+  private static void writeUntilInterrupted(TestEnsemble servers) {
     while (true) {
       try {
-        keepers.tryToWrite(200, 0, 1, 2);
+        servers.tryToWrite(200, 0, 1, 2);
         Thread.sleep(50);
       } catch (InterruptedException e) {
         return;
@@ -101,47 +101,47 @@ class RestartTest {
 
   @Test
   void aDeadKeeperIsReplacedAndIsHarmlessWhenItReturns() throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 3)) {
-      keepers.start(0, 1, 2);
-      keepers.write(20, 0, 1, 2);
-      keepers.assertNothingLost(0, 1, 2);
-      Path beforeTheChange = keepers.get(1).copyDisk();
-      keepers.kill(2);
-      keepers.write(5, 0, 1);
-      long epoch = keepers.standing(0).orElseThrow().acceptedEpoch();
-      int spare = keepers.add("--replace-keeper", keepers.address(2).toString());
-      keepers.start(spare);
-      Eventually.holds("the newcomer", () -> keepers.get(spare).log().contains(BareNode.READY));
-      assertThat(keepers.standing(spare).orElseThrow().phase()).isEqualTo(Phase.FOLLOWING);
-      keepers.assertNothingLost(spare);
-      assertThat(keepers.standing(0).orElseThrow().acceptedEpoch())
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      servers.write(20, 0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
+      Path beforeTheChange = servers.get(1).copyDisk();
+      servers.kill(2);
+      servers.write(5, 0, 1);
+      long epoch = servers.status(0).orElseThrow().acceptedEpoch();
+      int spare = servers.add("--replace-keeper", servers.address(2).toString());
+      servers.start(spare);
+      Eventually.holds("the newcomer", () -> servers.get(spare).log().contains(BareNode.READY));
+      assertThat(servers.status(spare).orElseThrow().phase()).isEqualTo(Phase.FOLLOWING);
+      servers.assertNothingLost(spare);
+      assertThat(servers.status(0).orElseThrow().acceptedEpoch())
           .as("no election")
           .isEqualTo(epoch);
 
-      keepers.kill(0);
-      keepers.write(20, 1, spare);
+      servers.kill(0);
+      servers.write(20, 1, spare);
 
-      // The old keepers are all there, and agree; only the newcomer has the last writes.
-      keepers.kill(1, spare);
-      keepers.get(1).restoreDisk(beforeTheChange);
-      keepers.start(0, 1, 2);
-      keepers.awaitPhase(1, Phase.WAITING);
-      assertThat(keepers.missingAt(1)).isEmpty();
-      keepers.start(spare);
-      keepers.assertNothingLost(0, 1, spare);
-      assertThat(keepers.standing(2).orElseThrow().phase()).isEqualTo(Phase.WAITING);
+      // The old servers are all there, and agree; only the newcomer has the last writes.
+      servers.kill(1, spare);
+      servers.get(1).restoreDisk(beforeTheChange);
+      servers.start(0, 1, 2);
+      servers.awaitPhase(1, Phase.WAITING);
+      assertThat(servers.missingAt(1)).isEmpty();
+      servers.start(spare);
+      servers.assertNothingLost(0, 1, spare);
+      assertThat(servers.status(2).orElseThrow().phase()).isEqualTo(Phase.WAITING);
     }
   }
 
   @Test
   void threeKeepersGrowToFive() throws Exception {
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 3)) {
-      keepers.start(0, 1, 2, keepers.add("--add-keeper"), keepers.add("--add-keeper"));
-      keepers.write(20, 0, 1, 2);
-      keepers.assertNothingLost(0, 1, 2, 3, 4);
-      keepers.kill(0, 1);
-      keepers.write(20, 2, 3, 4);
-      keepers.assertNothingLost(2, 3, 4);
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2, servers.add("--add-keeper"), servers.add("--add-keeper"));
+      servers.write(20, 0, 1, 2);
+      servers.assertNothingLost(0, 1, 2, 3, 4);
+      servers.kill(0, 1);
+      servers.write(20, 2, 3, 4);
+      servers.assertNothingLost(2, 3, 4);
     }
   }
 }

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Each of a keeper's four ports lets in the cluster's own certificate and nothing else. */
+/** Each of a server's four ports lets in the cluster's own certificate and nothing else. */
 @Execution(ExecutionMode.CONCURRENT)
 class StrangerTest {
   private static final byte TLS_ALERT = 21;
@@ -42,18 +42,18 @@ class StrangerTest {
     Credentials ours = Credentials.create(secrets, List.of());
     SSLContext anonymous = Tls.trusting(ours.authorityFile());
     SSLContext forged = forgedIdentity(ours);
-    StatusProtocol standings = new StatusProtocol(Optional.of(ours));
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 3, "--credentials", secrets.toString())) {
-      keepers.start(0, 1, 2);
+    StatusProtocol statuses = new StatusProtocol(Optional.of(ours));
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3, "--credentials", secrets.toString())) {
+      servers.start(0, 1, 2);
       String[] flags = {
-        "--credentials", "" + secrets, "--no-keeper", "--keepers", keepers.connectString(0, 1, 2)
+        "--credentials", "" + secrets, "--no-keeper", "--keepers", servers.connectString(0, 1, 2)
       };
       try (Coordination node =
           Coordination.start(CoordinationFlags.parse(flags).resolve(folder, 2))) {
         Eventually.holds("all to join", () -> node.members().list().size() == 4);
-        int leader = keepers.leader(standings); // Only a leader opens its quorum port.
+        int leader = servers.leader(statuses); // Only a leader opens its quorum port.
         for (int offset = 0; offset < ServerAddress.PORTS; offset++) {
-          int port = keepers.address(leader).port() + offset;
+          int port = servers.address(leader).port() + offset;
           assertThat(admits(ours.tls(), port, 1_000)).as("a node, on port +%d", offset).isTrue();
           assertThat(admits(anonymous, port, 20_000))
               .as("no certificate, on port +%d", offset)
@@ -63,45 +63,46 @@ class StrangerTest {
               .isFalse();
           assertRefusesPlainText(port);
         }
-        keepers.kill(leader);
+        servers.kill(leader);
         Eventually.holds("the leader to be missed", () -> node.members().list().size() == 3);
       }
       for (int index = 0; index < 3; index++) {
-        assertThat(keepers.get(index).log()).doesNotContain(ours.token(Role.PEER), "PRIVATE KEY");
+        assertThat(servers.get(index).log()).doesNotContain(ours.token(Role.PEER), "PRIVATE KEY");
       }
     }
   }
 
-  /** The keeper that comes back needs three of the leader's ports, and the node the fourth. */
+  /** The server that comes back needs three of the leader's ports, and the node the fourth. */
   @Test
   void idleConnectionsKeepNeitherANodeNorAKeeperOut() throws Exception {
     Path secrets = folder.resolve("ours");
-    StatusProtocol standings =
+    StatusProtocol statuses =
         new StatusProtocol(Optional.of(Credentials.create(secrets, List.of())));
     ExecutorService strangers = Executors.newVirtualThreadPerTaskExecutor();
-    try (TestEnsemble keepers = TestEnsemble.of(folder, 3, "--credentials", secrets.toString())) {
-      keepers.start(0, 1, 2);
-      int leader = keepers.leader(standings);
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3, "--credentials", secrets.toString())) {
+      servers.start(0, 1, 2);
+      int leader = servers.leader(statuses);
       int follower = (leader + 1) % 3;
-      Eventually.holds("a quorum without it", () -> follows(standings, keepers, (leader + 2) % 3));
-      keepers.kill(follower);
+      Eventually.holds("a quorum without it", () -> follows(statuses, servers, (leader + 2) % 3));
+      servers.kill(follower);
       for (int i = 0; i < 200 * ServerAddress.PORTS; i++) {
-        int port = keepers.address(leader).port() + i % ServerAddress.PORTS;
+        int port = servers.address(leader).port() + i % ServerAddress.PORTS;
         strangers.submit(() -> idleOn(port));
       }
-      keepers.start(follower);
-      Eventually.holds("the keeper to be back", () -> follows(standings, keepers, follower));
+      servers.start(follower);
+      Eventually.holds(
+          "the ZooKeeper server to be back", () -> follows(statuses, servers, follower));
       SSLContext ours = Credentials.read(secrets).tls();
       for (int i = 0; i < 10; i++) {
-        assertThat(admits(ours, keepers.address(leader).port(), 100)).as("a node").isTrue();
+        assertThat(admits(ours, servers.address(leader).port(), 100)).as("a node").isTrue();
       }
     } finally {
       strangers.shutdownNow();
     }
   }
 
-  private static boolean follows(StatusProtocol standings, TestEnsemble keepers, int index) {
-    return standings.ask(keepers.address(index)).orElseThrow().phase()
+  private static boolean follows(StatusProtocol statuses, TestEnsemble servers, int index) {
+    return statuses.ask(servers.address(index)).orElseThrow().phase()
         == ServerStatus.Phase.FOLLOWING;
   }
 
@@ -163,7 +164,7 @@ class StrangerTest {
             () ->
                 CoordinationFlags.parse("--listen=127.0.0.1", "--host=192.0.2.1")
                     .resolve(folder, 1))
-        .hasMessageContaining("a keeper's --host");
+        .hasMessageContaining("a ZooKeeper server's --host");
     var open =
         CoordinationFlags.parse("--listen=0.0.0.0", "--host=a", "--insecure").resolve(folder, 1);
     assertThat(open.url()).hasToString("http://a:1");

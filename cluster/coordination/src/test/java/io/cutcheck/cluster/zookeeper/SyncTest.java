@@ -107,7 +107,7 @@ class SyncTest {
     try (DataDirectory disk = DataDirectory.open(folder, ALONE)) {
       disk.prepare(
           new RecoveryCheck(
-              new ServerAddress("k", 1), disk.standing(ServerStatus.Phase.WAITING), Map.of()));
+              new ServerAddress("k", 1), disk.status(ServerStatus.Phase.WAITING), Map.of()));
     }
     return null;
   }

@@ -26,7 +26,7 @@ import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 
-/** Keepers as real processes, and a record of every write that they have acknowledged. */
+/** Servers as real processes, and a record of every write that they have acknowledged. */
 final class TestEnsemble implements AutoCloseable {
   private static final int SPARES = 2;
   private static final Duration CONNECT_WAIT = Duration.ofSeconds(3);
@@ -46,27 +46,27 @@ final class TestEnsemble implements AutoCloseable {
 
   /** Not started yet. */
   static TestEnsemble of(Path folder, int count, String... flags) throws IOException {
-    TestEnsemble keepers = new TestEnsemble(folder, count);
+    TestEnsemble servers = new TestEnsemble(folder, count);
     for (int index = 0; index < count; index++) {
-      keepers.add(flags);
+      servers.add(flags);
     }
-    return keepers;
+    return servers;
   }
 
   /** ZooKeeper as it comes, to show what happens without the protocol. */
   static TestEnsemble stock(Path folder, int count) throws IOException {
-    TestEnsemble keepers = new TestEnsemble(folder, count);
+    TestEnsemble servers = new TestEnsemble(folder, count);
     for (int index = 0; index < count; index++) {
       Path data = Files.createDirectories(folder.resolve("keeper-" + index));
       Files.writeString(data.resolve("myid"), "" + (index + 1));
       List<String> lines = new ArrayList<>();
       lines.addAll(List.of("dataDir=" + data, "tickTime=500", "initLimit=20", "syncLimit=8"));
       lines.addAll(List.of("admin.enableServer=false", "preAllocSize=1024"));
-      IntStream.range(0, count).forEach(k -> lines.add(Ensemble.line(k + 1, keepers.address(k))));
+      IntStream.range(0, count).forEach(k -> lines.add(Ensemble.line(k + 1, servers.address(k))));
       Path config = Files.write(folder.resolve(index + ".cfg"), lines);
-      keepers.addJava(data, List.of(QuorumPeerMain.class.getName(), config.toString()));
+      servers.addJava(data, List.of(QuorumPeerMain.class.getName(), config.toString()));
     }
-    return keepers;
+    return servers;
   }
 
   /** One more node, not started yet. Returns its index. */
@@ -121,25 +121,24 @@ final class TestEnsemble implements AutoCloseable {
     IntStream.of(indexes).forEach(index -> get(index).kill());
   }
 
-  Optional<ServerStatus> standing(int index) {
+  Optional<ServerStatus> status(int index) {
     return new StatusProtocol(Optional.empty()).ask(address(index));
   }
 
   void awaitPhase(int index, Phase phase) {
-    Eventually.holds(
-        index + " to be " + phase, () -> standing(index).orElseThrow().phase() == phase);
+    Eventually.holds(index + " to be " + phase, () -> status(index).orElseThrow().phase() == phase);
   }
 
   int leader() {
     return leader(new StatusProtocol(Optional.empty()));
   }
 
-  int leader(StatusProtocol standings) {
+  int leader(StatusProtocol statuses) {
     AtomicInteger next = new AtomicInteger();
     Eventually.holds(
         "a leader",
         () ->
-            standings
+            statuses
                     .ask(address(next.updateAndGet(k -> (k + 1) % machines.size())))
                     .orElseThrow()
                     .phase()
@@ -147,7 +146,7 @@ final class TestEnsemble implements AutoCloseable {
     return next.get();
   }
 
-  /** Makes so many writes through these keepers, waiting as long as that takes. */
+  /** Makes so many writes through these servers, waiting as long as that takes. */
   void write(int count, int... through) {
     int goal = acknowledged.size() + count;
     Eventually.holds(count + " writes", () -> tryToWrite(goal - acknowledged.size(), through));
@@ -168,7 +167,7 @@ final class TestEnsemble implements AutoCloseable {
         .isPresent();
   }
 
-  /** The acknowledged writes that the keeper lacks, or empty if it doesn't serve. */
+  /** The acknowledged writes that the server lacks, or empty if it doesn't serve. */
   Optional<Set<String>> missingAt(int index) throws Exception {
     Set<String> missing = new TreeSet<>(acknowledged);
     return inSession(
@@ -188,7 +187,7 @@ final class TestEnsemble implements AutoCloseable {
 
   void assertNothingLost(int... indexes) {
     for (int index : indexes) {
-      assertThat(awaitMissingAt(index)).as("writes that keeper %d lost", index).isEmpty();
+      assertThat(awaitMissingAt(index)).as("writes that ZooKeeper server %d lost", index).isEmpty();
     }
   }
 

@@ -31,7 +31,10 @@ public record ClusterSpec(
     nodeArguments = List.copyOf(nodeArguments);
   }
 
-  /** Five keepers bear two failures, but every write costs more, so small clusters have three. */
+  /**
+   * Five ZooKeeper servers bear two failures, but every write costs more, so small clusters have
+   * three.
+   */
   int keepers() {
     return nodes < 3 ? 1 : nodes < 9 ? 3 : 5;
   }

@@ -22,7 +22,8 @@ import java.util.function.Consumer;
 /**
  * A cluster on this machine, as its folder's cluster.json describes it.
  *
- * @param keeperPort the first of the keepers' ports, which stay the same for the cluster's life
+ * @param keeperPort the first of the ZooKeeper servers' ports, which stay the same for the
+ *     cluster's life
  * @param credentials their folder, or null
  */
 public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credentials) {
@@ -48,7 +49,7 @@ public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credent
 
   /**
    * Starts the nodes that aren't running, and returns once all are ready. A folder that holds a
-   * cluster keeps its data and its keepers, and may be given more nodes.
+   * cluster keeps its data and its ZooKeeper servers, and may be given more nodes.
    */
   public static LocalCluster up(ClusterSpec plan) throws IOException, InterruptedException {
     Path secrets = credentialsIn(Files.createDirectories(plan.folder()));

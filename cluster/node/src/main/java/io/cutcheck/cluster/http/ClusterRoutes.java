@@ -87,7 +87,7 @@ public record ClusterRoutes(
             .put("id", member.id())
             .put("url", member.url().toString())
             .put("zone", member.zone())
-            .put("keeper", member.keeper())
+            .put("keeper", member.runsZooKeeper())
             .put("ready", false)
             .put("answers", status != null);
     if (status != null) {

@@ -40,7 +40,7 @@ record EnsembleHealth(List<ServerHealth> servers, long down) {
   /** A node of version 1.0 says only that it has a server. */
   private static boolean runs(ServerAddress address, Member member, NodeStatus status) {
     return status.zookeeperAddress() == null
-        ? member.keeper() && member.url().getHost().equals(address.host())
+        ? member.runsZooKeeper() && member.url().getHost().equals(address.host())
         : status.zookeeperAddress().equals(address.toString());
   }
 }

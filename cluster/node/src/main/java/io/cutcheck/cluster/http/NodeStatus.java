@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * What a node says of itself.
  *
- * @param leader whether its keeper leads the ensemble
+ * @param leader whether its ZooKeeper server leads the ensemble
  * @param jobs its checks, waiting or running
  * @param lacking how many of its runs may have too few copies; {@code lackingRuns} names some
  * @param damaged how many bad copies it has found on its disk since it started
@@ -43,7 +43,7 @@ public record NodeStatus(
     List<String> lacking = stored.underReplicated();
     return new NodeStatus(
         ready,
-        coordination.leadsKeepers(),
+        coordination.leadsEnsemble(),
         jobs.gate().cores(),
         ProcessHandle.current().info().totalCpuDuration().map(t -> t.toMillis() / 1e3).orElse(0.0),
         jobs.count(),

@@ -6,7 +6,7 @@ import java.util.TreeSet;
 
 /**
  * The health of the copies. An operator takes a machine down on reading 0, so that needs the word
- * of every node, and enough copies on their disks: nobody misses a run whose holders are all gone.
+ * of every node, and enough copies on their disks: nobody misses a run whose replicas are all gone.
  *
  * @param underReplicated at least so many runs may lack a copy
  * @param unheard the nodes that did not answer

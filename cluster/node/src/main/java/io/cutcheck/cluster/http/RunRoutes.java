@@ -121,7 +121,7 @@ public final class RunRoutes {
             .put("sealed", record.sealed())
             .put("bytes", record.trace().bytes())
             .put("sha256", record.trace().hash())
-            .putPOJO("holders", record.holders())
+            .putPOJO("holders", record.replicas())
             .putPOJO("batches", record.batches());
     var checks = answer.putArray("checks");
     catalog.checks().of(run.name()).stream()

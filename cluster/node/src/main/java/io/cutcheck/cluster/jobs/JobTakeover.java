@@ -77,7 +77,7 @@ final class JobTakeover {
   }
 
   private void rescueFromDeparted() throws Unavailable {
-    if (peers.isSteward()) {
+    if (peers.isCoordinator()) {
       for (String node : catalog.queues().owners()) {
         if (peers.find(node).isEmpty()) {
           List<Queued> jobs = catalog.queues().of(node);

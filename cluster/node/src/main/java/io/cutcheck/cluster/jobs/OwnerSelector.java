@@ -35,7 +35,7 @@ final class OwnerSelector {
 
   /** Any live one but this. */
   Optional<String> other(RunEntry run, String node) {
-    var holders = new ArrayList<>(run.record().holders());
+    var holders = new ArrayList<>(run.record().replicas());
     holders.remove(node);
     Collections.shuffle(holders);
     return peers.live(holders).stream().map(Member::id).findFirst();
@@ -43,8 +43,8 @@ final class OwnerSelector {
 
   /** With none alive the job is recorded all the same, and waits for one to return. */
   private List<String> candidates(RunEntry run) {
-    List<String> live = peers.live(run.record().holders()).stream().map(Member::id).toList();
+    List<String> live = peers.live(run.record().replicas()).stream().map(Member::id).toList();
     List<String> trusted = live.stream().filter(peers::trusts).toList();
-    return !trusted.isEmpty() ? trusted : !live.isEmpty() ? live : run.record().holders();
+    return !trusted.isEmpty() ? trusted : !live.isEmpty() ? live : run.record().replicas();
   }
 }

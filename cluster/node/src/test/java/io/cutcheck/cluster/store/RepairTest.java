@@ -28,7 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Who loses its place among a run's holders, who doesn't, and that every file moves along. */
+/** Who loses its place among a run's replicas, who doesn't, and that every file moves along. */
 class RepairTest {
   private static final String RUN = "run";
   private static final CheckId CHECK = CheckId.checkpoint(RUN, "key");
@@ -62,16 +62,16 @@ class RepairTest {
     record("a", "b", "c");
     keep("logs", "d");
     List.of("a", "b", "c").forEach(id -> nodes.get(id).lose(1));
-    assertThat(mendFrom("d")).isEqualTo(State.WHOLE);
-    assertThat(holders()).containsExactly("a", "b", "c");
+    assertThat(repairFrom("d")).isEqualTo(State.WHOLE);
+    assertThat(replicas()).containsExactly("a", "b", "c");
   }
 
   @Test
   void aHolderThatIsSilentToASecondNodeTooIsReplaced() throws Exception {
     record("a", "b", "c");
     nodes.get("c").lose(ALL);
-    assertThat(mendFrom("a")).isEqualTo(State.WHOLE);
-    assertThat(holders()).hasSize(3).contains("a", "b").doesNotContain("c");
+    assertThat(repairFrom("a")).isEqualTo(State.WHOLE);
+    assertThat(replicas()).hasSize(3).contains("a", "b").doesNotContain("c");
   }
 
   @Test
@@ -80,15 +80,15 @@ class RepairTest {
     name(catalog.runs().read(RUN), keep("report", "b", "c"));
     nodes.get("b").lose(ALL);
     nodes.get("c").lose(ALL);
-    assertThat(mendFrom("a")).isEqualTo(State.LACKING);
-    assertThat(holders()).containsExactly("a", "b", "c");
+    assertThat(repairFrom("a")).isEqualTo(State.LACKING);
+    assertThat(replicas()).containsExactly("a", "b", "c");
   }
 
   @Test
   void aHolderWhoseDiskIsFullIsReplacedOnItsOwnWord() throws Exception {
     record("a", "b", "full");
-    assertThat(mendFrom("a")).isEqualTo(State.WHOLE);
-    assertThat(holders()).hasSize(3).contains("a", "b").doesNotContain("full");
+    assertThat(repairFrom("a")).isEqualTo(State.WHOLE);
+    assertThat(replicas()).hasSize(3).contains("a", "b").doesNotContain("full");
   }
 
   @Test
@@ -97,8 +97,8 @@ class RepairTest {
     nodes.remove("b").close();
     nodes.remove("c").close();
     awaitMembers();
-    assertThat(mendFrom("a")).isEqualTo(State.WHOLE);
-    assertThat(holders()).hasSize(3).contains("a").doesNotContain("b", "c");
+    assertThat(repairFrom("a")).isEqualTo(State.WHOLE);
+    assertThat(replicas()).hasSize(3).contains("a").doesNotContain("b", "c");
   }
 
   /** The two that are about to be replaced are a majority for a writer that does reach them. */
@@ -113,17 +113,17 @@ class RepairTest {
     for (String recruit : List.of("d", "e", "f")) {
       nodes.get(recruit).onCall(() -> added.set(added.get() || name(before, report)));
     }
-    mendFrom("a");
+    repairFrom("a");
     assertThat(added).isTrue();
     assertThat(catalog.checks().read(CHECK)).as("the record of the file").isPresent();
 
     nodes.get("b").lose(0);
     nodes.get("c").lose(0);
-    assertThat(mendFrom("a")).isEqualTo(State.WHOLE);
-    assertThat(holders()).allMatch(id -> nodes.get(id).store().disk().files(RUN).contains(report));
+    assertThat(repairFrom("a")).isEqualTo(State.WHOLE);
+    assertThat(replicas()).allMatch(id -> nodes.get(id).store().disk().files(RUN).contains(report));
   }
 
-  private State mendFrom(String id) throws Exception {
+  private State repairFrom(String id) throws Exception {
     Neighbour node = nodes.get(id);
     return new ReplicaRepair(
             catalog,
@@ -131,13 +131,13 @@ class RepairTest {
             node.store().replicator(),
             new RepairQueue(Clock.SYSTEM),
             Duration.ZERO)
-        .mend(RUN);
+        .repair(RUN);
   }
 
-  private void record(String... holders) throws IOException {
+  private void record(String... replicas) throws IOException {
     Blob trace =
-        keep("logs", Stream.of(holders).filter(id -> !id.equals("full")).toArray(String[]::new));
-    var record = new RunRecord(trace, List.of(holders), List.of(), 1, 1, 1, true, "", 0, 0);
+        keep("logs", Stream.of(replicas).filter(id -> !id.equals("full")).toArray(String[]::new));
+    var record = new RunRecord(trace, List.of(replicas), List.of(), 1, 1, 1, true, "", 0, 0);
     assertThat(catalog.change(catalog.runs().read(RUN)).put(record).commit()).isTrue();
   }
 
@@ -152,8 +152,8 @@ class RepairTest {
     return Sha256.of(content.getBytes(UTF_8));
   }
 
-  private List<String> holders() throws IOException {
-    return catalog.runs().read(RUN).record().holders();
+  private List<String> replicas() throws IOException {
+    return catalog.runs().read(RUN).record().replicas();
   }
 
   private void awaitMembers() {

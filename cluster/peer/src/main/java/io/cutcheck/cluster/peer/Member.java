@@ -10,9 +10,9 @@ import java.net.URI;
  *     the node's ephemeral znodes. One whose session has ended never returns.
  * @param zone empty if none was given
  */
-public record Member(String id, long incarnation, URI url, String zone, boolean keeper) {
+public record Member(String id, long incarnation, URI url, String zone, boolean runsZooKeeper) {
   /** The same node in another session. */
   public Member inSession(long session) {
-    return new Member(id, session, url, zone, keeper);
+    return new Member(id, session, url, zone, runsZooKeeper);
   }
 }

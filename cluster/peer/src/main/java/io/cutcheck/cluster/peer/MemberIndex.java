@@ -12,7 +12,7 @@ import java.util.Map;
  */
 record MemberIndex(
     List<Member> source, Map<String, Member> byId, List<Member> all, List<Member> workers) {
-  /** From this size on, keepers have enough to do with the catalog. */
+  /** From this size on, ZooKeeper servers have enough to do with the catalog. */
   static final int LARGE = 50;
 
   static MemberIndex of(List<Member> members) {
@@ -23,6 +23,6 @@ record MemberIndex(
         members,
         byId,
         all,
-        all.size() < LARGE ? all : all.stream().filter(member -> !member.keeper()).toList());
+        all.size() < LARGE ? all : all.stream().filter(member -> !member.runsZooKeeper()).toList());
   }
 }

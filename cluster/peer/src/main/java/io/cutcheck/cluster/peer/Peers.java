@@ -24,8 +24,9 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /**
- * The other nodes. ZooKeeper alone says who is a member; a failed call only moves a node to the
- * back of the line for a few seconds, so that work flows round it before its session has ended.
+ * The other nodes, and calls to them. ZooKeeper alone says who is a member. A failed call only
+ * makes a node the last choice for a few seconds, so that work avoids it before its session has
+ * ended.
  */
 public final class Peers {
   private static final Duration DISTRUST = Duration.ofSeconds(5);
@@ -35,7 +36,7 @@ public final class Peers {
   private static final Duration BEAT = Duration.ofMillis(250);
   private static final Duration KNOCK_WHILE_WAITING = Duration.ofSeconds(3);
   private static final Duration KNOCK_SILENCE = Duration.ofSeconds(5);
-  private static final int STEWARDS = 2;
+  private static final int COORDINATORS = 2;
 
   private final Membership membership;
   private final Transport transport;
@@ -46,7 +47,7 @@ public final class Peers {
   private final Map<String, Long> knockedAtNanos = new ConcurrentHashMap<>();
   private final Map<String, Long> leftAtNanos = new ConcurrentHashMap<>();
   private final List<Consumer<String>> refusalListeners = new CopyOnWriteArrayList<>();
-  private volatile MemberIndex roster = MemberIndex.of(List.of());
+  private volatile MemberIndex index = MemberIndex.of(List.of());
 
   public Peers(Membership membership, Transport transport, BackgroundTasks tasks) {
     this.membership = membership;
@@ -66,12 +67,12 @@ public final class Peers {
   }
 
   public List<Member> all() {
-    return roster().all();
+    return index().all();
   }
 
-  /** The nodes that store and check runs: in a large cluster, all but the keepers. */
+  /** The nodes that store and check runs: in a large cluster, all but the ZooKeeper servers. */
   public List<Member> workers() {
-    return roster().workers();
+    return index().workers();
   }
 
   public boolean isLarge() {
@@ -79,21 +80,24 @@ public final class Peers {
   }
 
   public boolean isWorker() {
-    return !(isLarge() && self().keeper());
+    return !(isLarge() && self().runsZooKeeper());
   }
 
-  /** A few nodes do the rare chores that concern everyone. Doing them twice is harmless. */
-  public boolean isSteward() {
-    return workers().stream().limit(STEWARDS).anyMatch(member -> isSelf(member.id()));
+  /**
+   * Whether this node is one of the few that do the rare tasks which concern the whole cluster.
+   * Doing them twice is harmless.
+   */
+  public boolean isCoordinator() {
+    return workers().stream().limit(COORDINATORS).anyMatch(member -> isSelf(member.id()));
   }
 
   public Optional<Member> find(String node) {
-    return Optional.ofNullable(roster().byId().get(node));
+    return Optional.ofNullable(index().byId().get(node));
   }
 
   /** Those of these nodes that are members, the trusted first and otherwise in the order given. */
   public List<Member> live(List<String> nodes) {
-    return trustedFirst(nodes.stream().map(roster().byId()::get).filter(Objects::nonNull).toList());
+    return trustedFirst(nodes.stream().map(index().byId()::get).filter(Objects::nonNull).toList());
   }
 
   public List<Member> trustedFirst(List<Member> members) {
@@ -147,7 +151,7 @@ public final class Peers {
     Set<Member> known = new HashSet<>(membership.list());
     membership.onChange(
         () -> {
-          MemberIndex now = roster();
+          MemberIndex now = index();
           known.stream().map(Member::id).filter(id -> !now.byId().containsKey(id)).forEach(left);
           now.source().stream().filter(m -> !known.contains(m)).map(Member::id).forEach(joined);
           known.clear();
@@ -235,7 +239,7 @@ public final class Peers {
 
   /**
    * Fails once the peer is silent. Its session says nothing if only the way from here is cut, or if
-   * there is no majority of keepers to end it.
+   * there is no majority of ZooKeeper servers to end it.
    */
   private Void keepKnocking(Member peer) throws IOException, InterruptedException {
     while (true) {
@@ -255,11 +259,11 @@ public final class Peers {
     return new Unavailable(peer.id() + ": " + cause, cause);
   }
 
-  private MemberIndex roster() {
+  private MemberIndex index() {
     List<Member> members = membership.list();
-    MemberIndex known = roster;
+    MemberIndex known = index;
     if (known.source() != members) {
-      roster = known = MemberIndex.of(members);
+      index = known = MemberIndex.of(members);
     }
     return known;
   }

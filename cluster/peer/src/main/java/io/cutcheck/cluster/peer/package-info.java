@@ -1,2 +1,5 @@
-/** What every part of a node needs to work with the others: who they are, and calls to them. */
+/**
+ * The other nodes: who they are ({@code Membership}), and calls to and from them ({@code
+ * Transport}, {@code PeerEndpoint}). {@link io.cutcheck.cluster.peer.Peers} is the entry point.
+ */
 package io.cutcheck.cluster.peer;

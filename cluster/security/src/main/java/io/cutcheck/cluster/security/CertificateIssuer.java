@@ -31,8 +31,8 @@ import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
 /**
- * A new authority and the one certificate that it ever signs. The authority's key is thrown away,
- * so there is nothing to guard but the nodes' own key.
+ * Makes a new certificate authority and the one certificate that it ever signs. The authority's key
+ * is thrown away, so there is nothing to guard but the nodes' own key.
  */
 record CertificateIssuer(String authorityPem, String identityPem) {
   private static final X500Name AUTHORITY = new X500Name("CN=cutcheck cluster authority");

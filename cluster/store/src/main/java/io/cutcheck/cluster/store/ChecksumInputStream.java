@@ -7,8 +7,9 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
 /**
- * Takes a 64-bit checksum of what is read through it: two CRCs with different polynomials, which
- * processors compute some ten times as fast as SHA-256. It is against accidents, and names nothing.
+ * Computes a 64-bit checksum of what is read through it: two CRCs with different polynomials, which
+ * processors compute some ten times as fast as SHA-256. It detects accidental damage, and is never
+ * used as a name.
  */
 final class ChecksumInputStream extends InputStream {
   private final CRC32C high = new CRC32C();

@@ -64,7 +64,7 @@ record DiskRebuildSource(
   @Override
   public Optional<List<String>> secure(RunManifest manifest) throws InterruptedException {
     List<String> nodes =
-        Stream.concat(Stream.of(peers.self().id()), manifest.record().holders().stream())
+        Stream.concat(Stream.of(peers.self().id()), manifest.record().replicas().stream())
             .distinct()
             .toList();
     var request = new Hold(manifest.run(), manifest.files(), nodes, false);

@@ -14,9 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks the other holders of this node's runs how many files of each they have. After an outage of
- * all, nobody has seen the node with the empty disk join, and the records show nothing amiss. This
- * costs the catalog nothing.
+ * Asks the other replicas of this node's runs how many files of each they have. That finds a node
+ * which came back with an empty disk during an outage of the whole cluster, when nobody saw it
+ * join. It costs the catalog nothing.
  */
 final class FileCountAudit {
   private static final Logger LOG = LoggerFactory.getLogger(FileCountAudit.class);
@@ -26,41 +26,42 @@ final class FileCountAudit {
 
   private final Peers peers;
   private final Clock clock;
-  private final RepairQueue backlog;
-  private final Map<String, List<String>> runsByHolder = new HashMap<>();
+  private final RepairQueue repairs;
+  private final Map<String, List<String>> runsByReplica = new HashMap<>();
   private final Map<String, Integer> filesHere = new HashMap<>();
 
-  FileCountAudit(Peers peers, RepairQueue backlog, Clock clock) {
+  FileCountAudit(Peers peers, RepairQueue repairs, Clock clock) {
     this.clock = clock;
     this.peers = peers;
-    this.backlog = backlog;
+    this.repairs = repairs;
   }
 
-  void expect(String run, int files, List<String> holders) {
+  void expect(String run, int files, List<String> replicas) {
     filesHere.put(run, files);
-    holders.stream()
-        .filter(holder -> !peers.isSelf(holder))
-        .forEach(holder -> runsByHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(run));
+    replicas.stream()
+        .filter(replica -> !peers.isSelf(replica))
+        .forEach(
+            replica -> runsByReplica.computeIfAbsent(replica, _ -> new ArrayList<>()).add(run));
   }
 
-  /** Puts the runs of which some holder has too few files on the backlog. */
+  /** Puts the runs of which some replica has too few files in the repair queue. */
   void take() throws InterruptedException {
-    for (Member holder : peers.live(List.copyOf(runsByHolder.keySet()))) {
+    for (Member replica : peers.live(List.copyOf(runsByReplica.keySet()))) {
       try {
-        ask(holder, runsByHolder.get(holder.id()));
+        ask(replica, runsByReplica.get(replica.id()));
       } catch (IOException e) {
-        LOG.debug("{} is left out of this census", holder.id(), e);
+        LOG.debug("{} is left out of this count of files", replica.id(), e);
       }
       clock.sleep(PAUSE);
     }
   }
 
-  private void ask(Member holder, List<String> runs) throws IOException {
+  private void ask(Member replica, List<String> runs) throws IOException {
     for (List<String> some : runs.stream().gather(Gatherers.windowFixed(RUNS_AT_ONCE)).toList()) {
-      int[] files = peers.post(holder, "/peer/census", some, int[].class, SILENCE);
+      int[] files = peers.post(replica, "/peer/census", some, int[].class, SILENCE);
       for (int i = 0; i < some.size(); i++) {
         if (files[i] < filesHere.get(some.get(i))) {
-          backlog.lacking(some.get(i));
+          repairs.lacking(some.get(i));
         }
       }
     }

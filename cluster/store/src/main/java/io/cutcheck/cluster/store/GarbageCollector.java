@@ -156,7 +156,7 @@ final class GarbageCollector {
 
   private Set<Blob> needed(String name, boolean othersHoldIt) throws Unavailable {
     RunEntry run = catalog.runs().read(name);
-    if (!run.exists() || othersHoldIt && !run.record().holders().contains(self)) {
+    if (!run.exists() || othersHoldIt && !run.record().replicas().contains(self)) {
       return Set.of();
     }
     return Set.copyOf(catalog.runs().files(run));

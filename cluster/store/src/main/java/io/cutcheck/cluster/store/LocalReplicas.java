@@ -34,12 +34,12 @@ public final class LocalReplicas {
   private static final String CATALOG_MARK = "catalog-";
 
   /** A run's files, and when they were last promised to anyone. Replaced, never changed. */
-  private record Shelf(Set<Blob> files, long stamp, long touchedAtNanos) {}
+  private record RunFiles(Set<Blob> files, long stamp, long touchedAtNanos) {}
 
   private final Clock clock;
   private final Path root;
   private final Path runs;
-  private final Map<String, Shelf> shelves = new ConcurrentHashMap<>();
+  private final Map<String, RunFiles> byRun = new ConcurrentHashMap<>();
   private final AtomicLong stamps = new AtomicLong();
   private final AtomicLong damaged = new AtomicLong();
   private volatile Consumer<String> onDamage = run -> {};
@@ -59,7 +59,7 @@ public final class LocalReplicas {
             files.put(file, new Blob(file.getFileName().toString(), Files.size(file)));
           }
         }
-        shelves.put(run, new Shelf(Set.copyOf(files.values()), 0, clock.nanoTime()));
+        byRun.put(run, new RunFiles(Set.copyOf(files.values()), 0, clock.nanoTime()));
       }
     }
   }
@@ -80,7 +80,7 @@ public final class LocalReplicas {
   void bindTo(Catalog catalog) throws IOException {
     String id = catalog.id();
     Optional<String> bound = catalogId();
-    if (bound.isPresent() && !shelves.isEmpty() && !catalog.succeeds(bound.get())) {
+    if (bound.isPresent() && !byRun.isEmpty() && !catalog.succeeds(bound.get())) {
       throw new ForeignCatalog(root + " holds " + runCount() + " runs");
     }
     mark(id);
@@ -180,13 +180,13 @@ public final class LocalReplicas {
 
   /** Changes whenever a file of the run is kept or confirmed. */
   long stamp(String run) {
-    Shelf shelf = shelves.get(run);
-    return shelf == null ? -1 : shelf.stamp();
+    RunFiles entry = byRun.get(run);
+    return entry == null ? -1 : entry.stamp();
   }
 
   boolean idleFor(String run, Duration time) {
-    Shelf shelf = shelves.get(run);
-    return shelf == null || clock.nanoTime() - shelf.touchedAtNanos() >= time.toNanos();
+    RunFiles entry = byRun.get(run);
+    return entry == null || clock.nanoTime() - entry.touchedAtNanos() >= time.toNanos();
   }
 
   /** Also counts files that were found damaged, and are no longer among {@link #files}. */
@@ -200,11 +200,11 @@ public final class LocalReplicas {
 
   /** Removes all the run's files but these, unless its stamp has changed. */
   void retainOnly(String run, Set<Blob> needed, long stamp) {
-    shelves.computeIfPresent(
+    byRun.computeIfPresent(
         run,
-        (_, shelf) -> {
-          if (shelf.stamp() != stamp) {
-            return shelf;
+        (_, entry) -> {
+          if (entry.stamp() != stamp) {
+            return entry;
           }
           Path folder = runs.resolve(run);
           try {
@@ -220,26 +220,26 @@ public final class LocalReplicas {
           } catch (IOException e) {
             LOG.warn("can't clean {}: {}", folder, e.toString());
           }
-          var left = Set.copyOf(shelf.files().stream().filter(needed::contains).toList());
-          return needed.isEmpty() ? null : new Shelf(left, stamp, shelf.touchedAtNanos());
+          var left = Set.copyOf(entry.files().stream().filter(needed::contains).toList());
+          return needed.isEmpty() ? null : new RunFiles(left, stamp, entry.touchedAtNanos());
         });
   }
 
   public List<String> runs() {
-    return shelves.keySet().stream().sorted().toList();
+    return byRun.keySet().stream().sorted().toList();
   }
 
   public int runCount() {
-    return shelves.size();
+    return byRun.size();
   }
 
   public Set<Blob> files(String run) {
-    Shelf shelf = shelves.get(run);
-    return shelf == null ? Set.of() : shelf.files();
+    RunFiles entry = byRun.get(run);
+    return entry == null ? Set.of() : entry.files();
   }
 
   public long bytes() {
-    return shelves.values().stream().flatMap(s -> s.files().stream()).mapToLong(Blob::bytes).sum();
+    return byRun.values().stream().flatMap(s -> s.files().stream()).mapToLong(Blob::bytes).sum();
   }
 
   /** How many bad copies were found since the start. */
@@ -251,16 +251,16 @@ public final class LocalReplicas {
     onDamage = listener;
   }
 
-  private Shelf touch(String run, Blob added, Blob removed) {
-    return shelves.compute(
+  private RunFiles touch(String run, Blob added, Blob removed) {
+    return byRun.compute(
         run,
-        (_, shelf) -> {
+        (_, entry) -> {
           Blob replaced = added == null ? removed : added;
           Stream<Blob> old =
-              (shelf == null ? Stream.<Blob>empty() : shelf.files().stream())
+              (entry == null ? Stream.<Blob>empty() : entry.files().stream())
                   .filter(blob -> replaced == null || !blob.hash().equals(replaced.hash()));
           var files = Set.copyOf(Stream.concat(old, Stream.ofNullable(added)).toList());
-          return new Shelf(files, stamps.incrementAndGet(), clock.nanoTime());
+          return new RunFiles(files, stamps.incrementAndGet(), clock.nanoTime());
         });
   }
 

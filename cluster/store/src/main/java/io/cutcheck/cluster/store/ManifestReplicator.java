@@ -47,7 +47,7 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
   @Override
   public void write(RunManifest manifest) throws IOException, InterruptedException {
     List<Member> others =
-        peers.live(manifest.record().holders()).stream()
+        peers.live(manifest.record().replicas()).stream()
             .filter(replica -> !peers.isSelf(replica.id()))
             .toList();
     var stored = new Semaphore(0);
@@ -61,7 +61,7 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
           });
     }
     // Together with this node's own copy, or else alone, they are a majority.
-    int majority = manifest.record().holders().size() / 2 + 1;
+    int majority = manifest.record().replicas().size() / 2 + 1;
     int wanted = Math.min(others.size(), accept(manifest) ? majority - 1 : majority);
     tasks
         .clock()
@@ -119,6 +119,6 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
 
   @Override
   public boolean keepsSharedRecords() {
-    return peers.isSteward() || Files.exists(disk.sharedRecords());
+    return peers.isCoordinator() || Files.exists(disk.sharedRecords());
   }
 }

@@ -16,9 +16,9 @@ public record ReceivedUpload(Path file, long bytes, long checksum) implements Au
   /** The same file, with its hash. */
   public HashedFile hashed() throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
-      var summed = new ChecksumInputStream(in);
-      Blob blob = Sha256.copy(summed, OutputStream.nullOutputStream(), Long.MAX_VALUE);
-      summed.require(bytes, checksum);
+      var checked = new ChecksumInputStream(in);
+      Blob blob = Sha256.copy(checked, OutputStream.nullOutputStream(), Long.MAX_VALUE);
+      checked.require(bytes, checksum);
       return new HashedFile(file, blob);
     }
   }

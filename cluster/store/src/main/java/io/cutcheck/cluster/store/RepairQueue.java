@@ -14,9 +14,9 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 
 /**
- * Which of this node's runs need looking at, and when. It remembers with whom each run is shared,
- * so that a node's coming or going concerns only those who share runs with it. At most one entry a
- * run, and nothing here must survive a restart.
+ * The runs that this node has to check or repair, each with the time when that is due. It also
+ * remembers with which nodes each run is shared, so that a node's arrival or departure concerns
+ * only those who share runs with it. Nothing here needs to survive a restart.
  */
 final class RepairQueue {
   /** Long enough for the write that noticed the lack to be in the catalog. */
@@ -27,7 +27,7 @@ final class RepairQueue {
   private final Clock clock;
   private final long origin;
   private final Semaphore scheduled = new Semaphore(0);
-  private final Map<String, List<String>> companions = new HashMap<>();
+  private final Map<String, List<String>> peersByRun = new HashMap<>();
   private final Set<String> lacking = new HashSet<>();
   private final Map<String, Due> dueByRun = new HashMap<>();
   private final TreeSet<Due> due =
@@ -39,18 +39,18 @@ final class RepairQueue {
   }
 
   /** The catalog's word on who holds the run. */
-  synchronized void heldBy(String run, List<String> holders) {
-    companions.put(run, holders.stream().map(String::intern).toList());
+  synchronized void heldBy(String run, List<String> replicas) {
+    peersByRun.put(run, replicas.stream().map(String::intern).toList());
   }
 
   /** Nodes that may come to hold the run. */
   synchronized void sharedWith(String run, Collection<String> nodes) {
-    var known = companions.getOrDefault(run, List.of());
+    var known = peersByRun.getOrDefault(run, List.of());
     heldBy(run, Stream.concat(known.stream(), nodes.stream()).distinct().toList());
   }
 
   synchronized void forget(String run) {
-    companions.remove(run);
+    peersByRun.remove(run);
     lacking.remove(run);
   }
 
@@ -83,7 +83,7 @@ final class RepairQueue {
   }
 
   private List<String> sharedRuns(String node) {
-    return companions.entrySet().stream()
+    return peersByRun.entrySet().stream()
         .filter(entry -> entry.getValue().contains(node))
         .map(Map.Entry::getKey)
         .toList();

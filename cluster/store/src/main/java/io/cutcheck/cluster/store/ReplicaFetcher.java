@@ -19,7 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 
-/** Gets a sound copy of a file to this node: from its own disk, or else from a node that has it. */
+/** Gets a sound copy of a file on this node: from its own disk, or else from a node that has it. */
 public final class ReplicaFetcher {
   private static final Duration LONGEST_FETCH = Duration.ofMinutes(10);
 
@@ -86,7 +86,7 @@ public final class ReplicaFetcher {
   }
 
   private void hold(Hold request, Blob blob) throws IOException, InterruptedException {
-    // Both surviving holders ask for the same repair. Let it be fetched once.
+    // Both surviving replicas ask for the same repair. Let it be fetched once.
     String key = request.run() + "/" + blob.hash();
     var mine = new CountDownLatch(1);
     for (CountDownLatch other; (other = fetching.putIfAbsent(key, mine)) != null; ) {
@@ -111,7 +111,7 @@ public final class ReplicaFetcher {
   }
 
   /** Reads a sound copy. One that turns bad during the reading is caught by a second check. */
-  public <T> T read(String run, Blob blob, List<String> holders, RunStore.CopyReader<T> reader)
+  public <T> T read(String run, Blob blob, List<String> replicas, RunStore.CopyReader<T> reader)
       throws IOException {
     Optional<Path> local = disk.sound(run, blob);
     if (local.isPresent()) {
@@ -126,25 +126,25 @@ public final class ReplicaFetcher {
         }
       }
     }
-    try (HashedFile spool = fetch(run, blob, holders)) {
+    try (HashedFile spool = fetch(run, blob, replicas)) {
       return reader.read(spool.file());
     }
   }
 
   /** Hands over a copy that was sound a moment ago, once, to a reader that checks it again. */
-  public <T> T readOnce(String run, Blob blob, List<String> holders, RunStore.CopyReader<T> reader)
+  public <T> T readOnce(String run, Blob blob, List<String> replicas, RunStore.CopyReader<T> reader)
       throws IOException {
     Optional<Path> local = disk.sound(run, blob);
     if (local.isPresent()) {
       return reader.read(local.get());
     }
-    try (HashedFile spool = fetch(run, blob, holders)) {
+    try (HashedFile spool = fetch(run, blob, replicas)) {
       return reader.read(spool.file());
     }
   }
 
   /** The bytes of a small file. Needs no room on the disk. */
-  public byte[] bytes(String run, Blob blob, List<String> holders) throws IOException {
+  public byte[] bytes(String run, Blob blob, List<String> replicas) throws IOException {
     Sink<byte[]> sink =
         in -> {
           byte[] bytes = in.readNBytes(Math.toIntExact(blob.bytes()));
@@ -158,10 +158,10 @@ public final class ReplicaFetcher {
           return bytes;
         }
       } catch (IOException removedMeanwhile) {
-        return fromPeers(run, blob, holders, sink);
+        return fromPeers(run, blob, replicas, sink);
       }
     }
-    return fromPeers(run, blob, holders, sink);
+    return fromPeers(run, blob, replicas, sink);
   }
 
   /** A checked scratch copy from the first of these nodes that has a sound one. */

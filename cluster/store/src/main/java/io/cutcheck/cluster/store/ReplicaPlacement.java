@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Chooses further holders for a run: in zones that have none yet where there are such, and
- * otherwise in an order that depends only on the run's name, so two repairers choose alike.
+ * Chooses further replicas for a run: in zones that have none yet, if there are such, and otherwise
+ * in an order that depends only on the run's name, so that two nodes choose alike.
  */
 final class ReplicaPlacement {
   private static final int MOST = 6;

@@ -16,10 +16,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a run's live holders say when they are asked to hold its files.
+ * Asks a run's live replicas to confirm its files, and collects their answers.
  *
- * <p>Silence may be the fault of this node's own links, so it condemns nobody: a second node asks
- * the holder again. A holder that answers that it can't, as with a full disk, is its own witness.
+ * <p>Silence may be the fault of this node's own links, so a second node asks again before a silent
+ * replica is replaced. One that answers that it can't hold the run, as with a full disk, needs no
+ * second opinion.
  */
 final class ReplicaProbe {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaProbe.class);
@@ -50,21 +51,18 @@ final class ReplicaProbe {
       Peers peers,
       Replicator replicator,
       Hold request,
-      List<String> holders,
+      List<String> replicas,
       Set<Member> silentToTwo)
       throws InterruptedException {
-    var inquiry = new ReplicaProbe(peers, replicator, request, silentToTwo);
-    for (Member holder : peers.live(holders)) {
-      inquiry.ask(holder);
+    var probe = new ReplicaProbe(peers, replicator, request, silentToTwo);
+    for (Member replica : peers.live(replicas)) {
+      probe.ask(replica);
     }
-    inquiry.silent.stream()
-        .filter(h -> !silentToTwo.contains(h))
-        .toList()
-        .forEach(inquiry::askAgain);
-    return inquiry;
+    probe.silent.stream().filter(h -> !silentToTwo.contains(h)).toList().forEach(probe::askAgain);
+    return probe;
   }
 
-  /** The holders that have the trace. */
+  /** The replicas that have the trace. */
   List<Member> sound() {
     return sound;
   }
@@ -85,56 +83,56 @@ final class ReplicaProbe {
    */
   List<String> spared() {
     return silent.stream()
-        .filter(holder -> isMember(holder) && !(silentToTwo.contains(holder) && lost.isEmpty()))
+        .filter(replica -> isMember(replica) && !(silentToTwo.contains(replica) && lost.isEmpty()))
         .map(Member::id)
         .toList();
   }
 
-  private void ask(Member holder) throws InterruptedException {
-    if (silentToTwo.contains(holder)) {
-      silent.add(holder);
+  private void ask(Member replica) throws InterruptedException {
+    if (silentToTwo.contains(replica)) {
+      silent.add(replica);
       return;
     }
     try {
-      heard(holder, replicator.ask(holder, request));
+      heard(replica, replicator.ask(replica, request));
     } catch (IOException e) {
-      LOG.info("{} can't hold {}: {}", holder.id(), request.run(), e.getMessage());
-      if (!peers.isSelf(holder.id()) && !(e.getCause() instanceof Transport.ErrorReply)) {
-        silent.add(holder);
+      LOG.info("{} can't hold {}: {}", replica.id(), request.run(), e.getMessage());
+      if (!peers.isSelf(replica.id()) && !(e.getCause() instanceof Transport.ErrorReply)) {
+        silent.add(replica);
       }
     }
   }
 
-  private void askAgain(Member holder) {
+  private void askAgain(Member replica) {
     List<Member> witnesses =
         Stream.concat(
                 sound.stream(), ReplicaPlacement.candidates(peers, request.run(), sound).stream())
             .filter(node -> !peers.isSelf(node.id()) && !silent.contains(node))
             .limit(MOST_WITNESSES)
             .toList();
-    for (int i = 0; i < witnesses.size() && isMember(holder); i++) {
+    for (int i = 0; i < witnesses.size() && isMember(replica); i++) {
       try {
-        Held held = replicator.askThrough(witnesses.get(i), holder, request).held();
+        Held held = replicator.askThrough(witnesses.get(i), replica, request).held();
         if (held == null) {
-          silentToTwo.add(holder);
+          silentToTwo.add(replica);
         } else {
-          silent.remove(holder);
-          heard(holder, held);
+          silent.remove(replica);
+          heard(replica, held);
         }
         return;
       } catch (IOException e) {
-        LOG.debug("no second opinion of {}", holder.id(), e);
+        LOG.debug("no second opinion of {}", replica.id(), e);
       }
     }
   }
 
-  private void heard(Member holder, Held held) {
-    sound.add(holder);
+  private void heard(Member replica, Held held) {
+    sound.add(replica);
     lost.retainAll(held.missing());
     complete &= held.missing().isEmpty();
   }
 
-  private boolean isMember(Member holder) {
-    return peers.find(holder.id()).isPresent();
+  private boolean isMember(Member replica) {
+    return peers.find(replica.id()).isPresent();
   }
 }

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a run back to its full number of copies. Any node may do it at any time: a holder is
+ * Brings a run back to its full number of copies. Any node may do it at any time: a replica is
  * replaced only by one that has confirmed the trace, and only if the record has not changed and no
  * file has been added.
  */
@@ -35,55 +35,55 @@ final class ReplicaRepair {
   private final Catalog catalog;
   private final Peers peers;
   private final Replicator replicator;
-  private final RepairQueue backlog;
+  private final RepairQueue repairs;
   private final Duration grace;
 
   ReplicaRepair(
-      Catalog catalog, Peers peers, Replicator replicator, RepairQueue backlog, Duration grace) {
+      Catalog catalog, Peers peers, Replicator replicator, RepairQueue repairs, Duration grace) {
     this.catalog = catalog;
     this.peers = peers;
     this.replicator = replicator;
-    this.backlog = backlog;
+    this.repairs = repairs;
     this.grace = grace;
   }
 
-  State mend(String name) throws IOException, InterruptedException {
+  State repair(String name) throws IOException, InterruptedException {
     var silentToTwo = new HashSet<Member>();
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(name);
       if (!run.exists()) {
         return State.GONE;
       }
-      List<String> holders = run.record().holders();
-      backlog.heldBy(name, holders);
-      var sources = Stream.concat(holders.stream(), Stream.of(peers.self().id())).distinct();
+      List<String> replicas = run.record().replicas();
+      repairs.heldBy(name, replicas);
+      var sources = Stream.concat(replicas.stream(), Stream.of(peers.self().id())).distinct();
       List<Blob> files = catalog.runs().files(run);
       var request = new Hold(name, files, sources.toList(), false);
-      var inquiry = ReplicaProbe.of(peers, replicator, request, holders, silentToTwo);
-      List<Member> sound = inquiry.sound();
-      if (sound.size() >= replicator.majority() && !inquiry.lost().isEmpty()) {
-        recompute(run, inquiry.lost(), sound.getFirst());
+      var probe = ReplicaProbe.of(peers, replicator, request, replicas, silentToTwo);
+      List<Member> sound = probe.sound();
+      if (sound.size() >= replicator.majority() && !probe.lost().isEmpty()) {
+        recompute(run, probe.lost(), sound.getFirst());
       }
-      List<String> mended = recruit(request, holders, inquiry);
-      if (mended.equals(holders)) {
-        boolean whole = inquiry.complete() && sound.size() >= replicator.wanted();
+      List<String> repaired = recruit(request, replicas, probe);
+      if (repaired.equals(replicas)) {
+        boolean whole = probe.complete() && sound.size() >= replicator.wanted();
         return whole ? State.WHOLE : State.LACKING;
       }
-      if (catalog.runs().move(run, mended, Set.copyOf(files))) {
-        LOG.info("{} is now held by {}, and was by {}", name, mended, holders);
+      if (catalog.runs().move(run, repaired, Set.copyOf(files))) {
+        LOG.info("{} is now held by {}, and was by {}", name, repaired, replicas);
       }
-      // Once more: a report may have been added meanwhile, or all must learn the new holders.
+      // Once more: a report may have been added meanwhile, or all must learn the new replicas.
     }
     throw Catalog.contended(name);
   }
 
-  /** The holders after filling the gaps, as far as there are nodes to fill them. */
-  private List<String> recruit(Hold request, List<String> holders, ReplicaProbe inquiry)
+  /** The replicas after filling the gaps, as far as there are nodes to fill them. */
+  private List<String> recruit(Hold request, List<String> replicas, ReplicaProbe probe)
       throws InterruptedException {
-    List<Member> sound = inquiry.sound();
-    var doubtful = new ArrayList<>(holders);
-    sound.forEach(holder -> doubtful.remove(holder.id()));
-    var excused = new HashSet<>(inquiry.spared());
+    List<Member> sound = probe.sound();
+    var doubtful = new ArrayList<>(replicas);
+    sound.forEach(replica -> doubtful.remove(replica.id()));
+    var excused = new HashSet<>(probe.spared());
     // A node that is merely restarting keeps its place, unless the run is in danger.
     if (sound.size() >= replicator.majority()) {
       doubtful.stream().filter(node -> peers.leftWithin(node, grace)).forEach(excused::add);
@@ -91,20 +91,20 @@ final class ReplicaRepair {
     var recruits = new ArrayList<String>();
     for (Member candidate : ReplicaPlacement.candidates(peers, request.run(), sound)) {
       boolean needed = sound.size() + excused.size() + recruits.size() < replicator.wanted();
-      if (needed && !holders.contains(candidate.id()) && takes(candidate, request)) {
+      if (needed && !replicas.contains(candidate.id()) && takes(candidate, request)) {
         recruits.add(candidate.id());
       }
     }
-    var mended = new ArrayList<>(holders);
-    mended.addAll(recruits);
+    var repaired = new ArrayList<>(replicas);
+    repaired.addAll(recruits);
     doubtful.removeAll(excused);
-    while (!recruits.isEmpty() && mended.size() > replicator.wanted() && !doubtful.isEmpty()) {
-      mended.remove(doubtful.removeLast());
+    while (!recruits.isEmpty() && repaired.size() > replicator.wanted() && !doubtful.isEmpty()) {
+      repaired.remove(doubtful.removeLast());
     }
-    return mended;
+    return repaired;
   }
 
-  /** Any two majorities of the holders overlap, so a file that a majority lacks has been lost. */
+  /** Any two majorities of the replicas overlap, so a file that a majority lacks has been lost. */
   private void recompute(RunEntry run, Set<Blob> lost, Member owner) throws IOException {
     for (CheckEntry check : catalog.checks().of(run.name())) {
       if (lost.contains(check.record().file())

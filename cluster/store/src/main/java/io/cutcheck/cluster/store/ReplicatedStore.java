@@ -41,7 +41,7 @@ public final class ReplicatedStore implements RunStore {
   private final ManifestReplicator manifests;
   private final BackgroundTasks tasks;
   private final Clock clock;
-  private final RepairQueue backlog;
+  private final RepairQueue repairs;
   private final ReplicaFetcher copies;
   private final Replicator replicator;
   private final ReplicaRepair repair;
@@ -52,7 +52,7 @@ public final class ReplicatedStore implements RunStore {
       throws IOException {
     this.tasks = tasks;
     clock = tasks.clock();
-    backlog = new RepairQueue(clock);
+    repairs = new RepairQueue(clock);
     this.catalog = catalog;
     this.peers = peers;
     this.settings = settings;
@@ -62,8 +62,8 @@ public final class ReplicatedStore implements RunStore {
     collector = new GarbageCollector(catalog, folders, peers.self().id());
     manifests = new ManifestReplicator(catalog, peers, folders, collector, tasks);
     copies = new ReplicaFetcher(folders, scratch, peers, clock);
-    replicator = new Replicator(peers, copies, backlog, settings.copies(), tasks);
-    repair = new ReplicaRepair(catalog, peers, replicator, backlog, settings.repairAfter());
+    replicator = new Replicator(peers, copies, repairs, settings.copies(), tasks);
+    repair = new ReplicaRepair(catalog, peers, replicator, repairs, settings.repairAfter());
     retention = new RetentionPolicy(catalog, settings.retention());
   }
 
@@ -76,14 +76,14 @@ public final class ReplicatedStore implements RunStore {
   public void start() {
     new ManifestUpdater(catalog, manifests, tasks).start();
     new StoreMaintenance(
-            catalog, peers, folders, manifests, backlog, repair, collector, retention, settings,
+            catalog, peers, folders, manifests, repairs, repair, collector, retention, settings,
             tasks)
         .start();
     tasks.repeat(
         "clock",
         Duration.ofSeconds(1),
         () -> {
-          if (peers.isSteward()) {
+          if (peers.isCoordinator()) {
             retention.advance();
           }
         });
@@ -110,7 +110,7 @@ public final class ReplicatedStore implements RunStore {
       }
     }
     LOG.info("the disk has {} runs, and may lack files of {}", disk.runCount(), owed.size());
-    owed.forEach(run -> backlog.lacking(run, WAIT_FOR_SOURCES));
+    owed.forEach(run -> repairs.lacking(run, WAIT_FOR_SOURCES));
     List<String> left = owed;
     long progressAt = clock.nanoTime();
     while (!left.isEmpty() && clock.nanoTime() - progressAt < WAIT_FOR_SOURCES.toNanos()) {
@@ -129,8 +129,8 @@ public final class ReplicatedStore implements RunStore {
   /** Mends the run, and returns it if this node still owes a copy. */
   private Optional<String> fetch(String run) {
     try {
-      if (repair.mend(run) != ReplicaRepair.State.LACKING) {
-        backlog.whole(run);
+      if (repair.repair(run) != ReplicaRepair.State.LACKING) {
+        repairs.whole(run);
         return Optional.empty();
       }
       return owes(catalog.runs().read(run)) ? Optional.of(run) : Optional.empty();
@@ -147,9 +147,9 @@ public final class ReplicatedStore implements RunStore {
     if (!run.exists() || scratch.freeBytes() < record.trace().bytes()) {
       return false;
     }
-    return record.holders().contains(peers.self().id())
+    return record.replicas().contains(peers.self().id())
         ? !disk.files(run.name()).contains(record.trace())
-        : record.holders().size() < settings.copies();
+        : record.replicas().size() < settings.copies();
   }
 
   @Override
@@ -186,19 +186,19 @@ public final class ReplicatedStore implements RunStore {
   }
 
   /**
-   * Has a majority of the holders confirm the file. If too few are left, the next try finds more.
+   * Has a majority of the replicas confirm the file. If too few are left, the next try finds more.
    */
   private void secure(RunEntry run, Blob file, boolean justKept)
       throws IOException, InterruptedException {
     try {
       replicator.spread(run, file, justKept);
     } catch (Unavailable e) {
-      repair.mend(run.name());
+      repair.repair(run.name());
       RunEntry now = catalog.runs().read(run.name());
       if (now.version() == run.version()) {
         throw e;
       }
-      // The holders have changed, so a change from the old entry can't commit, and will be redone.
+      // The replicas have changed, so a change from the old entry can't commit, and will be redone.
     }
   }
 
@@ -221,29 +221,29 @@ public final class ReplicatedStore implements RunStore {
 
   @Override
   public void collectGarbage(RunEntry run) {
-    for (Member holder : peers.live(run.record().holders())) {
-      peers.tell(holder, "/peer/review/" + run.name());
+    for (Member replica : peers.live(run.record().replicas())) {
+      peers.tell(replica, "/peer/review/" + run.name());
     }
   }
 
   @Override
   public <T> T read(RunEntry run, Blob file, CopyReader<T> reader) throws IOException {
-    return copies.read(run.name(), file, run.record().holders(), reader);
+    return copies.read(run.name(), file, run.record().replicas(), reader);
   }
 
   @Override
   public <T> T readOnce(RunEntry run, Blob file, CopyReader<T> reader) throws IOException {
-    return copies.readOnce(run.name(), file, run.record().holders(), reader);
+    return copies.readOnce(run.name(), file, run.record().replicas(), reader);
   }
 
   @Override
   public byte[] bytes(RunEntry run, Blob file) throws IOException {
-    return copies.bytes(run.name(), file, run.record().holders());
+    return copies.bytes(run.name(), file, run.record().replicas());
   }
 
   @Override
   public List<String> nodesFor(RunEntry run) {
-    return run.record().holders();
+    return run.record().replicas();
   }
 
   @Override
@@ -262,20 +262,20 @@ public final class ReplicatedStore implements RunStore {
         disk.runCount(),
         disk.bytes(),
         scratch.freeBytes(),
-        backlog.lackingRuns(),
+        repairs.lackingRuns(),
         disk.damaged(),
         folders.setAside().acknowledgedRuns());
   }
 
   @Override
   public List<PeerEndpoint> endpoints() {
-    return new ReplicaEndpoints(disk, replicator, manifests, backlog).all();
+    return new ReplicaEndpoints(disk, replicator, manifests, repairs).all();
   }
 
   @Override
   public RebuildSource rebuildSource() {
     return new DiskRebuildSource(
-        catalog, peers, folders, replicator, backlog, collector, retention);
+        catalog, peers, folders, replicator, repairs, collector, retention);
   }
 
   /** This node's own copies. */

@@ -22,7 +22,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 
 /**
- * Gets files onto a majority of a run's holders. It returns as soon as the majority has confirmed;
+ * Gets files onto a majority of a run's replicas. It returns as soon as the majority has confirmed;
  * the last copy finishes in the background, or else is left to repair.
  */
 public final class Replicator {
@@ -35,13 +35,13 @@ public final class Replicator {
 
   private final Peers peers;
   private final ReplicaFetcher copies;
-  private final RepairQueue backlog;
+  private final RepairQueue repairs;
   private final int wanted;
   private final BackgroundTasks tasks;
   private final Cache<String, Boolean> spared;
 
   Replicator(
-      Peers peers, ReplicaFetcher copies, RepairQueue backlog, int wanted, BackgroundTasks tasks) {
+      Peers peers, ReplicaFetcher copies, RepairQueue repairs, int wanted, BackgroundTasks tasks) {
     this.tasks = tasks;
     this.spared =
         Caffeine.newBuilder()
@@ -51,7 +51,7 @@ public final class Replicator {
             .build();
     this.peers = peers;
     this.copies = copies;
-    this.backlog = backlog;
+    this.repairs = repairs;
     this.wanted = wanted;
   }
 
@@ -68,7 +68,7 @@ public final class Replicator {
     spared.put(node, true);
   }
 
-  /** Finds holders for a new run, whose trace this node has just kept. This node comes first. */
+  /** Finds replicas for a new run, whose trace this node has just kept. This node comes first. */
   public List<String> place(String run, Blob trace) throws IOException, InterruptedException {
     List<Member> self = List.of(peers.self());
     var nodes = new ArrayList<>(self);
@@ -82,28 +82,28 @@ public final class Replicator {
   }
 
   /**
-   * Returns once a majority of the run's holders have the file synced and know it to be sound.
+   * Returns once a majority of the run's replicas have the file synced and know it to be sound.
    *
    * @param justKept whether this node has just written it, and so need not read it through
    */
   public void spread(RunEntry run, Blob file, boolean justKept)
       throws IOException, InterruptedException {
-    List<String> holders = run.record().holders();
-    var nodes = Stream.concat(Stream.of(peers.self().id()), holders.stream()).distinct().toList();
-    List<Member> live = peers.live(holders);
+    List<String> replicas = run.record().replicas();
+    var nodes = Stream.concat(Stream.of(peers.self().id()), replicas.stream()).distinct().toList();
+    List<Member> live = peers.live(replicas);
     if (live.size() < wanted) {
-      backlog.lacking(run.name());
+      repairs.lacking(run.name());
     }
     gather(new Hold(run.name(), List.of(file), nodes, true), live, justKept);
   }
 
   /** Serves a request to hold files, from a peer or from this node. */
   public Held hold(Hold request) throws IOException, InterruptedException {
-    backlog.sharedWith(request.run(), request.nodes());
+    repairs.sharedWith(request.run(), request.nodes());
     return copies.hold(request);
   }
 
-  /** Serves a peer that wants a second opinion of a holder. */
+  /** Serves a peer that wants a second opinion of a replica. */
   public Relayed relay(Relay relay) {
     try {
       Member node = peers.find(relay.node()).orElseThrow(() -> new Unavailable("it has left"));
@@ -134,10 +134,10 @@ public final class Replicator {
     var confirmed = new ArrayList<Member>();
     var pending = new ArrayList<Member>();
     var failures = new ArrayList<String>();
-    boolean dawdling = false;
+    boolean slow = false;
     while (true) {
-      while (!spares.isEmpty() && (dawdling || confirmed.size() + pending.size() < wanted)) {
-        dawdling = false;
+      while (!spares.isEmpty() && (slow || confirmed.size() + pending.size() < wanted)) {
+        slow = false;
         Member node = spares.remove();
         pending.add(node);
         Hold asked = justKept && peers.isSelf(node.id()) ? request.byName() : request;
@@ -145,9 +145,9 @@ public final class Replicator {
       }
       if (confirmed.size() >= majority()) {
         var all = Stream.concat(confirmed.stream(), pending.stream()).map(Member::id).toList();
-        backlog.sharedWith(request.run(), all);
+        repairs.sharedWith(request.run(), all);
         if (all.size() < wanted) {
-          backlog.lacking(request.run());
+          repairs.lacking(request.run());
         }
         return all.subList(0, Math.min(wanted, all.size()));
       }
@@ -159,7 +159,7 @@ public final class Replicator {
         throw new Unavailable("the node is stopping");
       }
       Answer answer = tasks.clock().await(HEDGE_AFTER, answers::poll);
-      dawdling = answer == null;
+      slow = answer == null;
       if (answer != null) {
         pending.remove(answer.node());
         if (answer.failure() == null) {
@@ -176,7 +176,7 @@ public final class Replicator {
       ask(node, request);
       return new Answer(node, null);
     } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError e) {
-      backlog.lacking(request.run());
+      repairs.lacking(request.run());
       return new Answer(node, e);
     }
   }

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.ClusterClock;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Unavailable;
@@ -8,7 +9,10 @@ import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Expires runs by the cluster's own clock. */
+/**
+ * Deletes runs, rejected uploads and tombstones once they are older than the retention time, by the
+ * {@link ClusterClock}.
+ */
 public final class RetentionPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(RetentionPolicy.class);
 
@@ -24,7 +28,7 @@ public final class RetentionPolicy {
     this.tick = Duration.ofMillis(Math.clamp(keep.toMillis() / 10, 100, 60_000));
   }
 
-  /** For a steward to call often. */
+  /** For a coordinator to call often. */
   public void advance() throws Unavailable {
     catalog.clock().advance(tick);
     long now = catalog.clock().now();

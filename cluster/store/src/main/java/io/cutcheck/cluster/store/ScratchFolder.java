@@ -15,7 +15,8 @@ import java.util.stream.Stream;
 
 /**
  * The folder through which every byte enters this node. It is emptied at start, and stops taking
- * bytes while there is still room, so that the keeper's log on the same disk never runs out.
+ * bytes while there is still room, so that the ZooKeeper server's log on the same disk never runs
+ * out.
  */
 public final class ScratchFolder {
   private static final long CHECK_ROOM_EVERY_BYTES = 1 << 20;
@@ -65,12 +66,12 @@ public final class ScratchFolder {
    * Takes in a new run. It may use a quarter of the reserve, but then only on its way to a peer.
    */
   public ReceivedUpload upload(InputStream in, long maxBytes) throws IOException {
-    var summed = new ChecksumInputStream(in);
+    var checked = new ChecksumInputStream(in);
     return fill(
         reserveBytes - reserveBytes / 4,
         (file, out) -> {
-          long bytes = Sha256.copyUnhashed(summed, out, maxBytes);
-          return new ReceivedUpload(file, bytes, summed.checksum());
+          long bytes = Sha256.copyUnhashed(checked, out, maxBytes);
+          return new ReceivedUpload(file, bytes, checked.checksum());
         });
   }
 
@@ -78,12 +79,12 @@ public final class ScratchFolder {
    * Takes in a peer's {@link ReceivedUpload}, and fails unless it is what the client sent there.
    */
   public HashedFile passedOn(InputStream in, long bytes, long checksum) throws IOException {
-    var summed = new ChecksumInputStream(in);
+    var checked = new ChecksumInputStream(in);
     return fill(
         reserveBytes / 2,
         (file, out) -> {
-          Blob blob = Sha256.copy(summed, out, bytes);
-          summed.require(bytes, checksum);
+          Blob blob = Sha256.copy(checked, out, bytes);
+          checked.require(bytes, checksum);
           return new HashedFile(file, blob);
         });
   }

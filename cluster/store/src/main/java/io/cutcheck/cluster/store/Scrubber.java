@@ -9,12 +9,12 @@ import java.util.SequencedSet;
 import java.util.Set;
 
 /**
- * Reads the disk slowly, to find damage that no reader would. Runs stand in line, and go to its end
- * once read, so none waits for longer than one reading of the whole disk.
+ * Reads all stored files slowly and in turn, to find damage that no reader would. No run waits for
+ * longer than one reading of the whole disk.
  */
 final class Scrubber {
   private static final long BYTES_A_SECOND = 8 << 20;
-  private static final long STINT_MILLIS = 15_000;
+  private static final long ROUND_MILLIS = 15_000;
 
   private final LocalReplicas disk;
   private final BackgroundTasks tasks;
@@ -26,13 +26,13 @@ final class Scrubber {
   }
 
   /** Reads no run twice, and rests if there are too few to fill the stint. */
-  void stint() throws InterruptedException {
+  void scrubForAWhile() throws InterruptedException {
     var runs = new ArrayList<>(disk.runs());
     // A node that restarts often must not always begin with the same ones.
     Collections.shuffle(runs, tasks.random());
     line.retainAll(Set.copyOf(runs));
     line.addAll(runs);
-    long millisLeft = STINT_MILLIS;
+    long millisLeft = ROUND_MILLIS;
     for (int unread = line.size(); unread > 0 && millisLeft > 0; unread--) {
       String run = line.removeFirst();
       line.add(run);

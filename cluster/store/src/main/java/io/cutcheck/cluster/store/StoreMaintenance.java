@@ -17,8 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The store's background work. Events (a node came or went, a copy failed or is bad) put runs on
- * the backlog at once; a slow patrol and a scrubber find whatever no event has announced.
+ * The replicated store's background work. Events (a node came or went, a copy failed or is bad) put
+ * runs in the repair queue at once. A slow anti-entropy scan and a scrubber find whatever no event
+ * has announced.
  */
 final class StoreMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(StoreMaintenance.class);
@@ -43,9 +44,9 @@ final class StoreMaintenance {
   private final LocalReplicas disk;
   private final ManifestFolder manifestFolder;
   private final ManifestReplicator manifests;
-  private final RepairQueue backlog;
+  private final RepairQueue repairs;
   private final ReplicaRepair repair;
-  private final GarbageCollector cleaner;
+  private final GarbageCollector collector;
   private final RetentionPolicy retention;
   private final StoreSettings settings;
   private final BackgroundTasks tasks;
@@ -55,9 +56,9 @@ final class StoreMaintenance {
       Peers peers,
       NodeDisk disk,
       ManifestReplicator manifests,
-      RepairQueue backlog,
+      RepairQueue repairs,
       ReplicaRepair repair,
-      GarbageCollector cleaner,
+      GarbageCollector collector,
       RetentionPolicy retention,
       StoreSettings settings,
       BackgroundTasks tasks) {
@@ -67,48 +68,48 @@ final class StoreMaintenance {
     this.disk = disk.replicas();
     this.manifestFolder = disk.manifests();
     this.manifests = manifests;
-    this.backlog = backlog;
+    this.repairs = repairs;
     this.repair = repair;
-    this.cleaner = cleaner;
+    this.collector = collector;
     this.retention = retention;
     this.settings = settings;
   }
 
   void start() {
-    disk.onDamage(run -> backlog.lacking(run, Duration.ZERO));
-    peers.onChange(backlog::joined, node -> backlog.left(node, settings.repairAfter()));
+    disk.onDamage(run -> repairs.lacking(run, Duration.ZERO));
+    peers.onChange(repairs::joined, node -> repairs.left(node, settings.repairAfter()));
     for (int i = 0; i < REPAIRERS; i++) {
-      tasks.repeat("repair", Duration.ZERO, () -> review(backlog.take()));
+      tasks.repeat("repair", Duration.ZERO, () -> review(repairs.take()));
     }
-    tasks.repeat("patrol", Duration.ofSeconds(1), this::patrol);
+    tasks.repeat("anti-entropy scan", Duration.ofSeconds(1), this::scan);
     Duration sweepEvery = Collections.min(List.of(SWEEP_EVERY, settings.retention().dividedBy(4)));
-    tasks.repeat("set-aside sweep", sweepEvery, () -> cleaner.sweepSetAside(retention));
-    tasks.repeat("scrub", Duration.ZERO, new Scrubber(disk, tasks)::stint);
+    tasks.repeat("set-aside sweep", sweepEvery, () -> collector.sweepSetAside(retention));
+    tasks.repeat("scrub", Duration.ZERO, new Scrubber(disk, tasks)::scrubForAWhile);
     tasks.repeat("sample", Duration.ofSeconds(5), this::sample);
   }
 
   private void review(String run) throws InterruptedException {
     try {
-      State state = repair.mend(run);
+      State state = repair.repair(run);
       if (state == State.LACKING) {
         boolean here = disk.files(run).size() > catalog.runs().read(run).checks();
-        backlog.lacking(run, here ? unlessHopeless(RETRY) : RETRY);
+        repairs.lacking(run, here ? unlessHopeless(RETRY) : RETRY);
         return;
       }
-      backlog.whole(run);
-      if (cleaner.seesGarbage(run)) {
-        if (!disk.idleFor(run, QUIET) && state == State.GONE && !cleaner.seesTombstone(run)) {
-          backlog.schedule(run, QUIET);
+      repairs.whole(run);
+      if (collector.seesGarbage(run)) {
+        if (!disk.idleFor(run, QUIET) && state == State.GONE && !collector.seesTombstone(run)) {
+          repairs.schedule(run, QUIET);
           return;
         }
-        cleaner.collect(run, state == State.WHOLE);
+        collector.collect(run, state == State.WHOLE);
       }
       if (disk.stamp(run) < 0) {
-        backlog.forget(run);
+        repairs.forget(run);
       }
     } catch (IOException e) {
       LOG.debug("can't look after {} now", run, e);
-      backlog.schedule(run, RETRY);
+      repairs.schedule(run, RETRY);
     }
   }
 
@@ -118,17 +119,17 @@ final class StoreMaintenance {
   }
 
   /**
-   * Compares the disk with the records and the other holders. The catalog's load from this is the
+   * Compares the disk with the records and the other replicas. The catalog's load from this is the
    * same at any size.
    */
-  private void patrol() throws IOException, InterruptedException {
+  private void scan() throws IOException, InterruptedException {
     List<String> names = disk.runs();
     long now = catalog.clock().now();
-    var census = new FileCountAudit(peers, backlog, tasks.clock());
+    var audit = new FileCountAudit(peers, repairs, tasks.clock());
     var stale = new ArrayList<String>();
     for (RunEntry run : catalog.runs().readAll(names)) {
       if (!run.exists() || retention.expire(run, now)) {
-        backlog.schedule(run.name(), Duration.ZERO);
+        repairs.schedule(run.name(), Duration.ZERO);
         continue;
       }
       RunRecord record = run.record();
@@ -138,19 +139,19 @@ final class StoreMaintenance {
       } else if (!manifest.get().isCurrent(run)) {
         stale.add(run.name());
       }
-      backlog.sharedWith(run.name(), record.holders());
-      if (!record.holders().contains(peers.self().id())
+      repairs.sharedWith(run.name(), record.replicas());
+      if (!record.replicas().contains(peers.self().id())
           || disk.files(run.name()).size() > 1 + run.checks()) {
-        backlog.schedule(run.name(), QUIET);
+        repairs.schedule(run.name(), QUIET);
       } else if (!disk.files(run.name()).contains(record.trace())) {
-        backlog.lacking(run.name());
-      } else if (peers.live(record.holders()).size() < settings.copies()) {
-        backlog.lacking(run.name(), unlessHopeless(settings.repairAfter()));
+        repairs.lacking(run.name());
+      } else if (peers.live(record.replicas()).size() < settings.copies()) {
+        repairs.lacking(run.name(), unlessHopeless(settings.repairAfter()));
       } else {
-        census.expect(run.name(), disk.files(run.name()).size(), record.holders());
+        audit.expect(run.name(), disk.files(run.name()).size(), record.replicas());
       }
     }
-    census.take();
+    audit.take();
     Collections.shuffle(stale, tasks.random());
     for (String run : stale.subList(0, Math.min(MANIFESTS_A_ROUND, stale.size()))) {
       manifests.refresh(run);
@@ -165,11 +166,14 @@ final class StoreMaintenance {
                     settings.retention().toMillis() / 4)));
   }
 
-  /** The patrol only counts reports. This finds one that is missing, or left over, in time. */
+  /**
+   * The anti-entropy scan only counts reports. This finds one that is missing, or left over, in
+   * time.
+   */
   private void sample() throws InterruptedException {
     List<String> names = disk.runs();
     if (!names.isEmpty()) {
-      backlog.schedule(names.get(tasks.random().nextInt(names.size())), QUIET);
+      repairs.schedule(names.get(tasks.random().nextInt(names.size())), QUIET);
     }
     tasks.clock().sleep(SAMPLE_PAUSE_A_NODE.multipliedBy(peers.all().size()));
   }

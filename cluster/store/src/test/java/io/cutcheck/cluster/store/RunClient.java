@@ -152,7 +152,7 @@ final class RunClient {
   /** Three nodes have exactly its files and a manifest, and no other node has anything of it. */
   void assertTidy() throws IOException {
     RunEntry run = entry();
-    List<String> replicas = run.exists() ? run.record().holders() : List.of();
+    List<String> replicas = run.exists() ? run.record().replicas() : List.of();
     assertThat(replicas).as("the replicas of %s", name).hasSize(isStored() ? 3 : 0);
     var files =
         Stream.of(logs, report)

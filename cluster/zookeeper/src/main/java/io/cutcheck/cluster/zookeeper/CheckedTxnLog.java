@@ -28,12 +28,13 @@ import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.txn.TxnHeader;
 
 /**
- * ZooKeeper's snapshots and logs, made to notice what is missing. ZooKeeper checks each record, but
- * steps silently over a log that ends early or is gone, and then has the right last zxid and a hole
- * before it. This also knows the last synced zxid, and reports every failure of the disk.
+ * ZooKeeper's snapshots and transaction logs, with a check for gaps. ZooKeeper checks each record,
+ * but silently skips a log that ends early or is missing, and then has the right last zxid and a
+ * hole before it. This class also tracks the last synced zxid, and reports every failure of the
+ * disk.
  */
 final class CheckedTxnLog extends FileTxnSnapLog {
-  /** Before an election each keeper reads its newest log from the start, so logs are kept short. */
+  /** Before an election each server reads its newest log from the start, so logs are kept short. */
   private static final int TRANSACTIONS_A_LOG = 5_000;
 
   private final Consumer<Exception> onFailure;

@@ -16,8 +16,8 @@ import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 
 /**
- * A keeper's folder, read in full and found whole: a state that the keeper really was in once. It
- * may still be an old one, which only the other keepers can tell.
+ * A server's folder, after it has been read in full and found undamaged. It is a state that the
+ * server really was in once. It may still be an old one, which only the other servers can tell.
  */
 final class DataDirectory implements AutoCloseable {
   private static final int SNAPSHOTS_KEPT = 3;
@@ -26,12 +26,12 @@ final class DataDirectory implements AutoCloseable {
   private final CheckedTxnLog log;
   private final ZKDatabase database;
   private final AtomicReference<Exception> failure = new AtomicReference<>();
-  private volatile EpochFile seal;
-  private volatile RestartMarker voucher;
+  private volatile EpochFile epochs;
+  private volatile RestartMarker marker;
 
   private DataDirectory(Path folder) throws IOException {
     this.folder = folder;
-    log = new CheckedTxnLog(folder, this::fail, this::renewVoucher);
+    log = new CheckedTxnLog(folder, this::fail, this::renewMarker);
     database = new Database();
   }
 
@@ -61,9 +61,9 @@ final class DataDirectory implements AutoCloseable {
   private void load(Ensemble founders) throws IOException {
     long zxid = database.loadDataBase();
     EpochFile read =
-        zxid == 0 && !Files.exists(sealFile())
+        zxid == 0 && !Files.exists(epochFile())
             ? EpochFile.blank(founders)
-            : EpochFile.read(sealFile());
+            : EpochFile.read(epochFile());
     if (zxid < read.epochZxid()) {
       throw new IOException("the log ends at 0x%x, before its epoch began".formatted(zxid));
     }
@@ -71,57 +71,57 @@ final class DataDirectory implements AutoCloseable {
       // It died while catching up, but after it had all that this epoch began with.
       read = read.inEpoch(getEpochFromZxid(zxid), zxid);
     }
-    boolean alone = founders.keepers().size() == 1 && read.proposed().keepers().size() == 1;
+    boolean alone = founders.servers().size() == 1 && read.proposed().servers().size() == 1;
     if (alone || read.proposed().version() == 0) {
-      Ensemble here = new Ensemble(read.proposed().version(), founders.keepers());
+      Ensemble here = new Ensemble(read.proposed().version(), founders.servers());
       read = read.among(here, here); // Nobody else depends on the addresses, so they may change.
     }
-    seal = read;
+    epochs = read;
   }
 
   /** Makes durable what was read, and writes what ZooKeeper reads. A failure here is no damage. */
-  void prepare(RecoveryCheck comparison) throws IOException {
+  void prepare(RecoveryCheck check) throws IOException {
     log.syncEverything();
-    Ensemble ensemble = comparison.ensemble();
-    reseal(
+    Ensemble ensemble = check.ensemble();
+    updateEpochs(
         old ->
-            old.accepting(comparison.acceptedEpoch())
-                .among(ensemble, ensemble.orNewer(old.proposed())));
+            old.accepting(check.acceptedEpoch()).among(ensemble, ensemble.orNewer(old.proposed())));
     Path files = log.getSnapDir().toPath();
-    Files.writeString(files.resolve(QuorumPeer.CURRENT_EPOCH_FILENAME), "" + seal.currentEpoch());
-    Files.writeString(files.resolve(QuorumPeer.ACCEPTED_EPOCH_FILENAME), "" + seal.acceptedEpoch());
+    Files.writeString(files.resolve(QuorumPeer.CURRENT_EPOCH_FILENAME), "" + epochs.currentEpoch());
+    Files.writeString(
+        files.resolve(QuorumPeer.ACCEPTED_EPOCH_FILENAME), "" + epochs.acceptedEpoch());
   }
 
-  synchronized void reseal(UnaryOperator<EpochFile> change) throws IOException {
-    EpochFile changed = change.apply(seal);
+  synchronized void updateEpochs(UnaryOperator<EpochFile> change) throws IOException {
+    EpochFile changed = change.apply(epochs);
     try {
-      changed.write(sealFile());
-      seal = changed;
-      renewVoucher();
+      changed.write(epochFile());
+      epochs = changed;
+      renewMarker();
     } catch (IOException e) {
       fail(e);
       throw e;
     }
   }
 
-  /** This disk's voucher, which from now on follows it. */
-  RestartMarker voucher(ServerAddress self) {
-    if (voucher == null) {
-      voucher =
+  /** This disk's restart marker, which from now on follows it. */
+  RestartMarker marker(ServerAddress self) {
+    if (marker == null) {
+      marker =
           new RestartMarker(
-              self, folder, () -> standing(ServerStatus.Phase.WAITING), InstantSource.system());
+              self, folder, () -> status(ServerStatus.Phase.WAITING), InstantSource.system());
     }
-    return voucher;
+    return marker;
   }
 
-  private void renewVoucher() throws IOException {
-    if (voucher != null) {
-      voucher.renew();
+  private void renewMarker() throws IOException {
+    if (marker != null) {
+      marker.renew();
     }
   }
 
-  ServerStatus standing(ServerStatus.Phase phase) {
-    EpochFile now = seal;
+  ServerStatus status(ServerStatus.Phase phase) {
+    EpochFile now = epochs;
     long position = Math.max(makeZxid(now.currentEpoch(), 0), log.syncedZxid());
     return new ServerStatus(
         phase,
@@ -145,8 +145,8 @@ final class DataDirectory implements AutoCloseable {
     return Optional.ofNullable(failure.get());
   }
 
-  EpochFile seal() {
-    return seal;
+  EpochFile epochs() {
+    return epochs;
   }
 
   CheckedTxnLog log() {
@@ -157,13 +157,13 @@ final class DataDirectory implements AutoCloseable {
     return database;
   }
 
-  private Path sealFile() {
+  private Path epochFile() {
     return folder.resolve("seal");
   }
 
   @Override
   public void close() throws IOException {
-    try (var _ = voucher) {
+    try (var _ = marker) {
       log.close();
     }
   }
@@ -182,7 +182,7 @@ final class DataDirectory implements AutoCloseable {
 
     @Override
     public boolean truncateLog(long zxid) throws IOException {
-      reseal(old -> old.inEpoch(old.currentEpoch(), Math.min(old.epochZxid(), zxid)));
+      updateEpochs(old -> old.inEpoch(old.currentEpoch(), Math.min(old.epochZxid(), zxid)));
       boolean truncated = super.truncateLog(zxid);
       log.syncEverything();
       return truncated;

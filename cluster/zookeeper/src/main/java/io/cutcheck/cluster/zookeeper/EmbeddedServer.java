@@ -13,9 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One embedded ZooKeeper server, at most one a process. Each of its lives reads the disk, compares
- * it with the other keepers', and serves until something fails. Then it begins again, so a disk
- * that was full or failing needs no restart of the node.
+ * Runs one ZooKeeper server inside this process. It reads the folder, checks it against the other
+ * servers', and serves until something fails. Then it starts over, so a disk that was full or
+ * failing needs no restart of the node.
  */
 public final class EmbeddedServer implements AutoCloseable {
   public static final int MAX_PACKET_BYTES = 16 << 20;
@@ -29,10 +29,11 @@ public final class EmbeddedServer implements AutoCloseable {
 
   private final EmbeddedServerOptions options;
   private final Ensemble founders;
-  private final StatusProtocol standings;
-  private final ServerSocket standingPort;
-  private final Thread thread = Thread.ofPlatform().name("keeper").daemon().unstarted(this::run);
-  private volatile Supplier<ServerStatus> standing = () -> null;
+  private final StatusProtocol statuses;
+  private final ServerSocket statusPort;
+  private final Thread thread =
+      Thread.ofPlatform().name("zookeeper-server").daemon().unstarted(this::run);
+  private volatile Supplier<ServerStatus> status = () -> null;
   private volatile boolean retired;
   private volatile Runnable onRoleChange = () -> {};
   private volatile boolean closed;
@@ -41,23 +42,23 @@ public final class EmbeddedServer implements AutoCloseable {
   private EmbeddedServer(EmbeddedServerOptions options) throws IOException {
     this.options = options;
     founders = Ensemble.foundedBy(options.founders());
-    standings = new StatusProtocol(options.credentials());
-    standingPort =
-        standings.serve(
-            new InetSocketAddress(options.listen(), options.self().standingPort()), this::standing);
+    statuses = new StatusProtocol(options.credentials());
+    statusPort =
+        statuses.serve(
+            new InetSocketAddress(options.listen(), options.self().statusPort()), this::status);
   }
 
-  /** Returns at once. The keeper joins the others in the background. */
+  /** Returns at once. The server joins the others in the background. */
   public static EmbeddedServer start(EmbeddedServerOptions options) throws IOException {
     ServerTuning.applyToProcess(options);
-    EmbeddedServer keeper = new EmbeddedServer(options);
-    keeper.thread.start();
-    return keeper;
+    EmbeddedServer server = new EmbeddedServer(options);
+    server.thread.start();
+    return server;
   }
 
-  /** Whether it has caught up with a quorum, or has learnt that it is no keeper any more. */
+  /** Whether it has caught up with a quorum, or has learnt that it is no server any more. */
   public boolean isSettled() {
-    return retired || standing().filter(s -> s.phase().compareTo(Phase.FOLLOWING) >= 0).isPresent();
+    return retired || status().filter(s -> s.phase().compareTo(Phase.FOLLOWING) >= 0).isPresent();
   }
 
   /** Whether it has learnt that another server has taken its place. */
@@ -75,37 +76,37 @@ public final class EmbeddedServer implements AutoCloseable {
   }
 
   public boolean isLeader() {
-    return standing().filter(s -> s.phase() == Phase.LEADING).isPresent();
+    return status().filter(s -> s.phase() == Phase.LEADING).isPresent();
   }
 
-  private Optional<ServerStatus> standing() {
-    return Optional.ofNullable(standing.get());
+  private Optional<ServerStatus> status() {
+    return Optional.ofNullable(status.get());
   }
 
   private void run() {
     try {
       while (!closed) {
         try (DataDirectory disk = openOrReplace()) {
-          boolean vouched = disk.voucher(options.self()).holds();
+          boolean provenCurrent = disk.marker(options.self()).holds();
           awaitRoom(disk);
-          serve(disk, awaitAdmission(() -> disk.standing(Phase.WAITING), vouched));
+          serve(disk, awaitAdmission(() -> disk.status(Phase.WAITING), provenCurrent));
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
-          LOG.error("the keeper stopped, and will start again: {}", e.toString());
-          LOG.debug("the keeper's failure", e);
+          LOG.error("the ZooKeeper server stopped, and will start again: {}", e.toString());
+          LOG.debug("the ZooKeeper server's failure", e);
           Thread.sleep(PAUSE_AFTER_FAILURE);
         }
       }
     } catch (InterruptedException e) {
-      LOG.debug("the keeper was closed");
+      LOG.debug("the ZooKeeper server was closed");
     }
   }
 
   private DataDirectory openOrReplace() throws IOException, InterruptedException {
-    standing = () -> null;
+    status = () -> null;
     try {
       return DataDirectory.open(options.folder(), founders);
     } catch (IOException damage) {
-      LOG.error("the keeper's disk is damaged: {}", damage.getMessage());
+      LOG.error("the ZooKeeper server's disk is damaged: {}", damage.getMessage());
       awaitAdmission(() -> new ServerStatus(Phase.DAMAGED, 0, 0, founders, founders, 0), false);
       DataDirectory.setAside(options.folder());
       return DataDirectory.open(options.folder(), founders);
@@ -114,65 +115,65 @@ public final class EmbeddedServer implements AutoCloseable {
 
   /** Meanwhile it answers the others, who can't restart without its word. */
   private void awaitRoom(DataDirectory disk) throws IOException, InterruptedException {
-    standing = () -> disk.standing(Phase.WAITING);
+    status = () -> disk.status(Phase.WAITING);
     while (Files.getFileStore(options.folder()).getUsableSpace() >> 20 < LEAST_FREE_MIB) {
       say("waits: " + options.folder() + " has less than " + LEAST_FREE_MIB + " MiB free");
       Thread.sleep(POLL);
     }
   }
 
-  private RecoveryCheck awaitAdmission(Supplier<ServerStatus> own, boolean vouched)
+  private RecoveryCheck awaitAdmission(Supplier<ServerStatus> own, boolean provenCurrent)
       throws InterruptedException {
-    standing = own;
+    status = own;
     while (true) {
-      RecoveryCheck comparison =
-          standings.compare(options.self(), own.get(), options.founders()).vouchedIf(vouched);
-      Ensemble ensemble = comparison.ensemble();
+      RecoveryCheck check =
+          statuses
+              .compare(options.self(), own.get(), options.founders())
+              .provenCurrentIf(provenCurrent);
+      Ensemble ensemble = check.ensemble();
       boolean outsider = ensemble.idOf(options.self()).isEmpty();
       boolean wasRetired = retired;
-      retired = outsider && options.enrolment().filter(e -> e.appliesTo(ensemble)).isEmpty();
+      retired = outsider && options.reconfiguration().filter(e -> e.appliesTo(ensemble)).isEmpty();
       if (retired != wasRetired) {
         onRoleChange.run();
       }
       Optional<String> obstacle =
-          outsider ? Optional.of("it is not among " + ensemble.addresses()) : comparison.obstacle();
+          outsider ? Optional.of("it is not among " + ensemble.addresses()) : check.obstacle();
       if (obstacle.isEmpty()) {
-        return comparison;
+        return check;
       }
       say("waits: " + obstacle.get());
       Thread.sleep(retired ? POLL.multipliedBy(25) : POLL);
     }
   }
 
-  private void serve(DataDirectory disk, RecoveryCheck comparison)
+  private void serve(DataDirectory disk, RecoveryCheck check)
       throws IOException, InterruptedException {
-    RestartMarker voucher = disk.voucher(options.self());
-    long position = comparison.own().position();
-    if (comparison.vouched()) {
+    RestartMarker marker = disk.marker(options.self());
+    long position = check.own().position();
+    if (check.provenCurrent()) {
       say("is at 0x%x, where its last life ended".formatted(position));
-      voucher.issue();
+      marker.issue();
     } else {
-      say(
-          "is at 0x%x, and needs a leader at 0x%x or later"
-              .formatted(position, comparison.floor()));
-      voucher.revoke();
+      say("is at 0x%x, and needs a leader at 0x%x or later".formatted(position, check.floor()));
+      marker.revoke();
     }
-    disk.prepare(comparison);
+    disk.prepare(check);
     ServiceUtils.setSystemExitProcedure(
         code -> {
           IllegalStateException fatal = new IllegalStateException("ZooKeeper's error " + code);
           disk.fail(fatal);
           throw fatal;
         });
-    GuardedQuorumPeer peer = new GuardedQuorumPeer(disk, standings, comparison);
+    GuardedQuorumPeer peer = new GuardedQuorumPeer(disk, statuses, check);
     ServerTuning.apply(peer, options);
     try {
       peer.start();
-      standing = peer::standing;
+      status = peer::status;
       watch(peer, disk);
     } finally {
-      ServerStatus last = disk.standing(Phase.WAITING);
-      standing = () -> last;
+      ServerStatus last = disk.status(Phase.WAITING);
+      status = () -> last;
       peer.shutdown();
       peer.join(); // However long a hung disk takes: two servers must never share the folder.
     }
@@ -181,12 +182,12 @@ public final class EmbeddedServer implements AutoCloseable {
   private void watch(GuardedQuorumPeer peer, DataDirectory disk)
       throws IOException, InterruptedException {
     for (int polls = 1; peer.isAlive() && disk.failure().isEmpty(); polls++) {
-      ServerStatus now = peer.standing();
+      ServerStatus now = peer.status();
       if (now.committed().idOf(options.self()).isEmpty()) {
         throw new IOException("another node has taken its place");
       }
-      say("is %s in epoch %d".formatted(now.phase(), disk.seal().currentEpoch()));
-      disk.voucher(options.self()).renew();
+      say("is %s in epoch %d".formatted(now.phase(), disk.epochs().currentEpoch()));
+      disk.marker(options.self()).renew();
       if (polls % POLLS_BETWEEN_PURGES == 0) {
         disk.purge();
       }
@@ -197,7 +198,7 @@ public final class EmbeddedServer implements AutoCloseable {
 
   private void say(String state) {
     if (!state.equals(lastSaid)) {
-      LOG.info("the keeper {}", state);
+      LOG.info("the ZooKeeper server {}", state);
       lastSaid = state;
     }
   }
@@ -208,11 +209,11 @@ public final class EmbeddedServer implements AutoCloseable {
     thread.interrupt();
     try {
       thread.join(STOP_WAIT);
-      standingPort.close();
+      statusPort.close();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (IOException e) {
-      LOG.debug("could not close the keeper's port", e);
+      LOG.debug("could not close the ZooKeeper server's port", e);
     }
   }
 }

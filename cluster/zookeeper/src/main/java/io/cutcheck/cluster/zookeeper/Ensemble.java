@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.zookeeper;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.Collection;
@@ -14,35 +15,35 @@ import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.apache.zookeeper.server.quorum.flexible.QuorumVerifier;
 
 /**
- * Who the keepers are, by ZooKeeper's server id.
+ * Who the servers are, by ZooKeeper's server id.
  *
  * @param version the zxid at which ZooKeeper made it so, or 0 before the first election
  */
-public record Ensemble(long version, Map<Long, ServerAddress> keepers) {
+public record Ensemble(long version, @JsonProperty("keepers") Map<Long, ServerAddress> servers) {
   public Ensemble {
-    keepers = Map.copyOf(keepers);
+    servers = Map.copyOf(servers);
   }
 
   /** Ids follow the sorted addresses, so the order on a command line doesn't matter. */
   static Ensemble foundedBy(List<ServerAddress> founders) {
-    Map<Long, ServerAddress> keepers = new HashMap<>();
+    Map<Long, ServerAddress> servers = new HashMap<>();
     founders.stream()
         .sorted(Comparator.comparing(ServerAddress::toString))
-        .forEach(founder -> keepers.put(keepers.size() + 1L, founder));
-    return new Ensemble(0, keepers);
+        .forEach(founder -> servers.put(servers.size() + 1L, founder));
+    return new Ensemble(0, servers);
   }
 
   public static Ensemble of(QuorumVerifier verifier) {
-    Map<Long, ServerAddress> keepers = new HashMap<>();
+    Map<Long, ServerAddress> servers = new HashMap<>();
     verifier
         .getAllMembers()
         .forEach(
             (id, server) -> {
               String host = server.hostname;
               int port = server.addr.getOne().getPort() - 1;
-              keepers.put(id, new ServerAddress(host, port));
+              servers.put(id, new ServerAddress(host, port));
             });
-    return new Ensemble(verifier.getVersion(), keepers);
+    return new Ensemble(verifier.getVersion(), servers);
   }
 
   /** Reads ZooKeeper's own notation. */
@@ -52,27 +53,27 @@ public record Ensemble(long version, Map<Long, ServerAddress> keepers) {
     try {
       return new QuorumMaj(lines);
     } catch (ConfigException e) {
-      throw new IOException("not a list of keepers: " + config, e);
+      throw new IOException("not a list of ZooKeeper servers: " + config, e);
     }
   }
 
-  static String line(long id, ServerAddress keeper) {
+  static String line(long id, ServerAddress server) {
     return "server.%d=%s:%d:%d:participant;%s"
-        .formatted(id, keeper.host(), keeper.quorumPort(), keeper.electionPort(), keeper);
+        .formatted(id, server.host(), server.quorumPort(), server.electionPort(), server);
   }
 
   QuorumVerifier verifier() throws IOException {
     StringBuilder config = new StringBuilder("version=" + Long.toHexString(version));
-    keepers.forEach((id, keeper) -> config.append('\n').append(line(id, keeper)));
+    servers.forEach((id, server) -> config.append('\n').append(line(id, server)));
     return parse(config.toString());
   }
 
   public Collection<ServerAddress> addresses() {
-    return keepers.values();
+    return servers.values();
   }
 
-  Optional<Long> idOf(ServerAddress keeper) {
-    return keepers.keySet().stream().filter(id -> keepers.get(id).equals(keeper)).findFirst();
+  Optional<Long> idOf(ServerAddress server) {
+    return servers.keySet().stream().filter(id -> servers.get(id).equals(server)).findFirst();
   }
 
   Ensemble orNewer(Ensemble other) {

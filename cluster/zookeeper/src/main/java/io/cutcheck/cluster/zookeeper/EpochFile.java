@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * What ZooKeeper keeps in small text files with no checksum, kept with one. A flipped bit in an
- * epoch would otherwise win an election for a keeper that is behind.
+ * The server's epochs and ensemble, in a file with a checksum. ZooKeeper keeps them in plain text,
+ * where a flipped bit could win an election for a server that is behind.
  *
  * @param epochZxid the last zxid on disk when the current epoch began. A disk that ends before it
  *     claims an epoch whose history it lacks.

@@ -26,30 +26,29 @@ final class GuardedQuorumPeer extends QuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedQuorumPeer.class);
 
   private final DataDirectory disk;
-  private final StatusProtocol standings;
-  private volatile RecoveryCheck comparison;
+  private final StatusProtocol statuses;
+  private volatile RecoveryCheck check;
   private volatile boolean caughtUp;
 
-  GuardedQuorumPeer(DataDirectory disk, StatusProtocol standings, RecoveryCheck comparison)
+  GuardedQuorumPeer(DataDirectory disk, StatusProtocol statuses, RecoveryCheck check)
       throws IOException {
     this.disk = disk;
-    this.standings = standings;
-    this.comparison = comparison;
-    caughtUp = comparison.vouched();
+    this.statuses = statuses;
+    this.check = check;
+    caughtUp = check.provenCurrent();
     setDaemon(true);
-    setMyid(comparison.ensemble().idOf(comparison.self()).orElseThrow());
+    setMyid(check.ensemble().idOf(check.self()).orElseThrow());
     setTxnFactory(disk.log());
     setZKDatabase(disk.database());
-    super.setQuorumVerifier(disk.seal().committed().verifier(), false);
-    super.setLastSeenQuorumVerifier(disk.seal().proposed().verifier(), false);
+    super.setQuorumVerifier(disk.epochs().committed().verifier(), false);
+    super.setLastSeenQuorumVerifier(disk.epochs().proposed().verifier(), false);
   }
 
-  ServerStatus standing() {
+  ServerStatus status() {
     if (getZabState() != ZabState.BROADCAST) {
-      return disk.standing(ServerStatus.Phase.JOINING);
+      return disk.status(ServerStatus.Phase.JOINING);
     }
-    return disk.standing(
-        leader != null ? ServerStatus.Phase.LEADING : ServerStatus.Phase.FOLLOWING);
+    return disk.status(leader != null ? ServerStatus.Phase.LEADING : ServerStatus.Phase.FOLLOWING);
   }
 
   @Override
@@ -74,25 +73,25 @@ final class GuardedQuorumPeer extends QuorumPeer {
   }
 
   private boolean accepts(long winner) {
-    Ensemble known = disk.seal().proposed();
-    Optional<ServerStatus> standing =
+    Ensemble known = disk.epochs().proposed();
+    Optional<ServerStatus> status =
         winner == getMyId()
-            ? Optional.of(standing())
-            : Optional.ofNullable(known.keepers().get(winner))
-                .or(() -> Optional.ofNullable(disk.seal().committed().keepers().get(winner)))
-                .flatMap(standings::ask);
-    long floor = comparison.floor();
-    if (standing.isPresent() && standing.get().position() >= floor) {
+            ? Optional.of(status())
+            : Optional.ofNullable(known.servers().get(winner))
+                .or(() -> Optional.ofNullable(disk.epochs().committed().servers().get(winner)))
+                .flatMap(statuses::ask);
+    long floor = check.floor();
+    if (status.isPresent() && status.get().position() >= floor) {
       return true;
     }
     LOG.warn(
-        "keeper {} won an election, but may lack writes up to 0x{}",
+        "ZooKeeper server {} won an election, but may lack writes up to 0x{}",
         winner,
         Long.toHexString(floor));
     // The floor may have been an uncommitted tail that is gone by now. Any full comparison will do.
-    RecoveryCheck again = standings.compare(comparison.self(), standing(), known.addresses());
+    RecoveryCheck again = statuses.compare(check.self(), status(), known.addresses());
     if (again.heardEnough()) {
-      comparison = again;
+      check = again;
     }
     return false;
   }
@@ -136,7 +135,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
     if (state == ZabState.BROADCAST && !caughtUp) {
       caughtUp = true;
       try {
-        disk.voucher(comparison.self()).issue();
+        disk.marker(check.self()).issue();
       } catch (IOException e) {
         disk.fail(e);
       }
@@ -146,39 +145,39 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   public int getInitLimit() {
-    return ServerTuning.catchUpTicks(Math.max(comparison.znodes(), disk.database().getNodeCount()));
+    return ServerTuning.catchUpTicks(Math.max(check.znodes(), disk.database().getNodeCount()));
   }
 
   @Override
   public void setCurrentEpoch(long epoch) throws IOException {
-    disk.reseal(seal -> seal.inEpoch(epoch, disk.log().syncedZxid()));
+    disk.updateEpochs(epochs -> epochs.inEpoch(epoch, disk.log().syncedZxid()));
     super.setCurrentEpoch(epoch);
   }
 
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
-    disk.reseal(seal -> seal.accepting(epoch));
+    disk.updateEpochs(epochs -> epochs.accepting(epoch));
     super.setAcceptedEpoch(epoch);
   }
 
   @Override
   public QuorumVerifier setQuorumVerifier(QuorumVerifier verifier, boolean writeToDisk) {
     QuorumVerifier previous = super.setQuorumVerifier(verifier, false);
-    sealEnsembles();
+    saveEnsembles();
     return previous;
   }
 
   @Override
   public void setLastSeenQuorumVerifier(QuorumVerifier verifier, boolean writeToDisk) {
     super.setLastSeenQuorumVerifier(verifier, false);
-    sealEnsembles();
+    saveEnsembles();
   }
 
-  private void sealEnsembles() {
+  private void saveEnsembles() {
     Ensemble committed = Ensemble.of(getQuorumVerifier());
     Ensemble proposed = Ensemble.of(getLastSeenQuorumVerifier());
     try {
-      disk.reseal(seal -> seal.among(seal.committed().orNewer(committed), proposed));
+      disk.updateEpochs(epochs -> epochs.among(epochs.committed().orNewer(committed), proposed));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

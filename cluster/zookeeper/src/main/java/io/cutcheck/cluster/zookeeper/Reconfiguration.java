@@ -11,11 +11,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a node one of the keepers of a running cluster, by ZooKeeper's reconfiguration. The keepers
- * that stay are a majority before and after, so nothing stops. The newcomer is then just a keeper
+ * Makes a node one of the servers of a running cluster, by ZooKeeper's reconfiguration. The servers
+ * that stay are a majority before and after, so nothing stops. The newcomer is then just a server
  * with a blank disk. It gets a new server id, so that the old machine is harmless if it returns.
  *
- * @param replaced the keeper that leaves in the same step, if any
+ * @param replaced the server that leaves in the same step, if any
  */
 public record Reconfiguration(ServerAddress newcomer, Optional<ServerAddress> replaced) {
   private static final Logger LOG = LoggerFactory.getLogger(Reconfiguration.class);
@@ -32,7 +32,7 @@ public record Reconfiguration(ServerAddress newcomer, Optional<ServerAddress> re
     }
   }
 
-  /** Whether it will make the newcomer a keeper, if this ensemble doesn't have it yet. */
+  /** Whether it will make the newcomer a server, if this ensemble doesn't have it yet. */
   boolean appliesTo(Ensemble ensemble) {
     return replaced.isEmpty() || ensemble.idOf(replaced.get()).isPresent();
   }
@@ -45,10 +45,11 @@ public record Reconfiguration(ServerAddress newcomer, Optional<ServerAddress> re
         return true;
       }
       if (!appliesTo(now)) {
-        LOG.error("can't replace {}: the keepers are {}", replaced.get(), now.addresses());
+        LOG.error(
+            "can't replace {}: the ZooKeeper servers are {}", replaced.get(), now.addresses());
         return true;
       }
-      long id = Collections.max(now.keepers().keySet()) + 1;
+      long id = Collections.max(now.servers().keySet()) + 1;
       curator
           .reconfig()
           .joining(List.of(Ensemble.line(id, newcomer)))
@@ -56,12 +57,14 @@ public record Reconfiguration(ServerAddress newcomer, Optional<ServerAddress> re
           .fromConfig(now.version())
           .forEnsemble();
       LOG.info(
-          "{} is now a keeper{}", newcomer, replaced.map(r -> ", in place of " + r).orElse(""));
+          "{} is now a ZooKeeper server{}",
+          newcomer,
+          replaced.map(r -> ", in place of " + r).orElse(""));
       return true;
     } catch (InterruptedException e) {
       throw e;
     } catch (Exception e) {
-      LOG.warn("can't become a keeper yet: {}", e.toString());
+      LOG.warn("can't become a ZooKeeper server yet: {}", e.toString());
       return false;
     }
   }

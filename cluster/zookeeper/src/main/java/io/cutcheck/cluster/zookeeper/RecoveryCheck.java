@@ -7,27 +7,27 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * A starting keeper's disk beside those of the others, and what follows from that.
+ * A starting server's disk beside those of the others, and what follows from that.
  *
- * <p>The keeper assumes that it is the stale one: that it once acknowledged writes, and promised
+ * <p>The server assumes that it is the stale one: that it once acknowledged writes, and promised
  * epochs, which its disk no longer shows. Each of those was shared by a majority. So it asks enough
  * of the <em>others</em> to meet every majority that it could have been part of: both others of
  * three, three of the other four of five. The furthest of them is the <b>floor</b>, and by Zab's
- * invariant whoever is at or past the floor holds every such write. The keeper then follows, or
+ * invariant whoever is at or past the floor holds every such write. The server then follows, or
  * becomes, only such a leader. ZooKeeper counts it in a quorum only once it has that leader's whole
  * history.
  *
  * <p>The one rule covers a restart beside a working quorum, a full outage and the first boot. It is
  * the recovery step of Viewstamped Replication (Liskov and Cowling 2012), with disks answering too.
  *
- * @param vouched whether a {@link RestartMarker} shows that the disk is not stale, so that none of
- *     this is needed
+ * @param provenCurrent whether a {@link RestartMarker} shows that the disk is not stale, so that
+ *     none of this is needed
  */
 record RecoveryCheck(
     ServerAddress self,
     ServerStatus own,
     Map<ServerAddress, ServerStatus> others,
-    boolean vouched) {
+    boolean provenCurrent) {
   RecoveryCheck {
     others = Map.copyOf(others);
   }
@@ -36,16 +36,16 @@ record RecoveryCheck(
     this(self, own, others, false);
   }
 
-  RecoveryCheck vouchedIf(boolean current) {
+  RecoveryCheck provenCurrentIf(boolean current) {
     return new RecoveryCheck(self, own, others, current);
   }
 
-  /** An old disk may also have an old idea of who the keepers are. */
+  /** An old disk may also have an old idea of who the servers are. */
   Ensemble ensemble() {
     return all().map(ServerStatus::committed).reduce(own.committed(), Ensemble::orNewer);
   }
 
-  /** The ensemble, and any that may already have replaced it among keepers who didn't answer. */
+  /** The ensemble, and any that may already have replaced it among servers who didn't answer. */
   List<Ensemble> ensemblesInForce() {
     Ensemble committed = ensemble();
     Stream<Ensemble> pending =
@@ -65,30 +65,30 @@ record RecoveryCheck(
     return all().mapToInt(ServerStatus::znodes).max().orElseThrow();
   }
 
-  /** Why the keeper may not start yet, if there is a reason. */
+  /** Why the server may not start yet, if there is a reason. */
   Optional<String> obstacle() {
-    if (vouched) {
+    if (provenCurrent) {
       return Optional.empty();
     }
     if (!heardEnough()) {
       List<ServerAddress> silent =
           ensemblesInForce().stream()
               .flatMap(this::peersIn)
-              .filter(keeper -> !others.containsKey(keeper))
+              .filter(server -> !others.containsKey(server))
               .distinct()
               .toList();
       return Optional.of("this disk may be old, and there is no word from " + silent);
     }
     if (all().allMatch(ServerStatus::blank)
-        && all().anyMatch(keeper -> keeper.phase() == ServerStatus.Phase.DAMAGED)) {
+        && all().anyMatch(server -> server.phase() == ServerStatus.Phase.DAMAGED)) {
       return Optional.of(
           "no ZooKeeper server has a sound copy of the catalog. Move their \"keeper\" folders away,"
               + " start all nodes, and run \"cutcheck cluster rebuild\"");
     }
-    // Only to save time: an election without the furthest keeper would be refused.
+    // Only to save time: an election without the furthest server would be refused.
     if (own.position() < floor()
         && others.values().stream().noneMatch(k -> k.running() && k.position() == floor())) {
-      return Optional.of("the keeper with the newest disk starts first");
+      return Optional.of("the ZooKeeper server with the newest disk starts first");
     }
     return Optional.empty();
   }
@@ -104,13 +104,13 @@ record RecoveryCheck(
     }
     // One stale disk is allowed for. Each further blank one is no witness.
     long blank = Stream.concat(heard.stream(), Stream.of(own)).filter(ServerStatus::blank).count();
-    int size = ensemble.keepers().size();
+    int size = ensemble.servers().size();
     int majority = size / 2 + 1;
     return heard.size() - Math.max(0, blank - 1) > size - majority;
   }
 
   private Stream<ServerAddress> peersIn(Ensemble ensemble) {
-    return ensemble.addresses().stream().filter(keeper -> !keeper.equals(self));
+    return ensemble.addresses().stream().filter(server -> !server.equals(self));
   }
 
   private Stream<ServerStatus> all() {

@@ -21,13 +21,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A note in the machine's memory of how far the keeper's disk has come. It outlives the process and
- * is on no disk, so it is a second witness: a disk that has reached it has forgotten nothing, and
- * the keeper may vote at once. Without one, as after a reboot, a {@link RecoveryCheck} decides.
+ * A file in the machine's memory that records how far the server's disk has come. It outlives the
+ * process but is on no disk, so it can show that the disk was not rolled back, and a restarted
+ * server may then vote at once. Without one, as after a reboot, a {@link RecoveryCheck} decides.
  *
- * <p>Invariant: while a voucher exists, the keeper has acknowledged and promised nothing beyond it.
- * So it is renewed before each acknowledgement, and revoked before a life on a disk that it doesn't
- * vouch for.
+ * <p>Invariant: while a marker exists, the server has acknowledged and promised nothing beyond it.
+ * So it is renewed before each acknowledgement, and revoked before the server starts on a disk that
+ * does not match it.
  */
 final class RestartMarker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RestartMarker.class);
@@ -51,9 +51,9 @@ final class RestartMarker implements AutoCloseable {
     this.clock = clock;
   }
 
-  /** Named after the keeper and not its disk, so that a life on another disk can revoke it. */
-  static Path fileOf(ServerAddress keeper) {
-    return MEMORY.resolve(PREFIX + URLEncoder.encode(keeper.toString(), UTF_8));
+  /** Named after the server and not its disk, so that a life on another disk can revoke it. */
+  static Path fileOf(ServerAddress server) {
+    return MEMORY.resolve(PREFIX + URLEncoder.encode(server.toString(), UTF_8));
   }
 
   static boolean machineHasMemoryFolder() {
@@ -64,7 +64,7 @@ final class RestartMarker implements AutoCloseable {
     }
   }
 
-  /** Whether the disk is known to hold all that the keeper has ever acknowledged. */
+  /** Whether the disk is known to hold all that the server has ever acknowledged. */
   boolean holds() {
     try {
       long[] marks = marks();
@@ -90,7 +90,8 @@ final class RestartMarker implements AutoCloseable {
         removeExpired();
       }
     } catch (IOException e) {
-      LOG.warn("if this keeper restarts it will need word from the others: {}", e.toString());
+      LOG.warn(
+          "if this ZooKeeper server restarts it will need word from the others: {}", e.toString());
       close();
       issued = null;
       revoke();
@@ -160,7 +161,7 @@ final class RestartMarker implements AutoCloseable {
     return Long.BYTES * (2 + marks.length);
   }
 
-  /** The voucher stays, and can no longer be renewed. */
+  /** The restart marker stays, and can no longer be renewed. */
   @Override
   public synchronized void close() throws IOException {
     if (issued != null) {

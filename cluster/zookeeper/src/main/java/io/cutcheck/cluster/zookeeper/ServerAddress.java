@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.zookeeper;
 
 /**
- * Where a keeper listens: on {@link #PORTS} ports in a row, of which ZooKeeper's clients use the
+ * Where a server listens: on {@link #PORTS} ports in a row, of which ZooKeeper's clients use the
  * first.
  */
 public record ServerAddress(String host, int port) {
@@ -11,7 +11,8 @@ public record ServerAddress(String host, int port) {
   public ServerAddress {
     host = host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host;
     if (host.isBlank() || port < 1 || port + PORTS > 65536) {
-      throw new IllegalArgumentException("\"" + host + ":" + port + "\" is no keeper's address");
+      throw new IllegalArgumentException(
+          "\"" + host + ":" + port + "\" is no ZooKeeper server's address");
     }
   }
 
@@ -31,7 +32,7 @@ public record ServerAddress(String host, int port) {
     return port + 2;
   }
 
-  public int standingPort() {
+  public int statusPort() {
     return port + 3;
   }
 

@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.zookeeper;
 
 /**
- * What a keeper tells another about itself.
+ * What a server tells another about itself.
  *
  * @param position how far its disk has come: its last synced zxid, or the start of its current
  *     epoch if that is later. This is the order in which ZooKeeper elects. 0 is a blank disk.

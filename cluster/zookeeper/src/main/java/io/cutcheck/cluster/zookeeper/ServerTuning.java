@@ -9,7 +9,7 @@ import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 
-/** How the embedded server is tuned, and why. */
+/** The settings of the embedded server, each with its reason. */
 final class ServerTuning {
   private static final int TICK_MILLIS = 500;
 
@@ -20,7 +20,7 @@ final class ServerTuning {
   private static final int MAX_SESSION_MILLIS = 120_000;
   private static final int BACKLOG = 2048;
 
-  /** Up to so many callers that say nothing, as strangers may, hold up no other keeper. */
+  /** Up to so many callers that say nothing, as strangers may, hold up no other server. */
   static final int SILENT_CALLERS = 1024;
 
   /** ZooKeeper reads these from system properties only. A -D on the command line wins. */
@@ -28,9 +28,9 @@ final class ServerTuning {
       Map.ofEntries(
           Map.entry("admin.enableServer", "false"),
           Map.entry("4lw.commands.whitelist", ""),
-          // Whoever may connect at all is a node, and a node may replace a keeper.
+          // Whoever may connect at all is a node, and a node may replace a server.
           Map.entry("skipACL", "yes"),
-          // A keeper that was away for a minute catches up without a snapshot.
+          // A server that was away for a minute catches up without a snapshot.
           Map.entry("commitLogCount", "20000"),
           Map.entry("preAllocSize", "4096"),
           Map.entry("tcpKeepAlive", "true"),

@@ -23,7 +23,7 @@ import javax.net.ssl.SSLServerSocket;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** How keepers tell each other their {@link ServerStatus}: connect, and read one JSON object. */
+/** How servers tell each other their {@link ServerStatus}: connect, and read one JSON object. */
 final class StatusProtocol {
   private static final Logger LOG = LoggerFactory.getLogger(StatusProtocol.class);
   private static final ObjectMapper JSON =
@@ -39,7 +39,7 @@ final class StatusProtocol {
   }
 
   /** Answers callers until the returned socket is closed. */
-  ServerSocket serve(InetSocketAddress address, Supplier<Optional<ServerStatus>> standing)
+  ServerSocket serve(InetSocketAddress address, Supplier<Optional<ServerStatus>> status)
       throws IOException {
     ServerSocket server =
         credentials.isPresent()
@@ -53,13 +53,14 @@ final class StatusProtocol {
       server.bind(address, MAX_CALLERS);
     } catch (IOException e) {
       server.close();
-      throw new IOException("the keeper can't listen on " + address + ": " + e.getMessage(), e);
+      throw new IOException(
+          "the ZooKeeper server can't listen on " + address + ": " + e.getMessage(), e);
     }
-    Thread.ofPlatform().name("standings").daemon().start(() -> accept(server, standing));
+    Thread.ofPlatform().name("standings").daemon().start(() -> accept(server, status));
     return server;
   }
 
-  private static void accept(ServerSocket server, Supplier<Optional<ServerStatus>> standing) {
+  private static void accept(ServerSocket server, Supplier<Optional<ServerStatus>> status) {
     Semaphore callers = new Semaphore(MAX_CALLERS);
     while (!server.isClosed()) {
       try {
@@ -67,7 +68,7 @@ final class StatusProtocol {
         callers.acquireUninterruptibly();
         Thread.startVirtualThread(
             () -> {
-              answer(caller, standing);
+              answer(caller, status);
               callers.release();
             });
       } catch (IOException e) {
@@ -76,42 +77,42 @@ final class StatusProtocol {
     }
   }
 
-  private static void answer(Socket caller, Supplier<Optional<ServerStatus>> standing) {
+  private static void answer(Socket caller, Supplier<Optional<ServerStatus>> status) {
     try (caller) {
       caller.setSoTimeout(TIMEOUT_MILLIS);
-      caller.getOutputStream().write(JSON.writeValueAsBytes(standing.get().orElse(null)));
+      caller.getOutputStream().write(JSON.writeValueAsBytes(status.get().orElse(null)));
     } catch (IOException | RuntimeException e) {
       LOG.debug("could not answer {}", caller, e);
     }
   }
 
-  /** Empty if the keeper is down, out of reach or still reading its disk. */
-  Optional<ServerStatus> ask(ServerAddress keeper) {
+  /** Empty if the server is down, out of reach or still reading its disk. */
+  Optional<ServerStatus> ask(ServerAddress server) {
     try (Socket socket =
         credentials.isPresent()
             ? credentials.get().tls().getSocketFactory().createSocket()
             : new Socket()) {
       socket.setSoTimeout(TIMEOUT_MILLIS);
-      socket.connect(new InetSocketAddress(keeper.host(), keeper.standingPort()), TIMEOUT_MILLIS);
+      socket.connect(new InetSocketAddress(server.host(), server.statusPort()), TIMEOUT_MILLIS);
       byte[] answer = socket.getInputStream().readNBytes(MAX_BYTES);
       return Optional.ofNullable(JSON.readValue(answer, ServerStatus.class));
     } catch (IOException e) {
-      LOG.debug("no word from {}", keeper, e);
+      LOG.debug("no word from {}", server, e);
       return Optional.empty();
     }
   }
 
-  /** Asks the given keepers, and every further keeper that the answers name. */
+  /** Asks the given servers, and every further server that the answers name. */
   RecoveryCheck compare(ServerAddress self, ServerStatus own, Collection<ServerAddress> known) {
     Map<ServerAddress, ServerStatus> heard = new ConcurrentHashMap<>();
     Set<ServerAddress> asked = new HashSet<>(List.of(self));
     Set<ServerAddress> toAsk = new HashSet<>(known);
     while (true) {
-      RecoveryCheck comparison = new RecoveryCheck(self, own, heard);
-      comparison.ensemblesInForce().forEach(ensemble -> toAsk.addAll(ensemble.addresses()));
+      RecoveryCheck check = new RecoveryCheck(self, own, heard);
+      check.ensemblesInForce().forEach(ensemble -> toAsk.addAll(ensemble.addresses()));
       toAsk.removeAll(asked);
       if (!asked.addAll(toAsk)) {
-        return comparison;
+        return check;
       }
       try (ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor()) {
         toAsk.forEach(k -> calls.execute(() -> ask(k).ifPresent(answer -> heard.put(k, answer))));

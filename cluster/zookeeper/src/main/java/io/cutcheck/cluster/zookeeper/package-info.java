@@ -1,9 +1,10 @@
 /**
- * The ZooKeeper server that 3 or 5 nodes embed, and the one thing that ZooKeeper lacks: a keeper
- * that starts does not trust its disk. ZooKeeper still elects, replicates and commits. This package
- * only holds a starting keeper back, until it is sure of a leader that has lost nothing.
+ * The ZooKeeper server that 3 or 5 nodes embed, with a guard against old disks. ZooKeeper still
+ * elects, replicates and commits. This package only keeps a starting server from voting until it is
+ * sure of a leader that has lost nothing.
  *
  * <p>{@link io.cutcheck.cluster.zookeeper.EmbeddedServer} is the entry point, and {@code
- * RecoveryCheck} has the argument.
+ * RecoveryCheck} has the argument. The module's INTERNALS.md lists what it relies on inside
+ * ZooKeeper.
  */
 package io.cutcheck.cluster.zookeeper;

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Every case of who acknowledged a write, and of who answers when keeper 0 has forgotten it. */
+/** Every case of who acknowledged a write, and of who answers when server 0 has forgotten it. */
 class RecoveryCheckTest {
   private static final long BLANK = 0;
   private static final long BEFORE = 1;
@@ -18,11 +18,11 @@ class RecoveryCheckTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 5})
   void aKeeperWaitsExactlyWhileTheSilentOnesCouldBeHidingAWrite(int size) {
-    List<ServerAddress> keepers =
+    List<ServerAddress> servers =
         IntStream.range(0, size).mapToObj(k -> new ServerAddress("k" + k, 1)).toList();
-    Ensemble ensemble = Ensemble.foundedBy(keepers);
+    Ensemble ensemble = Ensemble.foundedBy(servers);
     for (long own : List.of(BLANK, BEFORE)) {
-      // Sets of keepers are bit masks. Keeper 0 is in every set of holders, and is never asked.
+      // Sets of servers are bit masks. Server 0 is in every set of replicas, and is never asked.
       for (int heard = 0; heard < 1 << size; heard += 2) {
         boolean safe = true;
         boolean starts = true;
@@ -31,13 +31,12 @@ class RecoveryCheckTest {
             Map<ServerAddress, ServerStatus> answers = new HashMap<>();
             for (int k = 1; k < size; k++) {
               if ((heard >> k & 1) == 1) {
-                answers.put(keepers.get(k), at((holders >> k & 1) == 1 ? WRITE : BEFORE, ensemble));
+                answers.put(servers.get(k), at((holders >> k & 1) == 1 ? WRITE : BEFORE, ensemble));
               }
             }
-            RecoveryCheck comparison =
-                new RecoveryCheck(keepers.getFirst(), at(own, ensemble), answers);
-            safe &= comparison.floor() == WRITE;
-            starts = comparison.obstacle().isEmpty();
+            RecoveryCheck check = new RecoveryCheck(servers.getFirst(), at(own, ensemble), answers);
+            safe &= check.floor() == WRITE;
+            starts = check.obstacle().isEmpty();
           }
         }
         assertThat(starts)
