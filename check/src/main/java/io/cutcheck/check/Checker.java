@@ -1,9 +1,10 @@
 package io.cutcheck.check;
 
 import io.cutcheck.detect.Decision;
-import io.cutcheck.detect.Detector;
+import io.cutcheck.detect.SkewAwareDetector;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.query.Fit;
+import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
@@ -14,6 +15,7 @@ import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Verifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,14 +29,14 @@ import java.util.function.Consumer;
 public final class Checker {
   private final Trace trace;
   private final Fitter fitter;
-  private final Detector detector;
+  private final SkewAwareDetector detector;
   private final Verifier verifier;
   private final Certifier certifier;
 
   public Checker(Trace trace) {
     this.trace = trace;
     this.fitter = new Fitter(trace);
-    this.detector = new Detector(trace);
+    this.detector = new SkewAwareDetector(trace);
     this.verifier = new Verifier(trace);
     this.certifier = new Certifier(trace, verifier);
   }
@@ -70,10 +72,24 @@ public final class Checker {
       Budget budget =
           new Budget(trace, question.budget().orElse(options.budget()), options.safePoint());
       Decision decision =
-          detector.decide(fit.query(), budget, options.workers().spillingTo(options.spill()));
-      verdict = publish(question, decision, fit.warnings(), options);
+          detector.decide(
+              fit.query(), question.skew(), budget, options.workers().spillingTo(options.spill()));
+      verdict = publish(question, decision, warnings(fit, decision), options);
     }
     return verdict.withStats(Map.of("millis", millisSince(start)));
+  }
+
+  /** A {@code definitely} that is true at the empty cut gets that cut as its witness. */
+  private static List<String> warnings(Fit fit, Decision decision) {
+    List<String> warnings = new ArrayList<>(fit.warnings());
+    if (fit.query().modality() == Modality.DEFINITELY
+        && decision instanceof Decision.Held held
+        && Arrays.stream(held.witness()).allMatch(state -> state == 0)) {
+      warnings.add(
+          "this is true at the empty cut, before anything has happened, so it holds whatever the"
+              + " run does; to ask about the end, write \"definitely ended and ...\"");
+    }
+    return warnings;
   }
 
   static long millisSince(long startNanos) {
@@ -90,7 +106,7 @@ public final class Checker {
     if (fit.error().isPresent()) {
       throw fit.error().get();
     }
-    return new Explanation(detector.explain(fit.query()), fit.warnings());
+    return new Explanation(detector.explain(fit.query(), question.skew()), fit.warnings());
   }
 
   /** How a query would be decided, and the warnings that its verdict would carry. */

@@ -2,7 +2,10 @@ package io.cutcheck.cli;
 
 import io.cutcheck.detect.search.CutCount;
 import io.cutcheck.detect.search.Workers;
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,6 +38,8 @@ final class CutsCommand implements Callable<Integer> {
   @Option(names = "--threads", paramLabel = "N", description = "The default is one a core.")
   private int threads = Runtime.getRuntime().availableProcessors();
 
+  @Mixin private SkewOption skewOption;
+
   @Mixin private LimitOptions limits;
 
   @Override
@@ -42,11 +47,12 @@ final class CutsCommand implements Callable<Integer> {
     if (threads < 1 || threads > 1024) {
       throw new UsageError("cutcheck: --threads must be from 1 to 1024");
     }
-    CutCount cuts =
-        CutCount.count(
-            Traces.read(InputFiles.run(run), limits.limits(), threads),
-            budget,
-            Workers.threads(threads));
+    ClockSkew skew = skewOption.skew().orElse(ClockSkew.UNBOUNDED);
+    Trace trace = Traces.read(InputFiles.run(run), limits.limits(), threads);
+    if (new Fitter(trace).skewFault(skew).orElse(null) instanceof String fault) {
+      throw new UsageError("cutcheck: " + fault);
+    }
+    CutCount cuts = CutCount.count(trace, skew, budget, Workers.threads(threads));
     if (!cuts.complete()) {
       spec.commandLine()
           .getErr()

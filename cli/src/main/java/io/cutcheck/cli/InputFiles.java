@@ -1,5 +1,6 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
@@ -10,6 +11,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** Opens what the command line names. Whatever is missing or misspelt is a {@link UsageError}. */
 final class InputFiles {
@@ -23,11 +25,15 @@ final class InputFiles {
   }
 
   static Suite suite(Path file) throws IOException {
+    return suite(file, Optional.empty());
+  }
+
+  static Suite suite(Path file, Optional<ClockSkew> skew) throws IOException {
     if (!Files.exists(file) || Files.isDirectory(file)) {
       throw new UsageError(file + ": no such suite file");
     }
     try {
-      return Suite.parse(Files.readString(file));
+      return Suite.parse(Files.readString(file), skew);
     } catch (SuiteError e) {
       throw new UsageError(file + ": " + e.getMessage());
     } catch (CharacterCodingException e) {
@@ -35,9 +41,9 @@ final class InputFiles {
     }
   }
 
-  static Suite query(String text) {
+  static Suite query(String text, Optional<ClockSkew> skew) {
     try {
-      return new Suite(List.of(Question.adHoc(text)));
+      return new Suite(List.of(Question.adHoc(text).withSkew(skew.orElse(ClockSkew.UNBOUNDED))));
     } catch (QueryError e) {
       throw new UsageError("query: " + e.getMessage() + "\n" + e.span().underline(text));
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What to ask: a suite, or one query. */
@@ -16,12 +17,17 @@ final class SuiteOptions {
   @Option(names = "--query", paramLabel = "TEXT", description = "One query, instead of a suite.")
   private String query;
 
+  @Mixin private SkewOption skew;
+
   /** The same as TOML, for a node to store. Empty if neither option is given. */
   Optional<String> toml() throws IOException {
     if (file == null && query == null) {
       return Optional.empty();
     }
-    suite();
+    Suite suite = suite();
+    if (skew.skew().isPresent()) {
+      return Optional.of(suite.toToml());
+    }
     return Optional.of(
         file == null ? "[query]\nquery = " + Json.quote(query) : Files.readString(file));
   }
@@ -30,6 +36,8 @@ final class SuiteOptions {
     if ((file == null) == (query == null)) {
       throw new UsageError("cutcheck: give either --suite FILE or --query TEXT");
     }
-    return file == null ? InputFiles.query(query) : InputFiles.suite(file);
+    return file == null
+        ? InputFiles.query(query, skew.skew())
+        : InputFiles.suite(file, skew.skew());
   }
 }

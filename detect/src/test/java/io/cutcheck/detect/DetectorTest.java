@@ -93,7 +93,10 @@ class DetectorTest {
 
   /** Returns the method and the status. */
   static String compare(Detector detector, BruteForce truth, Query query) {
-    Decision decision = detector.decide(query, Budget.DEFAULT_STEPS, Workers.inline());
+    return compare(detector.decide(query, Budget.DEFAULT_STEPS, Workers.inline()), truth, query);
+  }
+
+  static String compare(Decision decision, BruteForce truth, Query query) {
     Status status = truth.status(query);
     switch (decision) {
       case Decision.Held held -> {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /** The questions that are asked of a run, in the order in which they are answered. */
 public record Suite(List<Question> questions) {
@@ -62,6 +63,30 @@ public record Suite(List<Question> questions) {
     questions.replaceAll(
         question -> question.withSkew(ownSkews.getOrDefault(question.name(), usual)));
     return new Suite(questions);
+  }
+
+  /** A text that parses to this suite. Each query has its own skew in it. */
+  public String toToml() {
+    StringBuilder toml = new StringBuilder();
+    for (Question question : questions) {
+      toml.append(
+          "[%s]\nquery = %s\n".formatted(quoted(question.name()), quoted(question.query().text())));
+      toml.append("expect = \"%s\"\n".formatted(question.expect().word()));
+      question.budget().ifPresent(steps -> toml.append("budget = " + steps + "\n"));
+      // As a float, since TOML's integers end at 64 bits.
+      question
+          .skew()
+          .bound()
+          .ifPresent(bound -> toml.append("skew = " + bound.toPlainString() + "e0\n"));
+      new TreeMap<>(question.unset())
+          .forEach(
+              (name, type) -> toml.append("unset." + quoted(name) + " = " + type.sample() + "\n"));
+    }
+    return toml.toString();
+  }
+
+  private static String quoted(String text) {
+    return Json.quote(text).replace("\u007f", "\\u007f");
   }
 
   private static Question question(String name, JsonParser parser, Map<String, ClockSkew> ownSkews)

@@ -13,6 +13,17 @@ public record UnsetType(ValueType value, ValueType key) {
     return new UnsetType(value, null);
   }
 
+  /** As a suite declares it. */
+  String sample() {
+    String zero =
+        switch (value) {
+          case INTEGER -> "0";
+          case BOOLEAN -> "false";
+          case STRING -> "\"\"";
+        };
+    return hasKeys() ? "{ %s = %s }".formatted(key == ValueType.INTEGER ? "0" : "k0", zero) : zero;
+  }
+
   public boolean hasKeys() {
     return key != null;
   }

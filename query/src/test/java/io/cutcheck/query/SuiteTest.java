@@ -74,6 +74,24 @@ class SuiteTest {
   }
 
   @Test
+  void aSuiteCanBeWrittenOutAgain() throws SuiteError {
+    Suite suite =
+        Suite.parse(
+            """
+            skew = 1e30
+            ["a b"]
+            query = 'possibly any(p["\\u00e9"] == "\\n" for p in procs)'
+            expect = "held"
+            unset = { "x y" = false, t = { a = "" }, l = { 1 = 0 } }
+            [c]
+            query = 'definitely true'
+            budget = 7
+            skew = 0.25
+            """);
+    assertThat(Suite.parse(suite.toToml())).isEqualTo(suite);
+  }
+
+  @Test
   void aSampleDeclaresAMap() throws SuiteError {
     String toml = "[a]\nquery = 'possibly true'\nunset = { t = { t0 = '' }, l = { 1 = 0 } }";
     assertThat(Suite.parse(toml).questions().getFirst().unset())

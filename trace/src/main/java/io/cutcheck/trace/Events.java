@@ -30,6 +30,13 @@ public final class Events {
     }
   }
 
+  /** These events, and those of one more process. */
+  Events withProcess(int eventCount) {
+    int[] extended = Arrays.copyOf(first, first.length + 1);
+    extended[first.length] = count() + eventCount;
+    return new Events(extended);
+  }
+
   public int processCount() {
     return first.length - 1;
   }

@@ -48,6 +48,25 @@ public final class Messages {
     }
   }
 
+  /** These messages in a run that has further events, which send and receive nothing. */
+  Messages withEventCount(int events) {
+    return new Messages(
+        extended(firstSent, events + 1),
+        sendEvents,
+        receiveEvents,
+        destinations,
+        extended(firstReceipt, events + 1),
+        receipts,
+        sendsReceived,
+        redeliveries.clone());
+  }
+
+  private static int[] extended(int[] totals, int length) {
+    int[] longer = Arrays.copyOf(totals, length);
+    Arrays.fill(longer, totals.length, length, totals[totals.length - 1]);
+    return longer;
+  }
+
   public int count() {
     return sendEvents.length;
   }

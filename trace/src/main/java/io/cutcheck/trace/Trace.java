@@ -1,7 +1,9 @@
 package io.cutcheck.trace;
 
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 
 /** A valid run as an immutable, columnar partial order. Safe to share between threads. */
@@ -25,6 +27,7 @@ public final class Trace {
   private final LineNumbers lineNumbers;
   private final boolean sealed;
   private final List<String> warnings;
+  private final Optional<TickedOrder> ticked;
 
   Trace(
       List<String> processNames,
@@ -53,6 +56,38 @@ public final class Trace {
     this.lineNumbers = lineNumbers;
     this.sealed = sealed;
     this.warnings = List.copyOf(warnings);
+    this.ticked = Optional.empty();
+  }
+
+  private Trace(Trace plain, TickedOrder ticked) {
+    this.processNames = plain.processNames;
+    this.events = plain.events.withProcess(ticked.ticks().count());
+    this.messages = plain.messages.withEventCount(events.count());
+    this.order = ticked.sorted();
+    this.variables = plain.variables;
+    this.fields = plain.fields;
+    this.maps = plain.maps;
+    this.labels = plain.labels;
+    this.timestamps = plain.timestamps;
+    this.strings = plain.strings;
+    this.lineNumbers = plain.lineNumbers;
+    this.sealed = plain.sealed;
+    this.warnings = plain.warnings;
+    this.ticked = Optional.of(ticked);
+  }
+
+  /**
+   * This run under a bound on clock skew, which it must allow. Its {@link #events} and {@link
+   * #order} have one more process, the last, whose events are the {@link ClockTicks}. That process
+   * has no name, variables, labels or messages; its edges are in {@link #ticked}.
+   */
+  public Trace withSkew(BigDecimal skew) {
+    return new Trace(this, new TickedOrder(this, new ClockTicks(this, skew)));
+  }
+
+  /** The order with its ticks, if this trace came from {@link #withSkew}. */
+  public Optional<TickedOrder> ticked() {
+    return ticked;
   }
 
   /** The processes in bytewise order of name; a process is its index here. */

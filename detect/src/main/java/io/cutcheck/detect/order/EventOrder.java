@@ -52,7 +52,12 @@ public final class EventOrder {
 
   /** All consistent cuts of the run. */
   public static EventOrder of(Trace trace) {
-    return new EventOrder(trace, Edges.toSends(trace.messages()), trace.order());
+    Edges needs =
+        trace
+            .ticked()
+            .map(ticked -> new Edges(ticked.firstNeed(), ticked.needs()))
+            .orElseGet(() -> Edges.toSends(trace.messages()));
+    return new EventOrder(trace, needs, trace.order());
   }
 
   /** The slice: those of these cuts that also obey the implications, if there is one. */
@@ -123,7 +128,8 @@ public final class EventOrder {
   /** {@link #needs}, turned round. */
   public synchronized Edges neededBy() {
     if (neededBy == null) {
-      neededBy = sweep == trace.order() ? Edges.toReceives(trace) : needs.reversed();
+      boolean onlyMessages = sweep == trace.order() && trace.ticked().isEmpty();
+      neededBy = onlyMessages ? Edges.toReceives(trace) : needs.reversed();
     }
     return neededBy;
   }

@@ -1,9 +1,11 @@
 package io.cutcheck.detect.search;
 
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.SkewEdges;
 import io.cutcheck.detect.search.boxes.CutCounter;
 import io.cutcheck.detect.search.ledger.UnitLedger;
 import io.cutcheck.detect.search.space.SearchSpace;
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import java.math.BigInteger;
@@ -15,8 +17,25 @@ import java.math.BigInteger;
  * @param complete false if the budget ran out, and there are more cuts than the count
  */
 public record CutCount(BigInteger count, boolean complete) {
+  /** A run that needs more edges for its skew has far too many cuts to count. */
+  private static final long MOST_SKEW_EDGES = 32L << 20;
+
+  /** Counts the cuts that keep to a bound on skew, which the run must allow. */
+  public static CutCount count(Trace trace, ClockSkew skew, long budget, Workers workers) {
+    if (!skew.isBounded()) {
+      return count(trace, budget, workers);
+    }
+    return SkewEdges.orderOf(trace, skew.bound().orElseThrow(), MOST_SKEW_EDGES)
+        .map(order -> count(order, budget, workers))
+        .orElse(new CutCount(BigInteger.ONE, false));
+  }
+
   public static CutCount count(Trace trace, long budget, Workers workers) {
-    SearchSpace space = SearchSpace.of(EventOrder.of(trace));
+    return count(EventOrder.of(trace), budget, workers);
+  }
+
+  private static CutCount count(EventOrder order, long budget, Workers workers) {
+    SearchSpace space = SearchSpace.of(order);
     BoxSearch search =
         new BoxSearch(
             space, () -> new CutCounter(space), space::fingerprint, SafePoint.ON_INTERRUPT);

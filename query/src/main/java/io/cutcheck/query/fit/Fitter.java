@@ -42,7 +42,9 @@ public final class Fitter {
     try {
       new TypeChecker(schema, query.text()).require(query.predicate(), ValueType.BOOLEAN, null);
       OverflowCheck.requireExact(query.predicate(), schema, columns);
-      requireAllowed(skew, query);
+      if (skewFault(skew).orElse(null) instanceof String fault) {
+        throw new QueryError(fault, query.predicate().span());
+      }
     } catch (QueryError e) {
       return new Fit(query, Optional.of(e), List.of());
     }
@@ -65,24 +67,24 @@ public final class Fitter {
     return leastSkew;
   }
 
-  private void requireAllowed(ClockSkew skew, Query query) {
+  /** Why the run does not allow this bound, if it does not. */
+  public Optional<String> skewFault(ClockSkew skew) {
     if (!skew.isBounded() || !trace.timestamps().any()) {
-      return;
+      return Optional.empty();
     }
     int huge = trace.timestamps().firstIncomparable();
     if (huge >= 0) {
-      throw new QueryError(
+      return Optional.of(
           "the ts at %s has more than %d digits, too many to compare; correct it, or leave skew out"
-              .formatted(LeastSkew.placeOf(huge, trace), Timestamps.MOST_DIGITS),
-          query.predicate().span());
+              .formatted(LeastSkew.placeOf(huge, trace), Timestamps.MOST_DIGITS));
     }
     LeastSkew least = leastSkew();
     if (skew.bound().orElseThrow().compareTo(least.skew()) < 0) {
-      throw new QueryError(
+      return Optional.of(
           "skew = %s contradicts the logs, in which %s; the least skew that this run allows is %s"
-              .formatted(skew, least.describe(trace), least.text()),
-          query.predicate().span());
+              .formatted(skew, least.describe(trace), least.text()));
     }
+    return Optional.empty();
   }
 
   /** Replaces each read of something that the run lacks by its value. */

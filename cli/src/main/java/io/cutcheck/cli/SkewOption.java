@@ -1,0 +1,25 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.query.ClockSkew;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** The option {@code --skew}. */
+final class SkewOption {
+  @Option(
+      names = "--skew",
+      paramLabel = "BOUND",
+      description =
+          "Clocks differ by at most so much, in the unit of ts; or inf. It replaces a suite's"
+              + " skew, but not a query's own.")
+  private String text;
+
+  /** Empty if the option is not given. */
+  Optional<ClockSkew> skew() {
+    try {
+      return Optional.ofNullable(text).map(ClockSkew::parse);
+    } catch (IllegalArgumentException e) {
+      throw new UsageError("cutcheck: --skew " + text + ": " + e.getMessage());
+    }
+  }
+}

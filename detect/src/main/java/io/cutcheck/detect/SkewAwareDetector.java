@@ -1,0 +1,76 @@
+package io.cutcheck.detect;
+
+import io.cutcheck.detect.search.Budget;
+import io.cutcheck.detect.search.Workers;
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Query;
+import io.cutcheck.query.Schedule;
+import io.cutcheck.trace.Trace;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Decides queries under a bound on clock skew. It gives a {@link Detector} the run with a process
+ * of ticks added ({@link Trace#withSkew}), which no query reads, and takes the ticks out of the
+ * witness or schedule. The cuts and schedules that remain are exactly those that keep to the bound.
+ */
+public final class SkewAwareDetector {
+  private final Trace trace;
+  private final Detector unbounded;
+
+  /** The bound of the latest question that had one. A suite seldom has more than one. */
+  private ClockSkew latestSkew = ClockSkew.UNBOUNDED;
+
+  private Detector latest;
+
+  public SkewAwareDetector(Trace trace) {
+    this.trace = trace;
+    this.unbounded = new Detector(trace);
+  }
+
+  /** The query and the skew must fit the run. */
+  public Decision decide(Query query, ClockSkew skew, Budget budget, Workers workers) {
+    if (!ordersEvents(skew)) {
+      return unbounded.decide(query, budget, workers);
+    }
+    return withoutTicks(under(skew).decide(query, budget, workers));
+  }
+
+  public List<String> explain(Query query, ClockSkew skew) {
+    return (ordersEvents(skew) ? under(skew) : unbounded).explain(query);
+  }
+
+  private boolean ordersEvents(ClockSkew skew) {
+    return skew.isBounded() && trace.timestamps().any();
+  }
+
+  private synchronized Detector under(ClockSkew skew) {
+    if (!skew.equals(latestSkew)) {
+      latest = new Detector(trace.withSkew(skew.bound().orElseThrow()));
+      latestSkew = skew;
+    }
+    return latest;
+  }
+
+  private Decision withoutTicks(Decision decision) {
+    int processes = trace.processNames().size();
+    return switch (decision) {
+      case Decision.Held held ->
+          new Decision.Held(held.method(), Arrays.copyOf(held.witness(), processes), held.proof());
+      case Decision.Avoidable avoidable ->
+          new Decision.Avoidable(
+              avoidable.method(), () -> withoutTicks(avoidable.schedule().get()));
+      default -> decision;
+    };
+  }
+
+  private Schedule withoutTicks(Schedule schedule) {
+    Schedule.Builder real = new Schedule.Builder();
+    for (int turn = 0; turn < schedule.turns(); turn++) {
+      if (schedule.process(turn) < trace.processNames().size()) {
+        real.run(schedule.process(turn), schedule.length(turn));
+      }
+    }
+    return real.build();
+  }
+}

@@ -1,0 +1,138 @@
+package io.cutcheck.trace;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/**
+ * A run's order together with its {@link ClockTicks}, which are the events of one more process. An
+ * event needs the last tick before it, and a tick needs the events whose deadlines it follows: at
+ * most two more edges an event, and none where other edges imply them.
+ */
+public final class TickedOrder {
+  private final Trace plain;
+  private final ClockTicks ticks;
+  private final int realEvents;
+  private final int[] firstNeed;
+  private final int[] needs;
+  private final TopologicalSort.Sorted sorted;
+
+  /** The ticks must not contradict the run. */
+  TickedOrder(Trace plain, ClockTicks ticks) {
+    this.plain = plain;
+    this.ticks = ticks;
+    this.realEvents = plain.events().count();
+    int[] latestTick = new int[realEvents];
+    boolean[] needsTick = new boolean[realEvents];
+    followMessages(latestTick, needsTick);
+    this.sorted = sortBy(latestTick);
+    this.firstNeed = new int[realEvents + ticks.count() + 1];
+    IntArrayList edges = new IntArrayList(plain.messages().count() + realEvents);
+    addNeedsOfEvents(needsTick, edges);
+    addNeedsOfTicks(edges);
+    this.needs = edges.toIntArray();
+  }
+
+  /** The same run without the ticks. */
+  public Trace plain() {
+    return plain;
+  }
+
+  public ClockTicks ticks() {
+    return ticks;
+  }
+
+  /** By event or tick, its first place in {@link #needs}; and the total. Shared: only read it. */
+  public int[] firstNeed() {
+    return firstNeed;
+  }
+
+  /** What each event or tick needs besides its predecessor. Shared: only read it. */
+  public int[] needs() {
+    return needs;
+  }
+
+  TopologicalSort.Sorted sorted() {
+    return sorted;
+  }
+
+  /** Finds the last tick in each event's past, and whether only its own timestamp puts it there. */
+  private void followMessages(int[] latestTick, boolean[] needsTick) {
+    Events events = plain.events();
+    Messages messages = plain.messages();
+    int[] sends = messages.sendsReceived();
+    int[] ofProcess = new int[events.processCount()];
+    for (int event : plain.order()) {
+      int process = events.processOf(event);
+      int known = ofProcess[process];
+      for (int slot = messages.firstReceipt(event);
+          slot < messages.firstReceipt(event + 1);
+          slot++) {
+        known = Math.max(known, latestTick[sends[slot]]);
+      }
+      needsTick[event] = ticks.lastBefore(event) > known;
+      latestTick[event] = ofProcess[process] = Math.max(known, ticks.lastBefore(event));
+    }
+  }
+
+  /** Each tick, and then the events whose past ends with it, in the run's own order. */
+  private TopologicalSort.Sorted sortBy(int[] latestTick) {
+    int[] next = new int[ticks.count() + 2];
+    for (int tick : latestTick) {
+      next[tick + 1]++;
+    }
+    int[] order = new int[realEvents + ticks.count()];
+    int[] ranks = new int[order.length];
+    for (int tick = 1; tick <= ticks.count(); tick++) {
+      next[tick] += next[tick - 1] + 1;
+      ranks[eventOf(tick)] = next[tick] - 1;
+      order[next[tick] - 1] = eventOf(tick);
+    }
+    for (int event : plain.order()) {
+      ranks[event] = next[latestTick[event]]++;
+      order[ranks[event]] = event;
+    }
+    return new TopologicalSort.Sorted(order, ranks);
+  }
+
+  private void addNeedsOfEvents(boolean[] needsTick, IntArrayList edges) {
+    Messages messages = plain.messages();
+    int[] sends = messages.sendsReceived();
+    for (int event = 0; event < realEvents; event++) {
+      for (int slot = messages.firstReceipt(event);
+          slot < messages.firstReceipt(event + 1);
+          slot++) {
+        edges.add(sends[slot]);
+      }
+      if (needsTick[event]) {
+        edges.add(eventOf(ticks.lastBefore(event)));
+      }
+      firstNeed[event + 1] = edges.size();
+    }
+  }
+
+  /** A tick need not name an event if it, or an earlier tick, needs a later one of that process. */
+  private void addNeedsOfTicks(IntArrayList edges) {
+    Events events = plain.events();
+    IntArrayList needed = new IntArrayList();
+    for (int process = 0; process < events.processCount(); process++) {
+      int earliest = ClockTicks.NEVER;
+      for (int event = events.first(process + 1) - 1; event >= events.first(process); event--) {
+        if (ticks.firstAfter(event) < earliest) {
+          earliest = ticks.firstAfter(event);
+          needed.add(event);
+          firstNeed[eventOf(earliest) + 1]++;
+        }
+      }
+    }
+    for (int tick = realEvents; tick + 1 < firstNeed.length; tick++) {
+      firstNeed[tick + 1] += firstNeed[tick];
+    }
+    int[] next = Arrays.copyOfRange(firstNeed, realEvents, firstNeed.length);
+    edges.size(edges.size() + needed.size());
+    needed.forEach(event -> edges.set(next[ticks.firstAfter(event) - 1]++, event));
+  }
+
+  private int eventOf(int tick) {
+    return realEvents + tick - 1;
+  }
+}
