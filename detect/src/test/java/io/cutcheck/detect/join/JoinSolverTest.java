@@ -28,19 +28,28 @@ class JoinSolverTest {
 
   @Test
   void agreesWithBruteForceOnKeysHistoryAndMessages() {
-    compare(RandomRuns::withHistory, seed -> new RandomHistoryQueries(seed)::next);
+    compare(RUNS, RandomRuns::withHistory, seed -> new RandomHistoryQueries(seed)::next);
   }
 
   @Test
   void agreesWithBruteForceOnCurrentStates() {
-    compare(RandomRuns::tiny, seed -> new RandomQueries(seed)::next);
+    compare(RUNS, RandomRuns::tiny, seed -> new RandomQueries(seed)::next);
+  }
+
+  /** Only these have buckets large enough for zone maps, and ranges long enough for trees. */
+  @Test
+  void agreesWithBruteForceOnLongRunsOfFewProcesses() {
+    compare(
+        RUNS / 10,
+        seed -> RandomRuns.withHistory(seed, 2 + (int) (seed % 2), 60),
+        seed -> new RandomHistoryQueries(seed)::next);
   }
 
   private static void compare(
-      Function<Long, RandomRun> runs, Function<Long, Supplier<String>> queries) {
+      int count, Function<Long, RandomRun> runs, Function<Long, Supplier<String>> queries) {
     AtomicInteger matches = new AtomicInteger();
     AtomicInteger refutations = new AtomicInteger();
-    LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
+    LongStream.range(FIRST_SEED, FIRST_SEED + count)
         .parallel()
         .forEach(
             seed -> {
@@ -65,6 +74,6 @@ class JoinSolverTest {
                 }
               }
             });
-    assertThat(List.of(matches.get(), refutations.get())).allMatch(count -> count > RUNS);
+    assertThat(List.of(matches.get(), refutations.get())).allMatch(found -> found > count);
   }
 }

@@ -86,7 +86,7 @@ final class ZoneFilter {
     };
   }
 
-  /** True if the timeline parts the two, false if their ranks are the wrong way round. */
+  /** False unless their ranks are in order, and then true if the timeline parts the two. */
   private IntervalNode before(StateTerm earlier, StateTerm later) {
     IntervalNode apart =
         less(
@@ -96,9 +96,9 @@ final class ZoneFilter {
         less(
             new Scalar.OfPosition(earlier, Scalar.Position.RANK),
             new Scalar.OfPosition(later, Scalar.Position.RANK));
-    IntervalNode perhaps =
-        OperatorNodes.of(ScalarOperator.AND, List.of(inOrder, IntervalNode.fixed(0, 1)));
-    return OperatorNodes.of(ScalarOperator.OR, List.of(apart, perhaps));
+    IntervalNode ifInOrder =
+        OperatorNodes.of(ScalarOperator.OR, List.of(apart, IntervalNode.fixed(0, 1)));
+    return OperatorNodes.of(ScalarOperator.AND, List.of(inOrder, ifInOrder));
   }
 
   private IntervalNode less(Scalar left, Scalar right) {
