@@ -10,6 +10,11 @@ public final class StepColumn {
   private final boolean monotone;
   private ExtremeTree extremes;
 
+  /** A join moves through time, so the next range is mostly near the last. */
+  private int lastFirst;
+
+  private int lastLast;
+
   StepColumn(StepFunction steps) {
     this.steps = steps;
     this.monotone = steps.neverFalls() || steps.neverRises();
@@ -19,14 +24,27 @@ public final class StepColumn {
     return steps;
   }
 
-  /** The step that holds the state. It is found fastest if it is the guess or just after it. */
-  public int stepAt(int state, int guess) {
-    if (guess < steps.size() && steps.start(guess) <= state) {
-      if (state < steps.end(guess)) {
-        return guess;
-      }
-      if (state < steps.end(guess + 1)) {
-        return guess + 1;
+  /** The step that holds the first state of a range. */
+  public int firstStepAt(int state) {
+    lastFirst = stepNear(state, lastFirst);
+    return lastFirst;
+  }
+
+  /** The step that holds the last state of a range. */
+  public int lastStepAt(int state) {
+    lastLast = stepNear(state, lastLast);
+    return lastLast;
+  }
+
+  private int stepNear(int state, int guess) {
+    int step = guess;
+    for (int tries = 0; tries < LONGEST_SCAN; tries++) {
+      if (state < steps.start(step)) {
+        step--;
+      } else if (state >= steps.end(step)) {
+        step++;
+      } else {
+        return step;
       }
     }
     return steps.stepAt(state);

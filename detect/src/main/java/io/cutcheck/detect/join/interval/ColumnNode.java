@@ -24,11 +24,11 @@ public final class ColumnNode extends IntervalNode {
       process = state.process();
       column = columns.apply(process);
     }
-    firstStep = column.stepAt(state.from(), firstStep);
+    firstStep = column.firstStepAt(state.from());
     if (state.to() < column.steps().end(firstStep)) {
       set(column.steps().value(firstStep));
     } else {
-      lastStep = column.stepAt(state.to(), lastStep);
+      lastStep = column.lastStepAt(state.to());
       column.bound(firstStep, lastStep, this);
     }
   }

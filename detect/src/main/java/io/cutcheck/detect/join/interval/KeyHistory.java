@@ -15,6 +15,9 @@ public final class KeyHistory {
   private int firstSlot;
   private int endSlot;
 
+  /** Where among its key's slots the last history began; the next is often near there. */
+  private int lastOffset;
+
   public KeyHistory(MapVariable map, boolean keyIsText) {
     this.map = map;
     this.keyIsText = keyIsText;
@@ -38,30 +41,31 @@ public final class KeyHistory {
     keyOf(value);
     if (newProcess != process) {
       process = newProcess;
+      int start = key < 0 ? 0 : map.firstOfKey(key);
       int end = key < 0 ? 0 : map.firstOfKey(key + 1);
-      firstSlot = key < 0 ? 0 : firstSlotFrom(map, map.firstOfKey(key), end, map.first(process));
-      endSlot = firstSlotFrom(map, firstSlot, end, map.first(process + 1));
+      firstSlot = firstSlotFrom(map, start, end, map.first(process), start + lastOffset);
+      endSlot = firstSlotFrom(map, firstSlot, end, map.first(process + 1), firstSlot + 1);
+      lastOffset = firstSlot - start;
     }
   }
 
   /**
-   * Among these slots of one key, the first with this change or a later one. Near ones are quick.
+   * Among these slots of one key, the first with this change or a later one: a galloping search.
    */
-  public static int firstSlotFrom(MapVariable map, int fromSlot, int toSlot, int change) {
+  public static int firstSlotFrom(
+      MapVariable map, int fromSlot, int toSlot, int change, int guess) {
     int low = fromSlot;
     int high = toSlot;
-    for (int near = Math.min(high, low + 3); low < near; low++) {
-      if (map.changeAt(low) >= change) {
-        return low;
-      }
-    }
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (map.changeAt(middle) < change) {
-        low = middle + 1;
+    int probe = Math.min(guess, high - 1);
+    for (int stride = 1; low < high; stride = Math.min(2 * stride, high - low)) {
+      if (map.changeAt(probe) < change) {
+        low = probe + 1;
+        probe += stride;
       } else {
-        high = middle;
+        high = probe;
+        probe -= stride;
       }
+      probe = probe < low || probe >= high ? (low + high) >>> 1 : probe;
     }
     return low;
   }

@@ -19,9 +19,12 @@ final class EntryScan implements Stage {
   private final KeyHistory history;
   private final IntervalNode key;
   private final Stage next;
+  private final EntrySelection selection;
 
   /** An earlier stage evaluates the key. */
-  EntryScan(NodeCompiler scope, Scalar.OfEntry entry, IntervalNode key, Stage next) {
+  EntryScan(NodeCompiler scope, EntrySelection selection, IntervalNode key, Stage next) {
+    Scalar.OfEntry entry = selection.entry();
+    this.selection = selection;
     BoundName name = entry.state().name();
     this.splitter = new CaseSplitter(scope);
     this.cursor = scope.cursorOf(name);
@@ -39,12 +42,15 @@ final class EntryScan implements Stage {
     int last = state.to();
     history.seek(process, key.min());
     int end = history.endSlot();
-    int first = Math.max(history.firstSlot(), history.slotAt(state.from()));
+    int first =
+        end - history.firstSlot() <= 4
+            ? history.firstSlot()
+            : Math.max(history.firstSlot(), history.slotAt(state.from()));
     for (int slot = first; slot < end && history.stateOf(slot) <= last; slot++) {
       int from = state.nameStateAt(history.stateOf(slot));
       int to =
           slot + 1 < end ? state.nameStateAt(history.stateOf(slot + 1)) - 1 : Integer.MAX_VALUE;
-      if (!history.map().isRemoval(history.map().changeAt(slot))
+      if (selection.has(slot)
           && splitter.within(current ? null : cursor, process, from, to, next)) {
         return true;
       }

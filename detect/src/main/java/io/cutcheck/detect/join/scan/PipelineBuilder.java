@@ -7,7 +7,9 @@ import io.cutcheck.detect.join.interval.IntervalNode;
 import io.cutcheck.detect.join.interval.SplitCandidates;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -22,6 +24,7 @@ final class PipelineBuilder {
   private final List<Scalar> conditions;
   private final List<Scalar.OfEntry> neededEntries;
   private final Predicate<SplitCandidates> unresolved;
+  private final Map<Scalar.OfEntry, EntrySelection> selections = new HashMap<>();
 
   /**
    * @param needed is 0 for all members that don't count
@@ -44,16 +47,26 @@ final class PipelineBuilder {
                     && !Scalars.hasAggregate(entry))
         .forEachOrdered(neededEntries::add);
     this.paths = new JoinOrder(scope, names, conditions, neededEntries).choose();
-    this.conditions =
-        conditions.stream()
-            .filter(
-                condition ->
-                    paths.stream()
-                        .noneMatch(
-                            path ->
-                                path instanceof AccessPath.Rows rows
-                                    && rows.table().guarantees(condition)))
-            .toList();
+    neededEntries.forEach(
+        entry ->
+            selections.put(entry, new EntrySelection(entry, conditions, scope.context().steps())));
+    this.conditions = conditions.stream().filter(condition -> !isGuaranteed(condition)).toList();
+  }
+
+  private boolean isGuaranteed(Scalar condition) {
+    return paths.stream()
+            .anyMatch(
+                path -> path instanceof AccessPath.Rows rows && rows.table().guarantees(condition))
+        || neededEntries.stream()
+            .anyMatch(entry -> isScanned(entry) && selections.get(entry).readsOnlyEntry(condition));
+  }
+
+  /** Only the join itself may narrow a current state, and an aggregate only its own past states. */
+  private boolean isScanned(Scalar.OfEntry entry) {
+    BoundName name = entry.state().name();
+    return scope.isOutermost()
+        ? name.isState() && positionOf(entry) >= 0
+        : name.sort() == BoundName.Sort.PAST_STATE && order().contains(name);
   }
 
   /** The names in the order in which they are bound. */
@@ -87,9 +100,7 @@ final class PipelineBuilder {
     List<Scalar> links = linksAt(position);
     return conditions.stream()
         .filter(condition -> positionOf(condition) == position && !Scalars.hasAggregate(condition))
-        .sorted(
-            Comparator.comparing(
-                condition -> links.contains(condition) || condition instanceof Scalar.OfEntry))
+        .sorted(Comparator.comparing(links::contains))
         .toList();
   }
 
@@ -118,15 +129,16 @@ final class PipelineBuilder {
     };
   }
 
-  /** Only the join itself may narrow a current state, and an aggregate only its own past states. */
   private Stage entryScans(int position, Stage next) {
     Stage stage = next;
     for (Scalar.OfEntry entry : neededEntries.reversed()) {
-      BoundName name = entry.state().name();
-      boolean ownPast = name.sort() == BoundName.Sort.PAST_STATE && order().contains(name);
-      if (positionOf(entry) == position && (scope.isOutermost() ? name.isState() : ownPast)) {
+      if (positionOf(entry) == position && isScanned(entry)) {
         IntervalNode key = scope.compile(entry.key());
-        stage = resolving(List.of(key), position - 1, new EntryScan(scope, entry, key, stage));
+        stage =
+            resolving(
+                List.of(key),
+                position - 1,
+                new EntryScan(scope, selections.get(entry), key, stage));
       }
     }
     return stage;
@@ -151,7 +163,8 @@ final class PipelineBuilder {
         path.neededEntry()
             .map(
                 entry ->
-                    new TableScan.NeededKey(scope.historyOf(entry), scope.compile(entry.key())));
+                    new TableScan.NeededKey(
+                        selections.get(entry), scope.historyOf(entry), scope.compile(entry.key())));
     List<Scalar> others =
         completedAt(position).stream()
             .filter(condition -> !linksAt(position).contains(condition))

@@ -22,7 +22,7 @@ final class TableScan implements Stage {
   private static final int ROW_COST = 4;
 
   /** A key that the name's map must have, and the node that has just evaluated it. */
-  record NeededKey(KeyHistory history, IntervalNode value) {}
+  record NeededKey(EntrySelection selection, KeyHistory history, IntervalNode value) {}
 
   private final NodeCompiler scope;
   private final JoinContext context;
@@ -91,14 +91,18 @@ final class TableScan implements Stage {
 
   private boolean scanProcessesWith(MapVariable map, int key) {
     int end = map.firstOfKey(key + 1);
-    for (int slot = map.firstOfKey(key); slot < end; ) {
+    EntrySelection selection = neededKey.selection();
+    context.steps().charge((end - map.firstOfKey(key)) / 2);
+    for (int slot = selection.next(map.firstOfKey(key), end); slot < end; ) {
       int process = map.process(map.changeAt(slot));
       int row = ((StateTable) table).rowOf(process);
       context.steps().charge(ROW_COST);
       if (row >= 0 && visit(row)) {
         return true;
       }
-      slot = KeyHistory.firstSlotFrom(map, slot + 1, end, map.first(process + 1));
+      slot =
+          selection.next(
+              KeyHistory.firstSlotFrom(map, slot + 1, end, map.first(process + 1), slot + 1), end);
     }
     return false;
   }

@@ -1,0 +1,75 @@
+package io.cutcheck.detect.join.scan;
+
+import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.detect.join.interval.IntervalNode;
+import io.cutcheck.detect.join.interval.OperatorNodes;
+import io.cutcheck.trace.MapVariable;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A map entry that a match must have, with the changes of the map that could be that entry. The
+ * conditions that read nothing else, such as {@code p.txn[k] == "aborted"}, are tested once for
+ * each change, so that a join never visits the others.
+ */
+final class EntrySelection {
+  private final Scalar.OfEntry entry;
+  private final BitSet slots = new BitSet();
+
+  EntrySelection(Scalar.OfEntry entry, List<Scalar> conditions, StepAccount steps) {
+    this.entry = entry;
+    List<Scalar> own = conditions.stream().filter(this::readsOnlyEntry).toList();
+    IntervalNode value = IntervalNode.fixed(0, 0);
+    IntervalNode test = compile(Scalars.and(own), value);
+    MapVariable map = entry.map();
+    for (int slot = 0; slot < map.changeCount(); slot++) {
+      int change = map.changeAt(slot);
+      if (!map.isRemoval(change)) {
+        value.set(map.value(change));
+        test.evaluate();
+        slots.set(slot, test.isTrue());
+      }
+      steps.charge(2L + own.size());
+    }
+  }
+
+  Scalar.OfEntry entry() {
+    return entry;
+  }
+
+  /** Whether the change in this slot of the map's index by key could be the entry. */
+  boolean has(int slot) {
+    return slots.get(slot);
+  }
+
+  /** The first such slot from one up to another, or else that other. */
+  int next(int fromSlot, int endSlot) {
+    int slot = fromSlot;
+    while (slot < endSlot && !slots.get(slot)) {
+      slot++;
+    }
+    return slot;
+  }
+
+  /** Such a condition is true of every selected change. */
+  boolean readsOnlyEntry(Scalar condition) {
+    return switch (condition) {
+      case Scalar.Literal _ -> true;
+      case Scalar.OfEntry other -> other.isSameEntry(entry);
+      case Scalar.Apply apply -> apply.operands().stream().allMatch(this::readsOnlyEntry);
+      default -> false;
+    };
+  }
+
+  private static IntervalNode compile(Scalar scalar, IntervalNode value) {
+    return switch (scalar) {
+      case Scalar.Literal(long constant) -> IntervalNode.fixed(constant, constant);
+      case Scalar.Apply apply ->
+          OperatorNodes.of(
+              apply.operator(), apply.operands().stream().map(it -> compile(it, value)).toList());
+      case Scalar.OfEntry read when read.presence() -> IntervalNode.fixed(1, 1);
+      default -> value;
+    };
+  }
+}
