@@ -41,7 +41,8 @@ public final class JoinQuery {
   /**
    * Whether a join is likely to do better than writing the predicate out. That is so when it is
    * about one cut, or about single keys, events or messages, or when equalities tie its processes
-   * together. Counts of all the messages on a channel are better left to the flows.
+   * together. Aggregates over a whole channel or a whole map are better kept up to date event by
+   * event, as the written-out form does.
    */
   public boolean suitsJoin() {
     return alternatives.stream().anyMatch(JoinQuery::suitsJoin);
@@ -59,7 +60,8 @@ public final class JoinQuery {
     if (query.conditions().contains(new Scalar.AtFullCut())) {
       return true;
     }
-    if (query.names().isEmpty() || query.parts().anyMatch(JoinQuery::readsWholeChannels)) {
+    if (query.names().isEmpty()
+        || query.parts().anyMatch(part -> readsWholeChannels(part) || readsWholeMap(part))) {
       return false;
     }
     return query.names().stream().anyMatch(name -> name.sort() != BoundName.Sort.CURRENT_STATE)
@@ -79,6 +81,11 @@ public final class JoinQuery {
         && reduce.conditions().stream()
             .filter(ConjunctiveQuery::isLink)
             .allMatch(JoinQuery::comparesProcess);
+  }
+
+  private static boolean readsWholeMap(Scalar part) {
+    return part instanceof Scalar.Reduce reduce
+        && reduce.names().stream().anyMatch(BoundName::isKey);
   }
 
   private static boolean comparesProcess(Scalar link) {

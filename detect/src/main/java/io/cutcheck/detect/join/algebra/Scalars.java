@@ -156,7 +156,28 @@ public final class Scalars {
     return switch (flat.size()) {
       case 0 -> not(decisive);
       case 1 -> flat.getFirst();
-      default -> new Scalar.Apply(connective, flat);
+      default ->
+          connective == ScalarOperator.OR ? factored(flat) : new Scalar.Apply(connective, flat);
     };
+  }
+
+  /** Takes what all the options require out of an {@code or}, where an index can use it. */
+  private static Scalar factored(List<Scalar> options) {
+    List<Scalar> common = new ArrayList<>(operandsOf(ScalarOperator.AND, options.getFirst()));
+    options.forEach(option -> common.retainAll(operandsOf(ScalarOperator.AND, option)));
+    if (common.isEmpty()) {
+      return new Scalar.Apply(ScalarOperator.OR, options);
+    }
+    List<Scalar> rests =
+        options.stream()
+            .map(
+                option ->
+                    and(
+                        operandsOf(ScalarOperator.AND, option).stream()
+                            .filter(it -> !common.contains(it))
+                            .toList()))
+            .toList();
+    common.add(connect(ScalarOperator.OR, rests));
+    return and(common);
   }
 }

@@ -19,6 +19,7 @@ final class EntryScan implements Stage {
   private final KeyHistory history;
   private final IntervalNode key;
   private final Stage next;
+  private final StepAccount steps;
   private final EntrySelection selection;
 
   /** An earlier stage evaluates the key. */
@@ -33,6 +34,7 @@ final class EntryScan implements Stage {
     this.history = scope.historyOf(entry);
     this.key = key;
     this.next = next;
+    this.steps = scope.context().steps();
   }
 
   @Override
@@ -46,14 +48,16 @@ final class EntryScan implements Stage {
         end - history.firstSlot() <= 4
             ? history.firstSlot()
             : Math.max(history.firstSlot(), history.slotAt(state.from()));
-    for (int slot = first; slot < end && history.stateOf(slot) <= last; slot++) {
+    int slot = selection.next(first, end);
+    while (slot < end && history.stateOf(slot) <= last) {
+      int after = selection.endOfStretch(slot, end);
       int from = state.nameStateAt(history.stateOf(slot));
-      int to =
-          slot + 1 < end ? state.nameStateAt(history.stateOf(slot + 1)) - 1 : Integer.MAX_VALUE;
-      if (selection.has(slot)
-          && splitter.within(current ? null : cursor, process, from, to, next)) {
+      int to = after < end ? state.nameStateAt(history.stateOf(after)) - 1 : Integer.MAX_VALUE;
+      steps.charge(after - slot);
+      if (splitter.within(current ? null : cursor, process, from, to, next)) {
         return true;
       }
+      slot = after < end && history.stateOf(after) <= last ? selection.next(after, end) : end;
     }
     return false;
   }

@@ -16,10 +16,20 @@ import java.util.List;
 final class EntrySelection {
   private final Scalar.OfEntry entry;
   private final BitSet slots = new BitSet();
+  private final boolean valueMatters;
 
   EntrySelection(Scalar.OfEntry entry, List<Scalar> conditions, StepAccount steps) {
     this.entry = entry;
     List<Scalar> own = conditions.stream().filter(this::readsOnlyEntry).toList();
+    this.valueMatters =
+        conditions.stream()
+            .filter(condition -> !own.contains(condition))
+            .flatMap(Scalars::parts)
+            .anyMatch(
+                part ->
+                    part instanceof Scalar.OfEntry read
+                        && read.isSameEntry(entry)
+                        && !read.presence());
     IntervalNode value = IntervalNode.fixed(0, 0);
     IntervalNode test = compile(Scalars.and(own), value);
     MapVariable map = entry.map();
@@ -38,18 +48,22 @@ final class EntrySelection {
     return entry;
   }
 
-  /** Whether the change in this slot of the map's index by key could be the entry. */
-  boolean has(int slot) {
-    return slots.get(slot);
-  }
-
-  /** The first such slot from one up to another, or else that other. */
+  /** The first selected slot of the map's index by key, from this one on, or else the end. */
   int next(int fromSlot, int endSlot) {
     int slot = fromSlot;
     while (slot < endSlot && !slots.get(slot)) {
       slot++;
     }
     return slot;
+  }
+
+  /** The end of the stretch of selected slots that no other condition can tell from this one. */
+  int endOfStretch(int slot, int endSlot) {
+    int end = slot + 1;
+    while (!valueMatters && end < endSlot && slots.get(end)) {
+      end++;
+    }
+    return end;
   }
 
   /** Such a condition is true of every selected change. */

@@ -73,7 +73,7 @@ final class TableScan implements Stage {
     if (neededKey != null) {
       MapVariable map = neededKey.history().map();
       int key = neededKey.history().keyOf(neededKey.value().min());
-      if (key < 0 || map.firstOfKey(key + 1) - map.firstOfKey(key) < 2 * (end - start)) {
+      if (key < 0 || isRare(map, key, end - start)) {
         return key >= 0 && scanProcessesWith(map, key);
       }
     }
@@ -89,14 +89,23 @@ final class TableScan implements Stage {
     return false;
   }
 
+  /** Whether the key has few changes, or few processes between its first and last, for the rows. */
+  private static boolean isRare(MapVariable map, int key, int rows) {
+    int first = map.firstOfKey(key);
+    int last = map.firstOfKey(key + 1) - 1;
+    return last - first < 2 * rows
+        || rows > LARGE_BUCKET
+            && map.process(map.changeAt(last)) - map.process(map.changeAt(first)) < rows;
+  }
+
   private boolean scanProcessesWith(MapVariable map, int key) {
     int end = map.firstOfKey(key + 1);
     EntrySelection selection = neededKey.selection();
-    context.steps().charge((end - map.firstOfKey(key)) / 2);
+
     for (int slot = selection.next(map.firstOfKey(key), end); slot < end; ) {
       int process = map.process(map.changeAt(slot));
       int row = ((StateTable) table).rowOf(process);
-      context.steps().charge(ROW_COST);
+      context.steps().charge(3L * ROW_COST);
       if (row >= 0 && visit(row)) {
         return true;
       }
