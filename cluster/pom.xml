@@ -18,6 +18,7 @@
     <module>coordination</module>
     <module>simulation</module>
     <module>store</module>
+    <module>s3</module>
     <module>node</module>
     <module>client</module>
     <module>night</module>
@@ -59,6 +60,11 @@
       <dependency>
         <groupId>io.cutcheck</groupId>
         <artifactId>cutcheck-simulation</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-s3</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.cutcheck</groupId>
-      <artifactId>cutcheck-store</artifactId>
+      <artifactId>cutcheck-s3</artifactId>
     </dependency>
     <dependency>
       <groupId>io.cutcheck</groupId>

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -15,6 +16,9 @@ import java.util.stream.Stream;
 public final class Catalog {
   /** How often a writer reads and decides again, after losing a race, before it gives up. */
   public static final int ATTEMPTS = 20;
+
+  /** The location of a store that is on the nodes' own disks. */
+  public static final String DISKS = "the nodes' disks";
 
   private final Znodes znodes;
   private final ReadBarrier barrier;
@@ -72,6 +76,40 @@ public final class Catalog {
         .read(CatalogPaths.ID)
         .orElseThrow(() -> new Unavailable("the catalog is not laid out"))
         .as(String.class);
+  }
+
+  /**
+   * Records where the cluster keeps its files, if nobody has yet.
+   *
+   * @throws WrongStore if it keeps them elsewhere
+   */
+  public void requireStore(String location) throws Unavailable {
+    if (znodes.read(CatalogPaths.STORE).isEmpty()) {
+      // A catalog of version 1.0 does not say.
+      znodes.commit(znodes.create(CatalogPaths.STORE, runs.count() > 0 ? DISKS : location));
+    }
+    String recorded =
+        znodes
+            .read(CatalogPaths.STORE)
+            .orElseThrow(() -> contended("the catalog"))
+            .as(String.class);
+    if (!recorded.equals(location)) {
+      throw new WrongStore(recorded, location);
+    }
+  }
+
+  /** Deletes the run with all its records. Returns it as it was, or empty if there was none. */
+  public Optional<RunEntry> deleteRun(String name) throws Unavailable {
+    RunEntry deleted = null;
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      catchUp();
+      RunEntry run = runs.read(name);
+      deleted = run.exists() ? run : deleted; // An attempt may succeed, and its reply be lost.
+      if (!run.exists() || runs.delete(run)) {
+        return Optional.ofNullable(deleted);
+      }
+    }
+    throw contended(name);
   }
 
   /** Records that this catalog was rebuilt from the files of the one with that id. */

@@ -84,11 +84,15 @@ public final class Peers {
   }
 
   /**
-   * Whether this node is one of the few that do the rare tasks which concern the whole cluster.
-   * Doing them twice is harmless.
+   * The few nodes that do the rare tasks which concern the whole cluster. Doing them twice is
+   * harmless.
    */
+  public List<Member> coordinators() {
+    return workers().stream().limit(COORDINATORS).toList();
+  }
+
   public boolean isCoordinator() {
-    return workers().stream().limit(COORDINATORS).anyMatch(member -> isSelf(member.id()));
+    return coordinators().stream().anyMatch(member -> isSelf(member.id()));
   }
 
   public Optional<Member> find(String node) {

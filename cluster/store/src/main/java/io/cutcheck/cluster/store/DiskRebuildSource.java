@@ -2,13 +2,15 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -41,7 +43,8 @@ record DiskRebuildSource(
   }
 
   @Override
-  public List<Blob> undescribedFiles(String run) throws IOException {
+  public Optional<RunManifest> inspectUndescribed(String run, RunImporter.TraceInspector inspector)
+      throws IOException {
     var files = new ArrayList<Blob>();
     if (disk.manifests().read(run).isEmpty()) {
       files.addAll(disk.replicas().files(run));
@@ -49,16 +52,15 @@ record DiskRebuildSource(
     if (disk.setAside().undescribedSince(run).isPresent()) {
       files.addAll(disk.setAside().files(run).keySet());
     }
-    return files;
-  }
-
-  @Override
-  public <T> T read(String run, Blob file, RunStore.CopyReader<T> reader) throws IOException {
-    disk.setAside().restore(run, file);
-    return reader.read(
-        disk.replicas()
-            .sound(run, file)
-            .orElseThrow(() -> new Unavailable("a file of " + run + " is damaged")));
+    files.sort(Comparator.comparingLong(Blob::bytes).reversed().thenComparing(Blob::hash));
+    for (Blob file : files) {
+      disk.setAside().restore(run, file);
+      if (disk.replicas().sound(run, file).orElse(null) instanceof Path copy
+          && inspector.describe(run, file, copy).orElse(null) instanceof RunRecord record) {
+        return Optional.of(RunManifest.of(run, record.renewed(catalog.clock().now(), null)));
+      }
+    }
+    return Optional.empty();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Sha256;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +10,11 @@ import java.nio.file.Path;
  * A scratch file with its SHA-256. Closing it deletes it; a copy that the store has taken stays.
  */
 public record HashedFile(Path file, Blob blob) implements AutoCloseable {
+  /** Whether the file still has the bytes that were hashed. */
+  public boolean isSound() throws IOException {
+    return Sha256.of(file).equals(blob);
+  }
+
   @Override
   public void close() throws IOException {
     Files.deleteIfExists(file);

@@ -2,7 +2,6 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.SharedRecords;
-import io.cutcheck.cluster.common.Blob;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -18,10 +17,12 @@ public interface RebuildSource {
   /** The manifests of the files that are in use, or else of those that were set aside. */
   List<RunManifest> manifests(String run, boolean setAside) throws IOException;
 
-  /** The run's files that may be a trace which no manifest describes. */
-  List<Blob> undescribedFiles(String run) throws IOException;
-
-  <T> T read(String run, Blob file, RunStore.CopyReader<T> reader) throws IOException;
+  /**
+   * Looks for a trace among the run's files that no manifest describes, and makes a manifest for
+   * it.
+   */
+  Optional<RunManifest> inspectUndescribed(String run, RunImporter.TraceInspector inspector)
+      throws IOException;
 
   /**
    * Secures the manifest's files for a transaction on an entry that was read before this call.

@@ -69,6 +69,7 @@ public final class ReplicatedStore implements RunStore {
 
   @Override
   public void bind() throws IOException {
+    catalog.requireStore(Catalog.DISKS);
     disk.bindTo(catalog);
   }
 
@@ -79,14 +80,7 @@ public final class ReplicatedStore implements RunStore {
             catalog, peers, folders, manifests, repairs, repair, collector, retention, settings,
             tasks)
         .start();
-    tasks.repeat(
-        "clock",
-        Duration.ofSeconds(1),
-        () -> {
-          if (peers.isCoordinator()) {
-            retention.advance();
-          }
-        });
+    retention.startClock(peers, tasks);
   }
 
   /**
@@ -204,19 +198,10 @@ public final class ReplicatedStore implements RunStore {
 
   @Override
   public void delete(String name) throws IOException {
-    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
-      catalog.catchUp();
-      RunEntry run = catalog.runs().read(name);
-      if (!run.exists()) {
-        return;
-      }
-      if (catalog.runs().delete(run)) {
-        LOG.info("{} is deleted", name);
-        collectGarbage(run);
-        return;
-      }
+    if (catalog.deleteRun(name).orElse(null) instanceof RunEntry run) {
+      LOG.info("{} is deleted", name);
+      collectGarbage(run);
     }
-    throw Catalog.contended(name);
   }
 
   @Override
@@ -244,6 +229,11 @@ public final class ReplicatedStore implements RunStore {
   @Override
   public List<String> nodesFor(RunEntry run) {
     return run.record().replicas();
+  }
+
+  @Override
+  public boolean isShared() {
+    return false;
   }
 
   @Override

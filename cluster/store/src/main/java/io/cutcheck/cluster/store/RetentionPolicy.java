@@ -4,7 +4,9 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.ClusterClock;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Peers;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,8 +30,22 @@ public final class RetentionPolicy {
     this.tick = Duration.ofMillis(Math.clamp(keep.toMillis() / 10, 100, 60_000));
   }
 
-  /** For a coordinator to call often. */
-  public void advance() throws Unavailable {
+  /**
+   * Advances the cluster's clock, and expires what belongs to no run, while this node is a
+   * coordinator.
+   */
+  public void startClock(Peers peers, BackgroundTasks tasks) {
+    tasks.repeat(
+        "clock",
+        Duration.ofSeconds(1),
+        () -> {
+          if (peers.isCoordinator()) {
+            advance();
+          }
+        });
+  }
+
+  private void advance() throws Unavailable {
     catalog.clock().advance(tick);
     long now = catalog.clock().now();
     if (now != tombstonesSweptAt) {
@@ -47,6 +63,11 @@ public final class RetentionPolicy {
   /** Whether the run has been kept for long enough. */
   public boolean isDue(RunRecord run, long now) {
     return isOver(run.clock(), now);
+  }
+
+  /** Whether the run has been due for another retention time. */
+  public boolean isLongOverdue(RunRecord run, long now) {
+    return isDue(run, now - keep.toMillis());
   }
 
   /** Whether the retention time has passed since that reading of the cluster's clock. */

@@ -8,7 +8,6 @@ import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.common.Blob;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -88,17 +87,8 @@ public final class RunImporter {
     if (catalog.runs().read(run).exists() || catalog.tombstones().containsName(run)) {
       return RebuildReport.NOTHING;
     }
-    Comparator<Blob> largestFirst =
-        Comparator.comparingLong(Blob::bytes).reversed().thenComparing(Blob::hash);
-    for (Blob file : source.undescribedFiles(run).stream().sorted(largestFirst).toList()) {
-      Optional<RunRecord> record =
-          source.read(run, file, copy -> inspector.describe(run, file, copy));
-      if (record.isPresent()) {
-        RunRecord kept = record.get().renewed(catalog.clock().now(), null);
-        int added = fromManifest(RunManifest.of(run, kept)).runs();
-        return new RebuildReport(added, 0, added, List.of());
-      }
-    }
-    return RebuildReport.NOTHING;
+    Optional<RunManifest> found = source.inspectUndescribed(run, inspector);
+    int added = found.isPresent() ? fromManifest(found.get()).runs() : 0;
+    return new RebuildReport(added, 0, added, List.of());
   }
 }

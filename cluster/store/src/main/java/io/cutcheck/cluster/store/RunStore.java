@@ -38,7 +38,10 @@ public interface RunStore {
   /** Stores a small file of a recorded run durably. */
   Blob save(RunEntry run, byte[] bytes) throws IOException, InterruptedException;
 
-  /** Reads a sound copy. If the copy turns out bad afterwards, the reader is called again. */
+  /**
+   * Reads a sound copy. If the copy turns out bad afterwards, the reader is called again or the
+   * call fails.
+   */
   <T> T read(RunEntry run, Blob file, CopyReader<T> reader) throws IOException;
 
   /** Passes on a copy that was sound a moment ago, once, to a reader that checks it again. */
@@ -52,6 +55,9 @@ public interface RunStore {
 
   /** The nodes on which the run's jobs should run, the best first. Some may be down. */
   List<String> nodesFor(RunEntry run);
+
+  /** Whether every node reads every run equally well, so that a job may move to any. */
+  boolean isShared();
 
   /** A hint that the node is busy moving bytes, and should get no new copies for a while. */
   void avoid(String node);

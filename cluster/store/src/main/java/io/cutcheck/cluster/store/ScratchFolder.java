@@ -95,8 +95,20 @@ public final class ScratchFolder {
         reserveBytes / 2, (file, out) -> new HashedFile(file, Sha256.copy(in, out, maxBytes)));
   }
 
+  /** The same file under a second name, so that each can be closed by itself. */
+  public HashedFile duplicate(HashedFile original) throws IOException {
+    Path file = newPath();
+    DurableFiles.link(original.file(), file);
+    return new HashedFile(file, original.blob());
+  }
+
+  /** A name in this folder that nothing has yet. */
+  public Path newPath() {
+    return folder.resolve("spool-" + names.incrementAndGet());
+  }
+
   private <T> T fill(long keepFree, Filler<T> filler) throws IOException {
-    Path file = folder.resolve("spool-" + names.incrementAndGet());
+    Path file = newPath();
     boolean filled = false;
     try {
       T result;

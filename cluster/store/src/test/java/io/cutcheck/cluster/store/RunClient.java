@@ -149,29 +149,34 @@ final class RunClient {
     }
   }
 
-  /** Three nodes have exactly its files and a manifest, and no other node has anything of it. */
+  /**
+   * The bucket, or else three nodes, have exactly its files and a manifest, and no other node has
+   * anything of it.
+   */
   void assertTidy() throws IOException {
     RunEntry run = entry();
-    List<String> replicas = run.exists() ? run.record().replicas() : List.of();
-    assertThat(replicas).as("the replicas of %s", name).hasSize(isStored() ? 3 : 0);
     var files =
         Stream.of(logs, report)
             .filter(Objects::nonNull)
             .map(bytes -> Sha256.of(bytes).hash())
             .sorted()
             .toList();
+    if (stores.bucket().orElse(null) instanceof SimulatedBucket bucket) {
+      assertThat(bucket.contentsOf(name).stream().distinct())
+          .as("%s in the bucket", name)
+          .isEqualTo(
+              isStored() ? Stream.concat(files.stream(), Stream.of("manifest")).toList() : files);
+      return;
+    }
+    List<String> replicas = run.exists() ? run.record().replicas() : List.of();
+    assertThat(replicas).as("the replicas of %s", name).hasSize(isStored() ? 3 : 0);
     for (SimulatedNode node : cluster.nodes()) {
       boolean replica = replicas.contains(node.id());
       assertThat(stores.filesOnDisk(node, name))
           .as("%s on %s", name, node.id())
           .isEqualTo(replica ? files : List.of());
       assertThat(
-              stores
-                  .of(node)
-                  .folders()
-                  .manifests()
-                  .read(name)
-                  .map(manifest -> manifest.files().size()))
+              stores.diskOf(node).manifests().read(name).map(manifest -> manifest.files().size()))
           .as("the manifest of %s on %s", name, node.id())
           .isEqualTo(replica ? Optional.of(files.size()) : Optional.empty());
     }

@@ -4,6 +4,7 @@ import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.bucket.BucketStore;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.Files;
@@ -21,13 +22,21 @@ final class SimulatedStores implements AutoCloseable {
   private final StoreSettings settings;
   private final FileSystem disks = Jimfs.newFileSystem(Configuration.unix());
   private final Map<String, Path> folders = new HashMap<>();
-  private final Map<String, ReplicatedStore> stores = new HashMap<>();
+  private final Map<String, RunStore> stores = new HashMap<>();
   private final Map<String, CatalogRebuilder> rebuilders = new HashMap<>();
   private final Map<SimulatedNode, Long> boundInSession = new HashMap<>();
+  private final SimulatedBucket bucket;
   private int disksMade;
 
-  SimulatedStores(SimulatedCluster cluster, int nodes, Duration retention)
+  /** Where the files are kept. */
+  enum Medium {
+    DISKS,
+    BUCKET
+  }
+
+  SimulatedStores(SimulatedCluster cluster, Medium medium, int nodes, Duration retention)
       throws IOException, InterruptedException {
+    this.bucket = medium == Medium.BUCKET ? new SimulatedBucket(cluster) : null;
     this.cluster = cluster;
     this.settings = new StoreSettings(3, retention, Duration.ofSeconds(10), 0);
     for (int i = 0; i < nodes; i++) {
@@ -45,8 +54,17 @@ final class SimulatedStores implements AutoCloseable {
   /** Starts or restarts the node's store, in the order in which a real node does. */
   void start(String id) throws IOException, InterruptedException {
     SimulatedNode node = cluster.start(id, "");
-    var store =
-        new ReplicatedStore(folders.get(id), settings, node.catalog(), node.peers(), node.tasks());
+    RunStore store =
+        bucket != null
+            ? new BucketStore(
+                bucket.seenBy(node),
+                folders.get(id),
+                settings,
+                node.catalog(),
+                node.peers(),
+                node.tasks())
+            : new ReplicatedStore(
+                folders.get(id), settings, node.catalog(), node.peers(), node.tasks());
     var rebuilder =
         new CatalogRebuilder(
             node.catalog(), node.peers(), store.rebuildSource(), (_, _, _) -> Optional.empty());
@@ -85,8 +103,16 @@ final class SimulatedStores implements AutoCloseable {
     return cluster.nodes().get(cluster.random().nextInt(cluster.nodes().size()));
   }
 
-  ReplicatedStore of(SimulatedNode node) {
+  RunStore of(SimulatedNode node) {
     return stores.get(node.id());
+  }
+
+  Optional<SimulatedBucket> bucket() {
+    return Optional.ofNullable(bucket);
+  }
+
+  NodeDisk diskOf(SimulatedNode node) {
+    return ((ReplicatedStore) of(node)).folders();
   }
 
   RebuildReport rebuild() throws IOException, InterruptedException {

@@ -4,26 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Repair, clean-up, retention and recovery, each on many seeded histories in virtual time. */
 class StoreSimulationTest {
   private static final Duration FORTNIGHT = Duration.ofDays(14);
-  private static final Duration SETTLING = Duration.ofSeconds(150);
 
-  @Test
-  void throughAnyFaultsEachRunEndsWithThreeWholeCopiesAndNothingElseIsLeft() {
+  @ParameterizedTest
+  @EnumSource
+  void throughAnyFaultsEachRunEndsWholeAndNothingElseIsLeft(Medium medium) {
     SimulatedCluster.playMany(
-        1000,
+        medium == Medium.DISKS ? 1000 : 400,
         cluster -> {
           try (var stores =
-              new SimulatedStores(cluster, cluster.random().nextInt(3, 6), FORTNIGHT)) {
+              new SimulatedStores(cluster, medium, cluster.random().nextInt(3, 6), FORTNIGHT)) {
             List<RunClient> runs = clients(cluster, stores);
             List<Future<Void>> work = startWork(cluster, runs);
             // One disk at most is lost or damaged, since nothing here waits for repair.
@@ -32,7 +34,7 @@ class StoreSimulationTest {
               injectFault(cluster, stores, runs, false);
             }
             awaitAll(work);
-            cluster.clock().sleep(SETTLING);
+            cluster.clock().sleep(settling(medium));
 
             for (RunClient run : runs) {
               run.assertReadable();
@@ -48,13 +50,14 @@ class StoreSimulationTest {
         });
   }
 
-  @Test
-  void nothingIsLostWhenTheCatalogGoesBackInTimeOrIsLost() {
+  @ParameterizedTest
+  @EnumSource
+  void nothingIsLostWhenTheCatalogGoesBackInTimeOrIsLost(Medium medium) {
     SimulatedCluster.playMany(
-        500,
+        medium == Medium.DISKS ? 500 : 200,
         cluster -> {
           try (var stores =
-              new SimulatedStores(cluster, cluster.random().nextInt(3, 6), FORTNIGHT)) {
+              new SimulatedStores(cluster, medium, cluster.random().nextInt(3, 6), FORTNIGHT)) {
             List<RunClient> runs = clients(cluster, stores);
             runs.getFirst().upload();
             runs.getLast().upload();
@@ -92,7 +95,7 @@ class StoreSimulationTest {
             pause(cluster, 90_000);
             assertThat(stores.rebuild().problems()).isEmpty();
             stores.awaitReady();
-            cluster.clock().sleep(SETTLING);
+            cluster.clock().sleep(settling(medium));
 
             for (RunClient run : runs) {
               run.assertReadable();
@@ -102,13 +105,14 @@ class StoreSimulationTest {
         });
   }
 
-  @Test
-  void aRunIsKeptForItsRetentionTimeAndThenRemoved() {
+  @ParameterizedTest
+  @EnumSource
+  void aRunIsKeptForItsRetentionTimeAndThenRemoved(Medium medium) {
     Duration retention = Duration.ofSeconds(100);
     SimulatedCluster.playMany(
-        500,
+        medium == Medium.DISKS ? 500 : 200,
         cluster -> {
-          try (var stores = new SimulatedStores(cluster, 4, retention)) {
+          try (var stores = new SimulatedStores(cluster, medium, 4, retention)) {
             var run = new RunClient(cluster, stores, "run");
             pause(cluster, 20_000);
             long uploadedAt = cluster.clock().nanoTime();
@@ -120,14 +124,25 @@ class StoreSimulationTest {
                 .sleep(retention.minusSeconds(1).minus(cluster.clock().since(uploadedAt)));
             run.assertReadable();
 
-            cluster.clock().sleep(SETTLING);
+            cluster.clock().sleep(settling(medium));
             assertThat(run.entry().exists()).isFalse();
+            if (stores.bucket().orElse(null) instanceof SimulatedBucket bucket) {
+              assertThat(bucket.contentsOf("run")).isEmpty();
+              return;
+            }
             for (SimulatedNode node : cluster.nodes()) {
               assertThat(stores.filesOnDisk(node, "run")).isEmpty();
-              assertThat(stores.of(node).folders().setAside().runs()).isEmpty();
+              assertThat(stores.diskOf(node).setAside().runs()).isEmpty();
             }
           }
         });
+  }
+
+  /**
+   * A bucket is swept every ten minutes, and what is younger than five is left for the next time.
+   */
+  private static Duration settling(Medium medium) {
+    return Duration.ofSeconds(medium == Medium.DISKS ? 150 : 1250);
   }
 
   private static List<RunClient> clients(SimulatedCluster cluster, SimulatedStores stores) {
@@ -156,6 +171,7 @@ class StoreSimulationTest {
       SimulatedCluster cluster, SimulatedStores stores, List<RunClient> runs, boolean ofADisk)
       throws IOException, InterruptedException {
     pause(cluster, cluster.random().nextBoolean() ? 200 : 10_000);
+    stores.bucket().ifPresent(bucket -> bucket.setFaulty(cluster.random().nextBoolean()));
     SimulatedNode node = stores.anyNode();
     switch (cluster.random().nextInt(ofADisk ? 2 : 6) + (ofADisk ? 0 : 2)) {
       case 0 -> {
@@ -178,6 +194,7 @@ class StoreSimulationTest {
       default -> cluster.zooKeeper().setDown(true);
     }
     pause(cluster, 30_000);
+    stores.bucket().ifPresent(bucket -> bucket.setFaulty(false));
     cluster.network().heal();
     cluster.zooKeeper().loseReplies(0);
     cluster.zooKeeper().setDown(false);

@@ -1,0 +1,152 @@
+package io.cutcheck.cluster.store.bucket;
+
+import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.store.RecordCodec;
+import io.cutcheck.cluster.store.bucket.Bucket.ObjectInfo;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The keys of the store's objects, and reading them back.
+ *
+ * <pre>
+ * runs/RUN/HASH-TIME-RANDOM       a trace, a report or a checkpoint
+ * runs/RUN/manifest-TIME-RANDOM   a copy of the run's records
+ * shared-records                  suites and rejected uploads
+ * catalog                         the id of the catalog that all this belongs to
+ * </pre>
+ *
+ * No key under {@code runs/} is ever written twice. So a delete that is delayed for any time can't
+ * hit a later upload of the same bytes, and no conditional request is needed.
+ */
+record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
+  static final String SHARED_RECORDS = "shared-records";
+  static final String CATALOG = "catalog";
+
+  private static final String RUNS = "runs/";
+  private static final String MANIFEST = "manifest";
+  private static final Pattern KEY =
+      Pattern.compile(
+          RUNS
+              + "("
+              + NameRule.RULE
+              + ")/([0-9a-f]{64}|"
+              + MANIFEST
+              + ")-([0-9a-f]{16})-[0-9a-f]{16}");
+
+  /**
+   * One of a run's objects.
+   *
+   * @param content a file's hash, or "manifest"
+   * @param writtenMillis by the writer's clock; only a hint
+   */
+  record RunObject(String run, String content, long writtenMillis, ObjectInfo info) {
+    boolean isManifest() {
+      return content.equals(MANIFEST);
+    }
+
+    String key() {
+      return info.key();
+    }
+  }
+
+  /** Takes all objects of one run. */
+  interface RunVisitor {
+    void visit(String run, List<RunObject> objects) throws IOException;
+  }
+
+  String newKey(String run, Blob file) {
+    return newKey(run, file.hash());
+  }
+
+  /** Returns its key. */
+  String putManifest(RunManifest manifest) throws IOException {
+    String key = newKey(manifest.run(), MANIFEST);
+    bucket.put(key, RecordCodec.encode(manifest));
+    return key;
+  }
+
+  List<RunObject> objectsOf(String run) throws IOException {
+    return list(folder(run));
+  }
+
+  List<RunObject> copiesOf(String run, Blob file) throws IOException {
+    return list(folder(run) + file.hash());
+  }
+
+  /**
+   * By key, the newest first. A manifest that can't be read is an error, since it may be the only
+   * sign that its files were acknowledged.
+   */
+  SortedMap<String, RunManifest> manifestsOf(String run) throws IOException {
+    var manifests = new TreeMap<String, RunManifest>(Comparator.reverseOrder());
+    for (RunObject object : list(folder(run) + MANIFEST)) {
+      read(object.key(), RunManifest.class)
+          .ifPresent(manifest -> manifests.put(object.key(), manifest));
+    }
+    return manifests;
+  }
+
+  <T> Optional<T> read(String key, Class<T> type) throws IOException {
+    return bucket.get(
+        key,
+        in ->
+            RecordCodec.decode(in.readAllBytes(), type)
+                .orElseThrow(
+                    () -> new Unavailable(bucket.location() + "/" + key + " fails its checksum")));
+  }
+
+  void forEachRun(RunVisitor visitor) throws IOException {
+    var group = new ArrayList<RunObject>();
+    bucket.list(
+        RUNS,
+        info -> {
+          if (parse(info).orElse(null) instanceof RunObject object) {
+            if (!group.isEmpty() && !group.getFirst().run().equals(object.run())) {
+              visitor.visit(group.getFirst().run(), List.copyOf(group));
+              group.clear();
+            }
+            group.add(object);
+          }
+        });
+    if (!group.isEmpty()) {
+      visitor.visit(group.getFirst().run(), group);
+    }
+  }
+
+  private List<RunObject> list(String prefix) throws IOException {
+    return bucket.list(prefix).stream().map(BucketLayout::parse).flatMap(Optional::stream).toList();
+  }
+
+  /** Objects that somebody else has put there are left alone. */
+  private static Optional<RunObject> parse(ObjectInfo info) {
+    return Optional.of(KEY.matcher(info.key()))
+        .filter(Matcher::matches)
+        .map(
+            key ->
+                new RunObject(
+                    key.group(1), key.group(2), HexFormat.fromHexDigitsToLong(key.group(3)), info));
+  }
+
+  private String newKey(String run, String content) {
+    return "%s%s-%016x-%016x"
+        .formatted(
+            folder(run), content, tasks.clock().now().toEpochMilli(), tasks.random().nextLong());
+  }
+
+  private static String folder(String run) {
+    return RUNS + NameRule.require(run) + "/";
+  }
+}

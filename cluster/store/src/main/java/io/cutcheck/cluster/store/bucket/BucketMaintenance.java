@@ -1,0 +1,146 @@
+package io.cutcheck.cluster.store.bucket;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.peer.PeerEndpoint;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.ManifestUpdater;
+import io.cutcheck.cluster.store.RebuildSource;
+import io.cutcheck.cluster.store.RecordCodec;
+import io.cutcheck.cluster.store.RetentionPolicy;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The background work on a bucket. Each node writes the manifests for its own changes, and the
+ * coordinators sweep.
+ */
+final class BucketMaintenance implements ManifestUpdater.Destination {
+  private static final Logger LOG = LoggerFactory.getLogger(BucketMaintenance.class);
+  private static final String SWEEP_PATH = "/peer/sweep";
+  private static final Duration SWEEP_EVERY = Duration.ofMinutes(10);
+
+  /** Hints beyond this many are left to the next sweep. */
+  private static final int MOST_HINTS = 10_000;
+
+  private final Catalog catalog;
+  private final Peers peers;
+  private final BucketLayout layout;
+  private final BucketReader reader;
+  private final BackgroundTasks tasks;
+  private final RetentionPolicy retention;
+  private final BucketCollector collector;
+  private final BucketSweeper sweeper;
+  private final Duration sweepEvery;
+  private final BlockingQueue<BackgroundTasks.Task> hints = new LinkedBlockingQueue<>(MOST_HINTS);
+  private final Semaphore sweepsWanted = new Semaphore(1);
+
+  BucketMaintenance(
+      Catalog catalog, Peers peers, BucketLayout layout, BucketReader reader, Duration keep) {
+    this.catalog = catalog;
+    this.peers = peers;
+    this.layout = layout;
+    this.reader = reader;
+    this.tasks = layout.tasks();
+    retention = new RetentionPolicy(catalog, keep);
+    collector = new BucketCollector(catalog, layout, retention);
+    sweeper = new BucketSweeper(collector);
+    sweepEvery = Collections.min(List.of(SWEEP_EVERY, keep.dividedBy(4)));
+  }
+
+  void start() {
+    new ManifestUpdater(catalog, this, tasks).start();
+    retention.startClock(peers, tasks);
+    tasks.repeat("clean-up", Duration.ZERO, () -> hints.take().run());
+    tasks.repeat("sweep", Duration.ofSeconds(1), this::sweep);
+  }
+
+  /** The call with which a node that has rebuilt the catalog asks for a sweep. */
+  PeerEndpoint endpoint() {
+    return PeerEndpoint.post(
+        SWEEP_PATH,
+        _ -> {
+          sweepsWanted.release();
+          return null;
+        });
+  }
+
+  RebuildSource rebuildSource() {
+    return new BucketRebuildSource(
+        catalog,
+        layout,
+        retention,
+        () -> peers.coordinators().forEach(node -> peers.tell(node, SWEEP_PATH)));
+  }
+
+  BucketSweeper.Findings findings() {
+    return sweeper.findings();
+  }
+
+  void collectSoon(String run) {
+    hints.offer(() -> collector.collect(run));
+  }
+
+  /**
+   * If a check still names the file and the bucket still has no sound copy, it is computed again.
+   */
+  void recomputeIfLost(String name, Blob file) {
+    hints.offer(
+        () -> {
+          RunEntry run = catalog.runs().read(name);
+          for (CheckEntry check : catalog.checks().of(name)) {
+            if (run.exists()
+                && file.equals(check.record().file())
+                && reader.bytes(name, file).isEmpty()
+                && catalog.change(run).forgetFile(check, peers.self().id()).commit()) {
+              LOG.warn("no sound copy is left of the file of {}; it is computed again", check.id());
+            }
+          }
+        });
+  }
+
+  @Override
+  public void write(RunManifest manifest) throws IOException {
+    String key = layout.putManifest(manifest);
+    boolean first =
+        manifest.record().batches().size() <= 1
+            && manifest.checks().size() <= 1
+            && manifest.files().size() == 1;
+    if (!first) {
+      hints.offer(() -> collector.pruneBefore(key, manifest));
+    }
+  }
+
+  @Override
+  public void write(SharedRecords shared) throws IOException {
+    collector.requireOwnCatalog();
+    layout.bucket().put(BucketLayout.SHARED_RECORDS, RecordCodec.encode(shared));
+  }
+
+  @Override
+  public boolean keepsSharedRecords() {
+    return peers.isCoordinator();
+  }
+
+  private void sweep() throws IOException, InterruptedException {
+    if (!peers.isCoordinator()) {
+      sweeper.forget();
+      return;
+    }
+    tasks.clock().<Boolean>await(sweepEvery, sweepsWanted::tryAcquire);
+    sweepsWanted.drainPermits();
+    sweeper.sweep();
+  }
+}

@@ -1,0 +1,64 @@
+package io.cutcheck.cluster.store.bucket;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.store.RebuildSource;
+import io.cutcheck.cluster.store.RecordCodec;
+import io.cutcheck.cluster.store.RetentionPolicy;
+import io.cutcheck.cluster.store.RunImporter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The bucket as a source for a rebuild. Every acknowledged run there has a manifest. */
+record BucketRebuildSource(
+    Catalog catalog, BucketLayout layout, RetentionPolicy retention, Runnable whenDone)
+    implements RebuildSource {
+  @Override
+  public boolean isShared() {
+    return true;
+  }
+
+  @Override
+  public List<String> runs() throws IOException {
+    var runs = new ArrayList<String>();
+    layout.forEachRun((run, _) -> runs.add(run));
+    return runs;
+  }
+
+  /** Nothing is moved when it is set aside, so all count as in use. */
+  @Override
+  public List<RunManifest> manifests(String run, boolean setAside) throws IOException {
+    return setAside ? List.of() : List.copyOf(layout.manifestsOf(run).values());
+  }
+
+  @Override
+  public Optional<RunManifest> inspectUndescribed(
+      String run, RunImporter.TraceInspector inspector) {
+    return Optional.empty();
+  }
+
+  /**
+   * The manifest protects its files until it is long overdue, and one that is due is not adopted.
+   */
+  @Override
+  public Optional<List<String>> secure(RunManifest manifest) throws IOException {
+    boolean usable =
+        !retention.isDue(manifest.record(), catalog.clock().now())
+            && !layout.copiesOf(manifest.run(), manifest.record().trace()).isEmpty();
+    return usable ? Optional.of(List.of()) : Optional.empty();
+  }
+
+  @Override
+  public Optional<SharedRecords> sharedRecords() throws IOException {
+    return layout.read(BucketLayout.SHARED_RECORDS, SharedRecords.class);
+  }
+
+  @Override
+  public void finishRebuild() throws IOException {
+    layout.bucket().put(BucketLayout.CATALOG, RecordCodec.encode(catalog.id()));
+    whenDone.run();
+  }
+}

@@ -1,0 +1,226 @@
+package io.cutcheck.cluster.store.bucket;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.PeerEndpoint;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.ForeignCatalog;
+import io.cutcheck.cluster.store.HashedFile;
+import io.cutcheck.cluster.store.RebuildSource;
+import io.cutcheck.cluster.store.RecordCodec;
+import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.store.ScratchFolder;
+import io.cutcheck.cluster.store.StoreSettings;
+import io.cutcheck.cluster.store.StoreStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The store on an object store. A file is durable once the bucket has confirmed it. Runs have no
+ * replicas among the nodes, so any node can take any job, and nodes may come and go freely.
+ */
+public final class BucketStore implements RunStore {
+  private static final Logger LOG = LoggerFactory.getLogger(BucketStore.class);
+
+  /** A run's jobs go to the same few nodes while they live, whose caches then have its trace. */
+  private static final int PREFERRED_NODES = 3;
+
+  private final Catalog catalog;
+  private final Peers peers;
+  private final ScratchFolder scratch;
+  private final BucketLayout layout;
+  private final BucketReader reader;
+  private final TraceCache cache;
+  private final BucketMaintenance maintenance;
+  private volatile boolean bound;
+
+  public BucketStore(
+      Bucket bucket,
+      Path data,
+      StoreSettings settings,
+      Catalog catalog,
+      Peers peers,
+      BackgroundTasks tasks)
+      throws IOException {
+    this.catalog = catalog;
+    this.peers = peers;
+    scratch = new ScratchFolder(data.resolve("tmp"), settings.reserveBytes());
+    layout = new BucketLayout(bucket, tasks);
+    reader = new BucketReader(layout, scratch);
+    cache = new TraceCache(scratch);
+    maintenance = new BucketMaintenance(catalog, peers, layout, reader, settings.retention());
+  }
+
+  @Override
+  public void bind() throws IOException {
+    Bucket bucket = layout.bucket();
+    catalog.requireStore(bucket.location());
+    String id = catalog.id();
+    Optional<String> owner = layout.read(BucketLayout.CATALOG, String.class);
+    if (owner.isEmpty()) {
+      bucket.put(BucketLayout.CATALOG, RecordCodec.encode(id));
+    } else if (!owner.get().equals(id)) {
+      bound = false;
+      throw new ForeignCatalog(bucket.location() + " holds the files");
+    }
+    bound = true;
+  }
+
+  @Override
+  public void start() {
+    maintenance.start();
+  }
+
+  @Override
+  public void catchUp() throws IOException {
+    catalog.catchUp();
+  }
+
+  @Override
+  public List<String> storeTrace(String run, HashedFile trace) throws IOException {
+    requireBound();
+    layout.bucket().put(layout.newKey(run, trace.blob()), trace.file(), trace.blob());
+    CrashPoint.UPLOAD_KEPT.reach();
+    return List.of();
+  }
+
+  @Override
+  public void confirmTrace(RunEntry run, HashedFile uploaded) throws IOException {
+    Blob trace = run.record().trace();
+    Optional<HashedFile> stored = reader.download(run.name(), trace);
+    if (stored.isPresent()) {
+      stored.get().close();
+    } else if (trace.equals(uploaded.blob())) {
+      storeTrace(run.name(), uploaded);
+    } else {
+      throw noSoundCopy(run);
+    }
+  }
+
+  @Override
+  public Blob save(RunEntry run, byte[] bytes) throws IOException {
+    requireBound();
+    Blob file = Sha256.of(bytes);
+    layout.bucket().put(layout.newKey(run.name(), file), bytes);
+    return file;
+  }
+
+  @Override
+  public <T> T read(RunEntry run, Blob file, CopyReader<T> use) throws IOException {
+    try (HashedFile copy = localCopy(run, file)) {
+      T result = use.read(copy.file());
+      if (!copy.isSound()) {
+        throw new Unavailable("this node's disk damaged its copy of " + run.name());
+      }
+      return result;
+    }
+  }
+
+  @Override
+  public <T> T readOnce(RunEntry run, Blob file, CopyReader<T> use) throws IOException {
+    try (HashedFile copy = localCopy(run, file)) {
+      return use.read(copy.file());
+    }
+  }
+
+  @Override
+  public byte[] bytes(RunEntry run, Blob file) throws IOException {
+    Optional<byte[]> bytes = reader.bytes(run.name(), file);
+    if (bytes.isEmpty()) {
+      maintenance.recomputeIfLost(run.name(), file);
+    }
+    return bytes.orElseThrow(() -> noSoundCopy(run));
+  }
+
+  @Override
+  public void collectGarbage(RunEntry run) {
+    maintenance.collectSoon(run.name());
+  }
+
+  @Override
+  public void delete(String run) throws IOException {
+    if (catalog.deleteRun(run).isPresent()) {
+      LOG.info("{} is deleted", run);
+      maintenance.collectSoon(run);
+    }
+  }
+
+  @Override
+  public List<String> nodesFor(RunEntry run) {
+    List<Member> workers = peers.workers().isEmpty() ? List.of(peers.self()) : peers.workers();
+    return Peers.rank(run.name(), workers).stream().limit(PREFERRED_NODES).map(Member::id).toList();
+  }
+
+  @Override
+  public boolean isShared() {
+    return true;
+  }
+
+  @Override
+  public void avoid(String node) {
+    // No copies go to nodes.
+  }
+
+  @Override
+  public ScratchFolder scratch() {
+    return scratch;
+  }
+
+  @Override
+  public StoreStatus status() {
+    BucketSweeper.Findings found = maintenance.findings();
+    return new StoreStatus(
+        0,
+        0,
+        scratch.freeBytes(),
+        List.copyOf(found.lost()),
+        reader.damaged(),
+        found.setAside().size());
+  }
+
+  @Override
+  public List<PeerEndpoint> endpoints() {
+    return List.of(maintenance.endpoint());
+  }
+
+  @Override
+  public RebuildSource rebuildSource() {
+    return maintenance.rebuildSource();
+  }
+
+  private HashedFile localCopy(RunEntry run, Blob file) throws IOException {
+    Optional<HashedFile> cached = cache.get(file);
+    if (cached.isPresent()) {
+      return cached.get();
+    }
+    HashedFile copy = reader.download(run.name(), file).orElseThrow(() -> noSoundCopy(run));
+    cache.add(copy);
+    return copy;
+  }
+
+  /** Peers pass uploads to any member, also to one that is not ready. */
+  private void requireBound() throws Unavailable {
+    if (!bound) {
+      throw new Unavailable(
+          "this node has not yet found that " + layout.bucket().location() + " is its cluster's");
+    }
+  }
+
+  private Unavailable noSoundCopy(RunEntry run) {
+    return new Unavailable(
+        layout.bucket().location()
+            + " has no sound copy of a file of "
+            + run.name()
+            + ". A lost report is computed again; lost logs must be uploaded again");
+  }
+}

@@ -1,0 +1,123 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.bucket.Bucket;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * A bucket in memory. Requests take time, and in an outage they fail, land late or return wrong
+ * bytes.
+ */
+final class SimulatedBucket {
+  private record Stored(byte[] bytes, Instant modified) {}
+
+  private final SimulatedCluster cluster;
+  private final NavigableMap<String, Stored> objects = new TreeMap<>();
+  private boolean faulty;
+
+  SimulatedBucket(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  void setFaulty(boolean faulty) {
+    this.faulty = faulty;
+  }
+
+  /** What the keys of the run's objects begin with: a hash, or "manifest". */
+  List<String> contentsOf(String run) {
+    String folder = "runs/" + run + "/";
+    return objects.keySet().stream()
+        .filter(key -> key.startsWith(folder))
+        .map(key -> key.substring(folder.length()).split("-")[0])
+        .toList();
+  }
+
+  Bucket seenBy(SimulatedNode node) {
+    return new Bucket() {
+      @Override
+      public String location() {
+        return "s3://simulated";
+      }
+
+      @Override
+      public void put(String key, Path file, Blob content) throws IOException {
+        put(key, Files.readAllBytes(file));
+      }
+
+      @Override
+      public void put(String key, byte[] bytes) throws IOException {
+        write(node, () -> objects.put(key, new Stored(bytes, cluster.clock().now())));
+      }
+
+      @Override
+      public void delete(String key) throws IOException {
+        write(node, () -> objects.remove(key));
+      }
+
+      @Override
+      public <T> Optional<T> get(String key, ObjectReader<T> reader) throws IOException {
+        travel(node);
+        if (!objects.containsKey(key)) {
+          return Optional.empty();
+        }
+        byte[] bytes = objects.get(key).bytes().clone();
+        bytes[0] ^= (byte) (fails() ? 1 : 0);
+        return Optional.ofNullable(reader.read(new ByteArrayInputStream(bytes)));
+      }
+
+      @Override
+      public void list(String prefix, ObjectVisitor visitor) throws IOException {
+        travel(node);
+        for (var object : new TreeMap<>(objects.subMap(prefix, prefix + "~")).entrySet()) {
+          visitor.visit(
+              new ObjectInfo(
+                  object.getKey(), object.getValue().bytes().length, object.getValue().modified()));
+        }
+      }
+    };
+  }
+
+  private void write(SimulatedNode node, Runnable effect) throws IOException {
+    travel(node);
+    if (fails()) {
+      cluster
+          .clients()
+          .once(
+              "a late request",
+              () -> {
+                cluster.clock().sleep(Duration.ofMillis(cluster.random().nextInt(30_000)));
+                effect.run();
+              });
+      throw new Unavailable("the request timed out");
+    }
+    effect.run();
+  }
+
+  private void travel(SimulatedNode node) throws Unavailable {
+    try {
+      cluster.clock().sleep(Duration.ofMillis(cluster.random().nextInt(1, 50)));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("the request was interrupted", e);
+    }
+    if (node.isKilled() || fails()) {
+      throw new Unavailable("the object store does not answer");
+    }
+  }
+
+  private boolean fails() {
+    return faulty && cluster.random().nextInt(6) == 0;
+  }
+}
