@@ -45,5 +45,12 @@
       <version>1.5.1</version>
       <scope>test</scope>
     </dependency>
+    <!-- Only to compile against: ZooKeeper's authentication provider names one of its types. -->
+    <dependency>
+      <groupId>javax.servlet</groupId>
+      <artifactId>javax.servlet-api</artifactId>
+      <version>3.1.0</version>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -117,8 +117,7 @@ class ArchitectureTest {
   void zooKeeperStaysBehindItsModules() {
     noClasses()
         .that()
-        .resideOutsideOfPackages(
-            "..cluster.zookeeper..", "..cluster.coordination..", "..cluster.security..")
+        .resideOutsideOfPackages("..cluster.zookeeper..", "..cluster.coordination..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("org.apache.zookeeper..", "org.apache.curator..")

@@ -1,12 +1,15 @@
 package io.cutcheck.cluster;
 
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.jobs.JobServices;
+import io.cutcheck.cluster.security.Credentials;
 import io.cutcheck.cluster.store.RunStore;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -45,6 +48,13 @@ record Gauges(MeterRegistry metrics) {
         "runs that may lack a copy",
         () -> store.status().underReplicated().size());
     add("store.damaged", "bad copies found since the start", () -> store.status().damaged());
+  }
+
+  void watch(Credentials credentials) {
+    add(
+        "certificate.expiry.seconds",
+        "until this node's certificate runs out",
+        () -> Duration.between(Clock.SYSTEM.now(), credentials.expiry()).toSeconds());
   }
 
   private void add(String name, String description, Supplier<Number> value) {

@@ -82,6 +82,7 @@ public final class Node implements AutoCloseable {
       store = new ReplicatedStore(settings.data(), settings.store(), catalog, peers, chores);
       jobs = new JobServices(settings.jobs(), catalog, peers, store, metrics, chores);
       new Gauges(metrics).watch(this::ready, coordination, store, jobs);
+      settings.place().credentials().ifPresent(new Gauges(metrics)::watch);
       addRoutes();
       own(new HttpServer(settings.place(), routes, readiness, metrics));
     } catch (IOException | RuntimeException e) {

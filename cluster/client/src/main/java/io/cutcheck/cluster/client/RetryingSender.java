@@ -14,6 +14,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLHandshakeException;
 
 /** Sends a call to the nodes in turn until one answers it. Every call is safe to repeat. */
 final class RetryingSender implements AutoCloseable {
@@ -107,7 +107,7 @@ final class RetryingSender implements AutoCloseable {
       } catch (IOException e) {
         failedAtNanos.put(server, System.nanoTime());
         failure = new ClusterException(0, server + " does not answer: " + e);
-        if (e instanceof SSLHandshakeException && e.getMessage().contains("PKIX")) {
+        if (isRefusedCertificate(e)) {
           throw failure;
         }
       }
@@ -119,6 +119,12 @@ final class RetryingSender implements AutoCloseable {
       }
       Thread.sleep((long) (pauseMillis * ThreadLocalRandom.current().nextDouble(0.75, 1.25)));
     }
+  }
+
+  /** Waiting would not mend that. */
+  private static boolean isRefusedCertificate(Throwable failure) {
+    return failure != null
+        && (failure instanceof CertificateException || isRefusedCertificate(failure.getCause()));
   }
 
   private URI next() {

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.zookeeper.EmbeddedServerOptions;
 import io.cutcheck.cluster.zookeeper.Ensemble;
 import io.cutcheck.cluster.zookeeper.Reconfiguration;
 import io.cutcheck.cluster.zookeeper.ServerAddress;
+import io.cutcheck.cluster.zookeeper.ZooKeeperTls;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -165,10 +166,7 @@ public final class Coordination implements Membership, AutoCloseable {
   private static ZKClientConfig clientConfig(CoordinationOptions options) {
     ZKClientConfig config = new ZKClientConfig();
     if (options.ensembleTls()) {
-      options
-          .credentials()
-          .orElseThrow()
-          .zooKeeperProperties("zookeeper.ssl.")
+      ZooKeeperTls.use(options.credentials().orElseThrow(), "zookeeper.ssl.")
           .forEach(config::setProperty);
       config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
       config.setProperty(

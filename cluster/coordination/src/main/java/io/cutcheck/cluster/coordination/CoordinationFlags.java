@@ -120,7 +120,9 @@ public final class CoordinationFlags {
     require(!zookeeperTls || credentials != null, "--zookeeper-tls needs --credentials");
     require(sessionSeconds >= 1 && sessionSeconds <= 120, "--session-timeout is from 1 to 120");
     Optional<Credentials> secrets =
-        credentials == null ? Optional.empty() : Optional.of(Credentials.read(credentials));
+        credentials == null
+            ? Optional.empty()
+            : Optional.of(Credentials.read(credentials).requireAcceptable());
     String name = advertisedHost(address);
     List<ServerAddress> founders = founders(name);
     Optional<Reconfiguration> reconfiguration = reconfiguration(name);

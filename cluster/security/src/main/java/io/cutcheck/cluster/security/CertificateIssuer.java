@@ -7,6 +7,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -40,6 +41,11 @@ record CertificateIssuer(String authorityPem, String identityPem) {
 
   /** Valid this long on both sides of today, so that a wrong clock locks no node out. */
   private static final Duration VALIDITY = Duration.ofDays(3650);
+
+  static boolean isOwnAuthority(X509Certificate certificate) {
+    return X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded())
+        .equals(AUTHORITY);
+  }
 
   static CertificateIssuer issue(List<String> hosts) throws IOException {
     try {

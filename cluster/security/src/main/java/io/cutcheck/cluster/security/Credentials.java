@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.security;
 
+import static io.cutcheck.cluster.security.CertificateFiles.AUTHORITY;
+import static io.cutcheck.cluster.security.CertificateFiles.IDENTITY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -9,30 +11,40 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.X509TrustManager;
 
 /**
- * A cluster's credentials folder, the same on every node. Secrets live in its files alone, and only
- * the folder's path is ever an argument or logged.
+ * A node's credentials folder: its certificate, the authorities that it trusts, and the cluster's
+ * tokens. Secrets live in its files alone, and only the folder's path is ever an argument or
+ * logged.
  */
 public final class Credentials {
-  private static final String AUTHORITY = "ca.pem";
-  private static final String IDENTITY = "node.pem";
+
   private static final int TOKEN_BYTES = 32;
 
   private final Path folder;
+  private final CertificateFiles certificates;
+  private final X509TrustManager trust;
   private final SSLContext tls;
   private final Map<Role, String> tokens = new EnumMap<>(Role.class);
 
   private Credentials(Path folder) throws IOException {
     this.folder = folder.toAbsolutePath();
-    tls = Tls.member(authorityFile(), identityFile());
+    certificates = new CertificateFiles(this.folder);
+    trust = new RuleTrustManager(() -> certificates.current().rules());
+    tls =
+        Tls.context(
+            new KeyManager[] {new IdentityKeyManager(() -> certificates.current().identity())},
+            trust);
     for (Role role : Role.values()) {
       String token = Files.readString(tokenFile(role)).strip();
       if (token.length() < TOKEN_BYTES) {
@@ -73,9 +85,25 @@ public final class Credentials {
     return new Credentials(folder);
   }
 
-  /** For servers and peers' clients alike: shows the nodes' certificate and trusts no other. */
+  /** For servers and peers' clients alike: shows this node's certificate, and trusts only nodes. */
   public SSLContext tls() {
     return tls;
+  }
+
+  /** Fails if the folder's own rules would not let its certificate in. */
+  public Credentials requireAcceptable() throws IOException {
+    certificates.current().requireAcceptable();
+    return this;
+  }
+
+  /** The check that {@link #tls} makes. */
+  public X509TrustManager trustManager() {
+    return trust;
+  }
+
+  /** When the certificate that this node presents runs out. */
+  public Instant expiry() {
+    return certificates.current().identity().chain().getFirst().getNotAfter().toInstant();
   }
 
   public String token(Role role) {
@@ -96,31 +124,6 @@ public final class Credentials {
 
   public Path tokenFile(Role role) {
     return folder.resolve(tokenName(role));
-  }
-
-  /** ZooKeeper's TLS settings, each name beginning with the given prefix. */
-  public Map<String, String> zooKeeperProperties(String prefix) {
-    return Map.of(
-        prefix + "keyStore.location",
-        identityFile().toString(),
-        prefix + "keyStore.type",
-        "PEM",
-        prefix + "trustStore.location",
-        authorityFile().toString(),
-        prefix + "trustStore.type",
-        "PEM",
-        prefix + "clientAuth",
-        "NEED",
-        prefix + "hostnameVerification",
-        "false", // See Tls: the authority alone decides.
-        prefix + "protocol",
-        Tls.PROTOCOL,
-        prefix + "enabledProtocols",
-        Tls.PROTOCOL);
-  }
-
-  private Path identityFile() {
-    return folder.resolve(IDENTITY);
   }
 
   private static String tokenName(Role role) {

@@ -55,8 +55,10 @@ final class ServerTuning {
     QuorumPeerConfig.setReconfigEnabled(true);
     if (options.credentials().isPresent()) {
       Credentials credentials = options.credentials().get();
-      credentials.zooKeeperProperties("zookeeper.ssl.").forEach(System::setProperty);
-      credentials.zooKeeperProperties("zookeeper.ssl.quorum.").forEach(System::setProperty);
+      ZooKeeperTls.use(credentials, "zookeeper.ssl.").forEach(System::setProperty);
+      ZooKeeperTls.use(credentials, "zookeeper.ssl.quorum.").forEach(System::setProperty);
+      System.setProperty(
+          "zookeeper.authProvider.x509", ZooKeeperTls.ClientAuthenticator.class.getName());
       System.setProperty(
           ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY, NettyServerCnxnFactory.class.getName());
       try {
