@@ -74,6 +74,11 @@ public final class RandomHistoryQueries {
         () -> truth(3, Reach.NONE));
   }
 
+  /** A predicate in the shape of a real invariant, which brute force can evaluate on long runs. */
+  public String invariant() {
+    return invariants.next();
+  }
+
   /** A bound in two cases of five. Many runs contradict the smaller ones. */
   public ClockSkew skew() {
     return ClockSkew.parse(random.chance(.6) ? "inf" : random.of("0", "1", "2", "2.5", "4"));

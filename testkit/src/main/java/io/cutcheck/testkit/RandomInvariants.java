@@ -40,6 +40,8 @@ final class RandomInvariants {
       <ended>any(count(p.txn[m.txn] == <phase> for p in procs) <relation> <small> for m in <messages>)
       any(<local:sender(m)> and deliveries(m) <relation> 1 for m in <messages>)
       max(ts(p) for p in procs) - max(ts(e) for e in events if <local:e>) > <small>
+      any(p.txn[k] == <phase> and p.log[i] <relation> p.x + i for p in procs for k in p.txn for i in prev(p).log)
+      count(any(s.up - p.x <relation> <small> and s.a and p.b for s in history(p)) for p in procs) > 1
       <not>ended and <some>(<local:p> for p in procs)
       seq(proc("n0")) >= 1 + <small> and seq(proc("n1")) <relation> <small>
       any(seq(p) >= seq(q) + 2 + <small> for p, q in pairs(procs))

@@ -33,6 +33,7 @@ final class ExpressionTranslator {
   final BindingScope scope;
   final RunSchema schema;
   final ReadTranslator reads;
+  private final ProductElimination products;
   private final AggregateTranslator aggregates = new AggregateTranslator(this);
 
   ExpressionTranslator(Trace trace, FormulaFactory formulas, InFlightSums flights) {
@@ -43,6 +44,7 @@ final class ExpressionTranslator {
     this.scope = new BindingScope(formulas.memory());
     this.values = new RunValues(trace, formulas);
     this.schema = new RunSchema(trace, Map.of());
+    this.products = new ProductElimination(trace, formulas);
     this.reads = new ReadTranslator(this);
   }
 
@@ -103,7 +105,9 @@ final class ExpressionTranslator {
       case Expr.Comparison comparison -> {
         Supplier<Term> left = operand(comparison.left(), comparison.right());
         Supplier<Term> right = operand(comparison.right(), comparison.left());
-        yield () -> formulas.compare(comparison.relation(), left.get(), right.get());
+        yield AggregateTranslator.rangesOverKeysOrPast(expr)
+            ? () -> compareSums(comparison.relation(), left.get(), right.get())
+            : () -> formulas.compare(comparison.relation(), left.get(), right.get());
       }
       case Expr.InList membership -> membership(membership);
       case Expr.Before before -> reads.before(before);
@@ -130,6 +134,12 @@ final class ExpressionTranslator {
         yield () -> isOne(value.get());
       }
     };
+  }
+
+  private Formula compareSums(Relation relation, Term left, Term right) {
+    return ProductElimination.mayHelp(left, right) && terms.areModest(left, right)
+        ? formulas.compare(relation, products.of(terms.minus(left, right)), 0)
+        : formulas.compare(relation, left, right);
   }
 
   private Formula isOne(Term flag) {
