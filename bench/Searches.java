@@ -36,8 +36,8 @@ final class Searches {
       System.out.println(query.text());
       long start = System.nanoTime();
       ScheduleTrials trials = new ScheduleTrials(order, formula, Meter.unlimited());
-      Optional<? extends Decision> tried = possibly ? trials.witness() : trials.avoid();
-      print("trials", start, tried.map(Searches::told).orElse("nothing"));
+      Optional<?> tried = possibly ? trials.witness() : trials.avoid();
+      print("trials", start, tried.map(_ -> possibly ? "held" : "avoidable").orElse("nothing"));
       start = System.nanoTime();
       Decision decision =
           possibly

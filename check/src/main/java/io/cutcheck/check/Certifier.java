@@ -29,7 +29,7 @@ record Certifier(Trace trace, Verifier verifier) {
         verifier.certify(
             question,
             withSchedule(verdict.outcome(), decision),
-            hasProof ? proofOf(decision) : Proof.UNAIDED,
+            decision.derivation().map(Proof::of).orElse(Proof.UNAIDED),
             Meter.of(steps, options.safePoint()));
     Finding finding = certificate.finding();
     if (finding.isRefused()) {
@@ -37,12 +37,6 @@ record Certifier(Trace trace, Verifier verifier) {
     }
     Verdict said = options.certify() ? Certification.add(verdict, finding) : verdict;
     return showsProof ? said.withDetail(Verifier.PROOF, certificate.proof()) : said;
-  }
-
-  private static Proof proofOf(Decision decision) {
-    return decision instanceof Decision.Held held
-        ? held.proof().get()
-        : ((Decision.NeverHeld) decision).proof().get();
   }
 
   private Outcome withSchedule(Outcome outcome, Decision decision) {

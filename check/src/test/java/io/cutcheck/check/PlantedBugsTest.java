@@ -77,7 +77,7 @@ class PlantedBugsTest {
     System.out.println(
         "of " + branches + " bugs, these gave a wrong verdict and were caught: " + caught);
     assertThat(caught)
-        .containsKeys("bind", "plan", "linear", "pair", "closure", "interval", "order", "search");
+        .containsKeys("bind", "rules", "linear", "pair", "closure", "interval", "order", "search");
   }
 
   private static List<Trial> trials(BiFunction<Trace, Question, Status> certified) {

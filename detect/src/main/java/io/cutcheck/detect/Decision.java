@@ -1,30 +1,45 @@
 package io.cutcheck.detect;
 
 import io.cutcheck.query.Schedule;
-import io.cutcheck.query.proof.Proof;
+import io.cutcheck.query.proof.Derivation;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** What detection found out, before the independent checker has seen it. */
 public sealed interface Decision {
-  /** The name of the method that answered. */
+  /** The names of the rules that answered, joined by "+". */
   String method();
 
-  /** The proof matters only for {@code definitely}. Proofs are made on request. */
-  record Held(String method, int[] witness, Supplier<Proof> proof) implements Decision {
+  /** The steps that prove it, where a witness or a schedule is not the whole evidence. */
+  default Optional<Derivation> derivation() {
+    return Optional.empty();
+  }
+
+  /** There is a derivation exactly for {@code definitely}. */
+  record Held(String method, int[] witness, Optional<Derivation> derivation) implements Decision {
     public Held(String method, int[] witness) {
-      this(method, witness, () -> Proof.UNAIDED);
+      this(method, witness, Optional.empty());
     }
   }
 
   /** {@code coverage} says in words how the whole space was covered. */
-  record NeverHeld(String method, String coverage, Supplier<Proof> proof) implements Decision {
-    public NeverHeld(String method, String coverage) {
-      this(method, coverage, () -> Proof.UNAIDED);
+  record NeverHeld(String method, String coverage, Derivation refutation) implements Decision {
+    @Override
+    public Optional<Derivation> derivation() {
+      return Optional.of(refutation);
     }
   }
 
-  /** A schedule is large and seldom wanted, so it is made on request. */
-  record Avoidable(String method, Supplier<Schedule> schedule) implements Decision {}
+  /**
+   * A schedule is large and seldom wanted, so it is made on request. There is a derivation if the
+   * predicate is never true.
+   */
+  record Avoidable(String method, Supplier<Schedule> schedule, Optional<Derivation> derivation)
+      implements Decision {
+    public Avoidable(String method, Supplier<Schedule> schedule) {
+      this(method, schedule, Optional.empty());
+    }
+  }
 
   record Incomplete(String method, String coverage, long suggestedBudget) implements Decision {}
 }

@@ -1,21 +1,28 @@
 package io.cutcheck.detect;
 
-import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.plan.Finding;
 import io.cutcheck.detect.plan.Plan;
 import io.cutcheck.detect.plan.Planner;
+import io.cutcheck.detect.plan.RuleEntry;
+import io.cutcheck.detect.rules.RuleTable;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.Search;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
+import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.trace.Trace;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
- * Decides queries that fit one run: by a fast method where there is one, and otherwise by a bounded
- * search. Safe to share between threads.
+ * Decides queries that fit one run: by the planner's rules where they suffice, and otherwise by a
+ * bounded search. Safe to share between threads.
  */
 public final class Detector {
   private static final String TOO_LARGE =
@@ -27,7 +34,7 @@ public final class Detector {
 
   public Detector(Trace trace) {
     this.trace = trace;
-    this.planner = new Planner(trace);
+    this.planner = new Planner(EventOrder.of(trace), RuleTable.RULES);
   }
 
   /** Decides a question that only an interrupt can stop. */
@@ -36,41 +43,64 @@ public final class Detector {
   }
 
   public Decision decide(Query query, Budget budget, Workers workers) {
-    return switch (planner.plan(query, budget.planning())) {
-      case Plan.Decided(Decision decision) -> decision;
-      case Plan _ when budget.stoppedPlanning() ->
+    Plan plan = planner.plan(query, budget.planning());
+    String method = describe(plan, RuleEntry::name, "+");
+    return switch (plan.finding()) {
+      case Finding.Witness(int[] cut) -> new Decision.Held(method, cut);
+      case Finding.Refuted(Derivation derivation) -> {
+        String coverage = "all cuts: " + describe(plan, it -> it.name() + " " + it.summary(), "; ");
+        yield new Decision.NeverHeld(method, coverage, derivation);
+      }
+      case Finding.Unavoidable it ->
+          new Decision.Held(method, it.cut(), Optional.of(it.derivation()));
+      case Finding.Avoided it -> new Decision.Avoidable(method, it.schedule(), it.neverTrue());
+      case Finding.Open _, Finding.TooLarge _ when budget.stoppedPlanning() ->
           new Decision.Incomplete(
               "search",
               "nothing: the budget ran out before the search began",
               Budget.DEFAULT_STEPS);
-      case Plan.TooLarge _ ->
+      case Finding.Open open -> search(query.modality(), open, budget, workers);
+      case Finding.TooLarge _ ->
           new Decision.Incomplete("search", "nothing: " + TOO_LARGE, budget.steps());
-      case Plan.NeedsSearch(EventOrder order, Formula formula, _) -> {
-        if (query.modality() == Modality.DEFINITELY) {
-          yield Search.definitely(order, formula, budget, workers);
-        }
-        Decision decision = Search.possibly(order, formula, budget, workers);
-        yield decision instanceof Decision.NeverHeld(String method, String coverage, _)
-            ? new Decision.NeverHeld(method, coverage, () -> planner.flowsOf(query))
-            : decision;
-      }
     };
   }
 
-  /** The plan in words, a line a step. The fast methods are run to find it; a search is not. */
+  private static Decision search(
+      Modality modality, Finding.Open open, Budget budget, Workers workers) {
+    if (modality == Modality.DEFINITELY) {
+      return Search.definitely(open.order(), open.formula(), budget, workers);
+    }
+    Decision decision = Search.possibly(open.order(), open.formula(), budget, workers);
+    return decision
+            instanceof Decision.NeverHeld(String method, String coverage, Derivation searched)
+        ? new Decision.NeverHeld(method, coverage, open.completion().apply(searched))
+        : decision;
+  }
+
+  private static String describe(Plan plan, Function<RuleEntry<?>, String> words, String between) {
+    return plan.methods().stream().map(words).distinct().collect(Collectors.joining(between));
+  }
+
+  /**
+   * The tree of the rules that were applied, with their costs. The rules are run; a search is not.
+   */
   public List<String> explain(Query query) {
-    return switch (planner.plan(query, Budget.of(trace, Budget.DEFAULT_STEPS).planning())) {
-      case Plan.Decided(Decision decision) -> Planner.describe(decision.method());
-      case Plan.TooLarge _ -> List.of("can't be decided: " + TOO_LARGE);
-      case Plan.NeedsSearch(EventOrder order, _, String obstacle) ->
-          List.of(
-              "search: no fast method applies, because " + obstacle,
-              String.format(
-                  Locale.ROOT,
-                  "it covers %s, %,d of %,d events, and may end as incomplete",
-                  order.openCount() < order.events().count() ? "a slice" : "the whole run",
-                  order.openCount(),
-                  order.events().count()));
-    };
+    Plan plan = planner.plan(query, Budget.of(trace, Budget.DEFAULT_STEPS).planning());
+    List<String> lines = new ArrayList<>();
+    plan.tree().forEach(node -> lines.addAll(node.lines()));
+    if (plan.finding() instanceof Finding.TooLarge) {
+      lines.add("can't be decided: " + TOO_LARGE);
+    } else if (plan.finding() instanceof Finding.Open(EventOrder order, _, String obstacle, _)) {
+      int events = order.events().count();
+      lines.add("search: no fast method applies, because " + obstacle);
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "it covers %s, %,d of %,d events, and may end as incomplete",
+              order.openCount() < events ? "a slice" : "the whole run",
+              order.openCount(),
+              events));
+    }
+    return lines;
   }
 }

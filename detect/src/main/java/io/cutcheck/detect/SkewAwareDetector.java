@@ -56,10 +56,10 @@ public final class SkewAwareDetector {
     int processes = trace.processNames().size();
     return switch (decision) {
       case Decision.Held held ->
-          new Decision.Held(held.method(), Arrays.copyOf(held.witness(), processes), held.proof());
+          new Decision.Held(held.method(), Arrays.copyOf(held.witness(), processes), held.derivation());
       case Decision.Avoidable avoidable ->
           new Decision.Avoidable(
-              avoidable.method(), () -> withoutTicks(avoidable.schedule().get()));
+              avoidable.method(), () -> withoutTicks(avoidable.schedule().get()), avoidable.derivation());
       default -> decision;
     };
   }

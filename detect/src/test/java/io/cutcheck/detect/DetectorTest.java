@@ -37,18 +37,18 @@ class DetectorTest {
     "LINEAR, linear held; linear never_held",
     "DISJUNCTIVE, linear held; linear never_held",
     "TWO_INTERVALS, chain held; chain never_held; pair held",
-    "PAIR, pair held; pair never_held",
+    "PAIR, pair held; pair never_held; project held; project never_held",
     "SUM, sum held; sum never_held",
     "SUM_EQUALS, sum held; sum never_held",
-    "SLICED, slice+sum held; slice+sum never_held; slice+pair held; slice+pair never_held",
+    "SLICED, slice held; slice never_held; sum held; sum never_held; pair held; pair never_held",
     "DEFINITELY_CONJUNCTIVE, interval held; interval avoidable",
     "DEFINITELY_DISJUNCTIVE, local held; ends held",
     "DEFINITELY_STABLE, ends held; bounds avoidable",
     "DEFINITELY_SUM, gate held; schedule avoidable",
     "DEFINITELY_BAND, first held; gate held",
     "DEFINITELY_PAIR, few held; gate held",
-    "PIVOTED, pivot+linear held; pivot+linear never_held",
-    "SPANNED, span+bounds never_held",
+    "PIVOTED, pivot held; pivot never_held",
+    "SPANNED, span never_held",
     "SEARCH, search never_held; schedule held; schedule avoidable"
   })
   void eachClassIsDecidedRightlyByItsMethod(QueryClass kind, String answers) {
@@ -82,7 +82,10 @@ class DetectorTest {
               for (int i = 0; i < QUERIES_PER_RUN; i++) {
                 Query query = Queries.parse(next.apply(queries));
                 try {
-                  counts.merge(compare(detector, truth, query), 1, Integer::sum);
+                  String[] answer = compare(detector, truth, query).split(" ");
+                  for (String rule : answer[0].split("\\+")) {
+                    counts.merge(rule + " " + answer[1], 1, Integer::sum);
+                  }
                 } catch (RuntimeException | AssertionError failure) {
                   throw new AssertionError(run + ": " + query.text() + ": " + failure, failure);
                 }

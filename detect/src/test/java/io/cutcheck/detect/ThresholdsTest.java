@@ -31,7 +31,7 @@ class ThresholdsTest {
           """
           valley avoidable; gate held | definitely sum(p.x for p in procs) - sum(m.credits for m in inflight) > #
           gate held | definitely count(not lost(m) for m in inflight) > # and any(p.a for p in procs)
-          first held | definitely sum(p.up for p in procs) >= # and sum(p.up + p.x for p in procs) < # + 6
+          first+ends held | definitely sum(p.up for p in procs) >= # and sum(p.up + p.x for p in procs) < # + 6
           few held | definitely any(p.x > q.x + # for p, q in pairs(procs))
           pair held; pair never_held | possibly any(p.up * q.term == # or p.x % 3 * q.up == # + 5 for p, q in pairs(procs))
           pair held; pair never_held | possibly any(abs(p.x - q.up) == # for p, q in pairs(procs))

@@ -11,8 +11,11 @@ import java.util.Arrays;
 final class Contraction {
   final FlowNetwork network;
 
-  /** For each arc, the edge that it stands for, or {@code ~e} for the one from e to e - 1. */
+  /** For each arc, the edge that it stands for, or -1 for a step back along a process. */
   final int[] origin;
+
+  /** For each arc, the event that its edge leaves. */
+  final int[] source;
 
   private final EventBox box;
   private final Events events;
@@ -39,6 +42,7 @@ final class Contraction {
     nodeOfSegment = new int[segments.count];
     Arrays.setAll(nodeOfSegment, segment -> nodeOfRank.floor(rankOf[segments.anchor[segment]]));
     origin = new int[edgeCount() + segments.count];
+    source = new int[origin.length];
     network = link(segments, nodeOfRank.count());
   }
 
@@ -99,16 +103,21 @@ final class Contraction {
       int before = start > box.from(events.processOf(start)) ? nodeOfSegment[segment - 1] : node;
       if (lastTail[before] != node) {
         lastTail[before] = node;
-        origin[arcs] = ~start;
+        origin[arcs] = -1;
+        source[arcs] = start;
         head[arcs++] = before;
       }
       int end = needs.first(segments.anchor[segment] + 1);
-      for (int edge = needs.first(start); edge < end; edge++) {
+      for (int edge = needs.first(start), event = start; edge < end; edge++) {
+        while (needs.first(event + 1) <= edge) {
+          event++;
+        }
         int target = needs.target(edge);
         int other = box.holdsNeeded(target) ? nodeOf(target) : node;
         if (lastTail[other] != node) {
           lastTail[other] = node;
           origin[arcs] = edge;
+          source[arcs] = event;
           head[arcs++] = other;
         }
       }

@@ -2,6 +2,7 @@ package io.cutcheck.detect.closure;
 
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * Adds flow within each group until one of its events has all its excess. A group is strongly
@@ -9,98 +10,89 @@ import io.cutcheck.detect.order.EventOrder;
  * from it along another. Cost: linear.
  */
 final class CycleRouting {
-  private static final int ALONG_PROCESS = -1;
+  /** Receives the added flow. */
+  interface Sink {
+    void add(int event, int needed, long amount);
+  }
 
   private final EventOrder order;
   private final int[] groupOf;
   private final long[] excess;
-  private final long[] alongEdge;
-  private final int[] queue;
-  private final int[] parent;
-  private final int[] edgeFromParent;
-  private final RankedBitSet gathered;
-  private final RankedBitSet served;
-  private int size;
+  private final Sink sink;
+  private final IntArrayList queue = new IntArrayList();
+  private final IntArrayList parents = new IntArrayList();
+  private final boolean[] seen;
 
-  CycleRouting(EventOrder order, long[] excess, long[] alongEdge) {
+  CycleRouting(EventOrder order, long[] excess, Sink sink) {
     this.order = order;
     this.excess = excess;
-    this.alongEdge = alongEdge;
+    this.sink = sink;
     groupOf = order.ranks();
-    queue = new int[order.openCount()];
-    parent = new int[excess.length];
-    edgeFromParent = new int[excess.length];
-    gathered = new RankedBitSet(excess.length);
-    served = new RankedBitSet(excess.length);
+    seen = new boolean[excess.length];
   }
 
-  void settleAll() {
-    for (int rank = 1; rank < order.openCount(); rank++) {
-      if (order.endsGroup(rank) && !order.endsGroup(rank - 1)) {
-        gather(order.eventAt(rank));
-        serve(order.eventAt(rank));
+  void settleAll(EventBox box) {
+    for (int process = 0; process < box.processCount(); process++) {
+      for (int event = box.from(process); event < box.to(process); event++) {
+        int rank = groupOf[event];
+        if (rank > 0 && !order.endsGroup(rank - 1) && order.eventAt(rank) == event) {
+          gather(event);
+          serve(event);
+        }
       }
     }
   }
 
   private void gather(int root) {
-    span(root, order.neededBy(), 1, gathered);
-    for (int i = size - 1; i > 0; i--) {
-      int event = queue[i];
+    span(root, order.neededBy(), 1);
+    for (int i = queue.size() - 1; i > 0; i--) {
+      int event = queue.getInt(i);
       if (excess[event] > 0) {
-        handUp(event, edgeBetween(event, parent[event]));
+        sink.add(event, parents.getInt(i), excess[event]);
+        handUp(event, parents.getInt(i));
       }
     }
   }
 
   private void serve(int root) {
-    span(root, order.needs(), -1, served);
-    for (int i = size - 1; i > 0; i--) {
-      handUp(queue[i], edgeFromParent[queue[i]]);
+    span(root, order.needs(), -1);
+    for (int i = queue.size() - 1; i > 0; i--) {
+      int event = queue.getInt(i);
+      sink.add(parents.getInt(i), event, -excess[event]);
+      handUp(event, parents.getInt(i));
     }
   }
 
-  private void handUp(int event, int edge) {
-    if (edge != ALONG_PROCESS) {
-      alongEdge[edge] += Math.abs(excess[event]);
-    }
-    excess[parent[event]] += excess[event];
+  private void handUp(int event, int parent) {
+    excess[parent] += excess[event];
     excess[event] = 0;
   }
 
   /** Fills the queue with the root's group, by these edges and by steps along the processes. */
-  private void span(int root, Edges edges, int step, RankedBitSet seen) {
-    seen.add(root);
-    queue[0] = root;
-    size = 1;
-    for (int next = 0; next < size; next++) {
-      int event = queue[next];
+  private void span(int root, Edges edges, int step) {
+    queue.clear();
+    parents.clear();
+    visit(root, root);
+    for (int next = 0; next < queue.size(); next++) {
+      int event = queue.getInt(next);
       int number = order.events().numberOf(event) + step;
       if (number >= 1 && number <= order.events().countOf(order.events().processOf(event))) {
-        visit(event + step, event, ALONG_PROCESS, seen);
+        visit(event + step, event);
       }
       for (int edge = edges.first(event); edge < edges.first(event + 1); edge++) {
-        visit(edges.target(edge), event, edge, seen);
+        visit(edges.target(edge), event);
       }
+    }
+    for (int i = 0; i < queue.size(); i++) {
+      seen[queue.getInt(i)] = false;
     }
   }
 
-  private void visit(int event, int from, int edge, RankedBitSet seen) {
-    if (groupOf[event] == groupOf[from] && seen.bit(event) == 0) {
-      seen.add(event);
-      parent[event] = from;
-      edgeFromParent[event] = edge;
-      queue[size++] = event;
+  private void visit(int event, int from) {
+    if (groupOf[event] == groupOf[from] && !seen[event]) {
+      seen[event] = true;
+      queue.add(event);
+      parents.add(from);
     }
-  }
-
-  private int edgeBetween(int event, int target) {
-    Edges needs = order.needs();
-    for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
-      if (needs.target(edge) == target) {
-        return edge;
-      }
-    }
-    return ALONG_PROCESS;
   }
 }

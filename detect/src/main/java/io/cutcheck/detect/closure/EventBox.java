@@ -44,6 +44,14 @@ final class EventBox {
     return event >= from(events.processOf(event));
   }
 
+  long size() {
+    long size = 0;
+    for (int process = 0; process < least.length; process++) {
+      size += greatest[process] - least[process];
+    }
+    return size;
+  }
+
   boolean isEmpty() {
     for (int process = 0; process < least.length; process++) {
       if (least[process] > greatest[process]) {

@@ -2,6 +2,7 @@ package io.cutcheck.detect.closure;
 
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -35,13 +36,15 @@ public final class LowSumScheduler {
 
   private final Events events;
   private final Edges needs;
+  private final Meter meter;
   private final long[] weightOfEvent;
   private final int[] schedule;
   private final int[] placeOf;
   private final int[] marks;
   private final IntArrayList needed = new IntArrayList();
 
-  private LowSumScheduler(EventOrder order, long[] weightOfEvent) {
+  private LowSumScheduler(EventOrder order, long[] weightOfEvent, Meter meter) {
+    this.meter = meter;
     this.events = order.events();
     this.needs = order.needs();
     this.weightOfEvent = weightOfEvent;
@@ -51,9 +54,10 @@ public final class LowSumScheduler {
   }
 
   /** The events of a whole run, in an order in which no first few weigh as much as the bound. */
-  public static Optional<int[]> below(EventOrder order, long[] weightOfEvent, long bound) {
-    LowSumScheduler valleys = new LowSumScheduler(order, weightOfEvent);
-    return bound > 0 && valleys.lower(bound) ? Optional.of(valleys.schedule) : Optional.empty();
+  public static Optional<int[]> below(
+      EventOrder order, long[] weightOfEvent, long bound, Meter meter) {
+    LowSumScheduler scheduler = new LowSumScheduler(order, weightOfEvent, meter);
+    return bound > 0 && scheduler.lower(bound) ? Optional.of(scheduler.schedule) : Optional.empty();
   }
 
   private boolean lower(long bound) {
@@ -65,6 +69,7 @@ public final class LowSumScheduler {
         continue;
       }
       workLeft -= stretch.to - stretch.from;
+      meter.charge(4L * (stretch.to - stretch.from));
       int middle = divide(stretch);
       long valley = stretch.before;
       for (int place = stretch.from; place < middle; place++) {
@@ -95,7 +100,7 @@ public final class LowSumScheduler {
       markPastAndFuture(stretch, pivot);
     }
     FlowNetwork network = networkOfTheRest(stretch);
-    SlidingWindowFlow.solve(network, 0, ClosureTuning.DEFAULT);
+    SlidingWindowFlow.solve(network, 0, ClosureTuning.DEFAULT, meter);
     boolean[] chosen = network.reachOfSurplus();
     IntArrayList last = new IntArrayList();
     int next = stretch.from;

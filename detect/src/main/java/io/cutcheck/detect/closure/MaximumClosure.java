@@ -1,29 +1,36 @@
 package io.cutcheck.detect.closure;
 
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.proof.SumBound;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * How much the open events of a cut can weigh (Picard 1976; Chase and Garg 1998).
+ * Finds how much the open events of a cut can weigh: the maximum-weight closure problem (Picard
+ * 1976; Chase and Garg 1998).
  *
- * <p>The order's own sweep is a lower bound and the {@link TickCeiling} an upper one. Flows are
- * solved only for a bound between the two, and only in the boxes where it could be reached. Work is
- * kept for the next question, but no answer depends on earlier ones. Not safe to share between
- * threads.
+ * <p>The order's own sweep gives a lower bound and the {@link TickCeiling} an upper one. Flows are
+ * solved only for a bound between the two, and only in the windows where it could be reached. Safe
+ * to share between threads. Some work is kept for the next question, but neither an answer nor the
+ * steps that are charged for it depend on earlier questions.
  */
 public final class MaximumClosure {
+  /** Whether some cut reaches a bound. */
+  public sealed interface Result {}
+
+  /** An early cut that does. */
+  public record Reached(int[] cut) implements Result {}
+
+  /** None does. The ceiling shows it outside these windows of the order's timeline. */
+  public record NotReached(List<SumBound.Window> windows) implements Result {}
+
   private final EventOrder order;
   private final long[] weightOfEvent;
   private final ClosureTuning tuning;
-  private WindowSolver peaks;
-  private WindowSolver.Peak highest;
-
-  /** No cut weighs more than this. */
-  private long upperBound = Long.MAX_VALUE;
-
-  /** No cut of the sweep weighs more than this. */
-  private long sweepBound = Long.MAX_VALUE;
+  private final AtomicReference<WindowSolver.Solved> lastSolved = new AtomicReference<>();
+  private TickCeiling ceiling;
 
   /**
    * The weights are kept, not copied: don't change them afterwards. Their magnitudes must add up to
@@ -39,72 +46,47 @@ public final class MaximumClosure {
     this.tuning = tuning;
   }
 
-  /** An early cut whose open events weigh at least the bound, or empty if there is none. */
-  public Optional<int[]> cutWeighingAtLeast(long bound) {
+  public Result reach(long bound, Meter meter) {
     Optional<int[]> cut = firstInSweep(bound, Math.min(tuning.glanceEvents(), order.openCount()));
-    if (cut.isPresent() || bound > upperBound()) {
-      return cut;
+    if (cut.isPresent()) {
+      return new Reached(cut.get());
     }
-    cut =
-        firstInSweep(bound, order.openCount())
-            .or(() -> peaks().firstReaching(bound).map(peak -> peak.cut().clone()));
-    if (cut.isEmpty()) {
-      upperBound = bound - 1;
+    WindowSolver solver = solver(meter);
+    if (bound <= ceiling().at(ceiling().highestTick())) {
+      meter.charge(order.openCount());
+      cut = firstInSweep(bound, order.openCount());
     }
-    return cut;
+    return cut.isPresent() ? new Reached(cut.get()) : solver.reach(bound);
   }
 
-  public long maximum() {
-    if (highest == null) {
-      highest = peaks().highest();
-      upperBound = highest.weight();
-    }
-    return highest.weight();
-  }
-
-  /** The least cut that weighs the {@link #maximum}. */
-  public int[] heaviestCut() {
-    maximum();
-    return highest.cut().clone();
+  /** The least of the cuts that weigh most. */
+  public int[] heaviestCut(Meter meter) {
+    return solver(meter).heaviestCut().clone();
   }
 
   /** Up to so many ticks of the order's timeline, far apart, at which no cut can weigh much. */
   public List<Integer> lowestTicks(int count) {
-    return peaks().ceiling.lowestTicks(count);
+    return ceiling().lowestTicks(count);
   }
 
-  /** A flow that proves that no cut weighs as much as the bound. */
-  public Flow flow(long bound) {
-    EventBox box = EventBox.of(order);
-    Contraction contraction = new Contraction(box, weightOfEvent);
-    SlidingWindowFlow.solve(contraction.network, bound, tuning);
-    if (contraction.network.surplus() >= bound) {
-      throw new IllegalArgumentException("a cut weighs at least " + bound);
+  private WindowSolver solver(Meter meter) {
+    meter.charge(2L * order.openCount());
+    return new WindowSolver(order, weightOfEvent, tuning, ceiling(), lastSolved, meter);
+  }
+
+  private synchronized TickCeiling ceiling() {
+    if (ceiling == null) {
+      ceiling = new TickCeiling(order, weightOfEvent);
     }
-    return FlowExpansion.of(box, contraction, weightOfEvent);
-  }
-
-  private long upperBound() {
-    return Math.min(peaks().upperBound(), upperBound);
-  }
-
-  private WindowSolver peaks() {
-    if (peaks == null) {
-      peaks = new WindowSolver(order, weightOfEvent, tuning);
-    }
-    return peaks;
+    return ceiling;
   }
 
   /** The first cut of the sweep that reaches the bound, if that takes at most so many events. */
   private Optional<int[]> firstInSweep(long bound, int events) {
-    if (bound > sweepBound) {
-      return Optional.empty();
-    }
     long weight = 0;
     int done = 0;
     while (weight < bound || (done > 0 && !order.endsGroup(done - 1))) {
       if (done == events) {
-        sweepBound = events == order.openCount() ? bound - 1 : sweepBound;
         return Optional.empty();
       }
       weight += weightOfEvent[order.eventAt(done++)];

@@ -2,6 +2,7 @@ package io.cutcheck.detect.closure;
 
 import static io.cutcheck.detect.closure.PseudoflowForest.NONE;
 
+import io.cutcheck.query.meter.Meter;
 import java.util.Arrays;
 
 /**
@@ -21,6 +22,8 @@ final class Pseudoflow {
 
   private static final int UNSEEN = OUT - 1;
 
+  private static final int STEPS_PER_CHARGE = 1 << 14;
+
   private final FlowNetwork network;
   private final PseudoflowForest forest;
   private final int[] label;
@@ -36,7 +39,10 @@ final class Pseudoflow {
 
   private long steps;
 
-  Pseudoflow(FlowNetwork network) {
+  private final Meter meter;
+
+  Pseudoflow(FlowNetwork network, Meter meter) {
+    this.meter = meter;
     int nodes = network.nodes;
     this.network = network;
     forest = new PseudoflowForest(nodes);
@@ -59,9 +65,15 @@ final class Pseudoflow {
   boolean solveWithin(int from, int to, long mostSteps) {
     start(from, to);
     steps = 0;
+    long charged = 0;
     while (highest >= 0 && steps <= mostSteps) {
       takeNextRoot();
+      if (steps - charged > STEPS_PER_CHARGE) {
+        meter.charge(steps - charged);
+        charged = steps;
+      }
     }
+    meter.charge(steps - charged + to - from);
     Arrays.fill(label, from, to, OUT);
     return highest < 0;
   }

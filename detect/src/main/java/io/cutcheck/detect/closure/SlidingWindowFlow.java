@@ -1,5 +1,7 @@
 package io.cutcheck.detect.closure;
 
+import io.cutcheck.query.meter.Meter;
+
 /**
  * Finds a maximum flow in one pass over a long, thin network, a cache's worth of nodes at a time.
  *
@@ -14,18 +16,25 @@ final class SlidingWindowFlow {
 
   private SlidingWindowFlow() {}
 
-  /** Leaves a maximum flow, or else one whose surplus is below the bound. */
-  static void solve(FlowNetwork network, long bound, ClosureTuning tuning) {
-    Pseudoflow pseudoflow = new Pseudoflow(network);
+  /**
+   * Leaves a maximum flow, or else one whose surplus is below the bound.
+   *
+   * @return the surplus that the sliding window left; the flow is maximal for any bound up to it
+   */
+  static long solve(FlowNetwork network, long bound, ClosureTuning tuning, Meter meter) {
+    Pseudoflow pseudoflow = new Pseudoflow(network, meter);
+    long surplus = Long.MAX_VALUE;
     if (network.nodes > tuning.windowStep() + tuning.windowOverlap()) {
       slide(network, pseudoflow, tuning);
       long repairSteps = (long) tuning.repairStepsPerNode() * network.nodes;
-      if (network.surplus() < bound || pseudoflow.solveWithin(0, network.nodes, repairSteps)) {
-        return;
+      surplus = network.surplus();
+      if (surplus < bound || pseudoflow.solveWithin(0, network.nodes, repairSteps)) {
+        return surplus;
       }
       network.clearFlow();
     }
     pseudoflow.solve(0, network.nodes);
+    return surplus;
   }
 
   private static void slide(FlowNetwork network, Pseudoflow pseudoflow, ClosureTuning tuning) {

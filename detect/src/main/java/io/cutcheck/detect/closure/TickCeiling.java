@@ -4,6 +4,7 @@ import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Timeline;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 
@@ -35,7 +36,7 @@ final class TickCeiling {
     EventBox box = EventBox.of(order);
     int[] batch = new int[BATCH];
     for (int process = 0; process < box.processCount(); process++) {
-      addProcess(order.ranks(), weightOfEvent, box.from(process), box.to(process), batch);
+      addProcess(order.forbiddenAfter(), weightOfEvent, box.from(process), box.to(process), batch);
     }
     for (int tick = 0; tick < timeline.lastTick(); tick++) {
       heights[tick + 1] += heights[tick];
@@ -70,23 +71,26 @@ final class TickCeiling {
     return lowest;
   }
 
-  private void addProcess(int[] groupOf, long[] weightOfEvent, int from, int to, int[] batch) {
+  private void addProcess(BitSet forbidden, long[] weightOfEvent, int from, int to, int[] batch) {
     front = 0;
     back = 0;
     current = 0;
     long weight = 0;
     int firstTick = 0;
-    int group = EventOrder.BEFORE;
+    int nextAllowed =
+        -1; // the first event, from the last weighty one on, that leads to an allowed state
     for (int start = from; start < to; start += BATCH) {
       int count = weighty(weightOfEvent, start, Math.min(to, start + BATCH), batch);
       for (int i = 0; i < count; i++) {
         int event = batch[i];
-        if (groupOf[event] != group) { // No cut stops within a group.
+        if (nextAllowed < event) {
           offer(weight, firstTick, timeline.until(event));
         }
         weight += weightOfEvent[event];
         firstTick = timeline.since(event);
-        group = groupOf[event];
+        if (nextAllowed < event) {
+          nextAllowed = forbidden.isEmpty() ? event : forbidden.nextClearBit(event);
+        }
       }
     }
     offer(weight, firstTick, timeline.lastTick());

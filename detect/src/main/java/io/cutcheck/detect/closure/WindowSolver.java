@@ -2,70 +2,90 @@ package io.cutcheck.detect.closure;
 
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Timeline;
-import java.util.Optional;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.proof.Flow;
+import io.cutcheck.query.proof.SumBound;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * Solves exactly only where the {@link TickCeiling} reaches the bound: each stretch of such ticks
- * is a box, and a small flow problem of its own.
+ * Solves flows only where the {@link TickCeiling} reaches the bound. Each stretch of such ticks is
+ * a window: a box of cuts, and a small flow problem of its own. An instance serves one question.
  *
- * <p>Boxes overlap by the events that are open at a single tick. A stretch ends only where the next
- * starts at least that many events later, so all boxes together hold at most about twice the order.
+ * <p>Windows overlap by the events that are open at a single tick. One ends only where the next
+ * starts at least that many events later, so together they hold at most about twice the order.
  */
 final class WindowSolver {
   private static final int SIZE_TO_OVERLAP = 6;
-
-  /** The least of the heaviest cuts of a box. */
-  record Peak(long weight, int[] cut) {}
+  private static final int STEPS_PER_EVENT = 6;
 
   private record Stretch(int firstTick, int lastTick) {}
+
+  /**
+   * One window's flow, and the upper bound that it proves.
+   *
+   * @param cut the least cut that meets this bound, or null if the flow was not made maximal
+   * @param quickBound the solver stops early for any bound above this
+   */
+  record Solved(Stretch stretch, long weight, int[] cut, Flow flow, long quickBound, long steps) {}
 
   private final EventOrder order;
   private final Timeline timeline;
   private final long[] weightOfEvent;
   private final ClosureTuning tuning;
-  final TickCeiling ceiling;
+  private final TickCeiling ceiling;
+  private final FlowExpansion expansion;
+  private final Meter meter;
 
-  // Where the hub is of no help there is one box for every bound. Its peak is found only once.
-  private Stretch lastStretch;
-  private Peak lastPeak;
+  /** Where the timeline is of no help there is one window for every bound, worth keeping. */
+  private final AtomicReference<Solved> lastSolved;
 
-  // What the open events of the cut weigh. It follows the boxes, so that each costs only its size.
+  // What the open events of the cut weigh. It follows the windows, so that each costs only its
+  // size.
   private final int[] cursor;
   private long weightAtCursor;
 
-  WindowSolver(EventOrder order, long[] weightOfEvent, ClosureTuning tuning) {
+  WindowSolver(
+      EventOrder order,
+      long[] weightOfEvent,
+      ClosureTuning tuning,
+      TickCeiling ceiling,
+      AtomicReference<Solved> lastSolved,
+      Meter meter) {
     this.order = order;
     this.weightOfEvent = weightOfEvent;
     this.tuning = tuning;
+    this.ceiling = ceiling;
+    this.lastSolved = lastSolved;
+    this.meter = meter;
     timeline = order.timeline();
-    ceiling = new TickCeiling(order, weightOfEvent);
+    expansion = new FlowExpansion(order, weightOfEvent);
     cursor = order.least();
   }
 
-  long upperBound() {
-    return ceiling.at(ceiling.highestTick());
-  }
-
-  /** The peak of the earliest box that has a cut of at least this weight. */
-  Optional<Peak> firstReaching(long bound) {
+  /** The heaviest cut of the earliest window that reaches the bound, or else all their flows. */
+  MaximumClosure.Result reach(long bound) {
+    List<SumBound.Window> windows = new ArrayList<>();
     for (Stretch next = stretch(0, bound); next != null; next = stretch(next.lastTick + 1, bound)) {
-      Optional<Peak> peak = peakOf(next, bound);
-      if (peak.isPresent()) {
-        return peak;
+      Solved solved = solve(next, bound);
+      if (solved.weight >= bound) {
+        return new MaximumClosure.Reached(solved.cut.clone());
       }
+      windows.add(new SumBound.Window(next.firstTick, next.lastTick, solved.flow));
     }
-    return Optional.empty();
+    return new MaximumClosure.NotReached(windows);
   }
 
   /** The least of the heaviest cuts. No other of them has an earlier tick. */
-  Peak highest() {
+  int[] heaviestCut() {
     long bound = goodGuess();
-    Peak best = null;
+    int[] best = null;
     for (Stretch next = stretch(0, bound); next != null; next = stretch(next.lastTick + 1, bound)) {
-      Optional<Peak> peak = peakOf(next, bound);
-      if (peak.isPresent()) {
-        best = peak.get();
-        bound = best.weight + 1;
+      Solved solved = solve(next, bound);
+      if (solved.weight >= bound) {
+        best = solved.cut;
+        bound = solved.weight + 1;
       }
     }
     return best;
@@ -75,7 +95,7 @@ final class WindowSolver {
   private long goodGuess() {
     int tick = ceiling.highestTick();
     boolean cheap = timeline.eventsOpenDuring(tick, tick) <= order.openCount() / SIZE_TO_OVERLAP;
-    return cheap ? peakOf(new Stretch(tick, tick), 0).map(Peak::weight).orElse(0L) : 0;
+    return cheap ? Math.max(0, solve(new Stretch(tick, tick), 0).weight) : 0;
   }
 
   /** The next stretch from this tick on, or null where the ceiling stays below the bound. */
@@ -100,27 +120,35 @@ final class WindowSolver {
     return new Stretch(first, last);
   }
 
-  /** The peak of the stretch's box, unless it is below the bound. */
-  private Optional<Peak> peakOf(Stretch stretch, long bound) {
-    if (stretch.equals(lastStretch)) {
-      return Optional.of(lastPeak).filter(peak -> peak.weight >= bound);
+  private Solved solve(Stretch stretch, long bound) {
+    Solved known = lastSolved.get();
+    if (known != null && known.stretch.equals(stretch) && bound <= known.quickBound) {
+      meter.charge(known.steps);
+      return known;
     }
     int[] least = timeline.leastFrom(stretch.firstTick);
     EventBox box = new EventBox(order, least, timeline.greatestUpTo(stretch.lastTick));
     if (box.isEmpty()) {
-      return Optional.empty();
+      return new Solved(stretch, Long.MIN_VALUE, null, Flow.NONE, 0, 0);
     }
+    long before = meter.used();
+    meter.charge(STEPS_PER_EVENT * box.size());
     long below = weightOf(least);
     Contraction contraction = new Contraction(box, weightOfEvent);
     FlowNetwork network = contraction.network;
-    SlidingWindowFlow.solve(network, bound - below, tuning);
-    if (below + network.surplus() < bound) {
-      return Optional.empty();
+    long quick = SlidingWindowFlow.solve(network, bound - below, tuning, meter);
+    long quickBound = quick == Long.MAX_VALUE ? quick : below + quick;
+    int[] cut =
+        bound > quickBound
+            ? null
+            : box.trim(contraction.cutOf(network.reachOfSurplus()), weightOfEvent);
+    Flow flow = expansion.of(box, contraction);
+    long steps = meter.used() - before;
+    Solved solved = new Solved(stretch, below + network.surplus(), cut, flow, quickBound, steps);
+    if (cut != null) {
+      lastSolved.set(solved);
     }
-    int[] cut = box.trim(contraction.cutOf(network.reachOfSurplus()), weightOfEvent);
-    lastStretch = stretch;
-    lastPeak = new Peak(below + network.surplus(), cut);
-    return Optional.of(lastPeak);
+    return solved;
   }
 
   private long weightOf(int[] cut) {

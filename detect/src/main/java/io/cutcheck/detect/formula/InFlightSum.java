@@ -1,7 +1,10 @@
 package io.cutcheck.detect.formula;
 
 import io.cutcheck.query.Relation;
+import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** The total weight of those of some messages that are in flight. No weight is 0. */
@@ -14,6 +17,8 @@ public final class InFlightSum implements Term {
 
   /** Kept by {@link Linearizer}, for the next query that asks about these messages. */
   final List<StepFunction> parts;
+
+  private BitSet endpoints;
 
   /** Takes the arrays over. No message may occur twice. */
   public InFlightSum(int[] messages, long[] weights) {
@@ -59,6 +64,21 @@ public final class InFlightSum implements Term {
 
   public long weight(int entry) {
     return weights[entry];
+  }
+
+  /** The senders of the messages, and the receivers of those that are not lost. Only read it. */
+  BitSet endpoints(Trace trace) {
+    if (endpoints == null) {
+      endpoints = new BitSet();
+      Messages all = trace.messages();
+      for (int message : messages) {
+        endpoints.set(trace.events().processOf(all.sendEvent(message)));
+        if (all.receiveEvent(message) != Messages.LOST) {
+          endpoints.set(all.destination(message));
+        }
+      }
+    }
+    return endpoints;
   }
 
   public long heaviest() {

@@ -37,6 +37,15 @@ public final class Linearizer {
     return addend.term() instanceof StepFunction || addend.term() instanceof InFlightSum;
   }
 
+  /** Whether this is a linear sum of more than two processes' values, or of messages. */
+  public static boolean isWideSum(Object part) {
+    return part instanceof InFlightSum
+        || part instanceof Term.Sum sum
+            && sum.addends().stream().allMatch(Linearizer::isLinear)
+            && (sum.addends().size() > 2
+                || sum.addends().stream().anyMatch(it -> it.term() instanceof InFlightSum));
+  }
+
   public Optional<LinearConstraint> of(Formula formula) {
     if (!(formula instanceof Formula.Compare(Relation relation, Term left, Term right))
         || relation == Relation.NOT_EQUAL

@@ -3,12 +3,11 @@ package io.cutcheck.detect.interval;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Schedule;
-import io.cutcheck.query.proof.Gate;
+import io.cutcheck.query.meter.Meter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -23,14 +22,18 @@ import java.util.function.Supplier;
 public final class IntervalOverlap {
   public sealed interface Result {}
 
-  public record Unavoidable(Gate gate) implements Result {}
+  public record Unavoidable(Passage passage) implements Result {}
 
   public record Avoided(Supplier<Schedule> schedule) implements Result {}
 
   private final CandidateInterval[] tracks;
   private CandidateInterval exhausted;
 
-  private IntervalOverlap(EventOrder order, List<StepFunction> conditions) {
+  private final Meter meter;
+  private long charged;
+
+  private IntervalOverlap(EventOrder order, List<StepFunction> conditions, Meter meter) {
+    this.meter = meter;
     this.tracks =
         conditions.stream()
             .map(holds -> new CandidateInterval(holds, order))
@@ -39,30 +42,29 @@ public final class IntervalOverlap {
 
   /**
    * The order is that of a whole run. The conditions are of different processes, and not constant.
-   * The consumer is told how many events were explored.
    */
-  public static Result of(EventOrder order, List<StepFunction> conditions, LongConsumer explored) {
-    IntervalOverlap overlap = new IntervalOverlap(order, conditions);
+  public static Result of(EventOrder order, List<StepFunction> conditions, Meter meter) {
+    IntervalOverlap overlap = new IntervalOverlap(order, conditions, meter);
     overlap.settle();
-    explored.accept(overlap.explored());
     CandidateInterval last = overlap.exhausted;
     return last == null
-        ? new Unavoidable(overlap.gate())
+        ? new Unavoidable(overlap.passage())
         : new Avoided(() -> AvoidingSchedule.schedule(order, last.lastGap()));
   }
 
-  /** The first few of the gates, for the same arguments as {@link #of}. */
-  public static List<Gate> gates(EventOrder order, List<StepFunction> conditions, int most) {
-    IntervalOverlap overlap = new IntervalOverlap(order, conditions);
-    List<Gate> gates = new ArrayList<>();
-    while (gates.size() < most
+  /** The first few of the passages, for the same arguments as {@link #of}. */
+  public static List<Passage> passages(
+      EventOrder order, List<StepFunction> conditions, int most, Meter meter) {
+    IntervalOverlap overlap = new IntervalOverlap(order, conditions, meter);
+    List<Passage> passages = new ArrayList<>();
+    while (passages.size() < most
         && overlap.explored() <= (long) most * order.openCount()
         && overlap.settle()) {
-      gates.add(overlap.gate());
+      passages.add(overlap.passage());
       CandidateInterval endsFirst = overlap.tracks[0];
       overlap.eliminate(endsFirst, endsFirst);
     }
-    return gates;
+    return passages;
   }
 
   private long explored() {
@@ -73,8 +75,16 @@ public final class IntervalOverlap {
   private boolean settle() {
     do {
       eliminateByRank();
+      chargeExplored();
     } while (exhausted == null && eliminateByFuture());
+    chargeExplored();
     return exhausted == null;
+  }
+
+  private void chargeExplored() {
+    long explored = explored();
+    meter.charge(explored - charged + tracks.length);
+    charged = explored;
   }
 
   private void eliminateByRank() {
@@ -120,8 +130,8 @@ public final class IntervalOverlap {
     }
   }
 
-  private Gate gate() {
-    return new Gate(
+  private Passage passage() {
+    return new Passage(
         Arrays.stream(tracks)
             .filter(t -> t.startRank != EventOrder.BEFORE)
             .map(CandidateInterval::start)

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.order;
 
+import io.cutcheck.query.Schedule;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
@@ -18,18 +19,22 @@ public final class EventOrder {
   public static final int AFTER = Integer.MAX_VALUE;
 
   private final Trace trace;
+  private final Events events;
   private final Edges needs;
   private final int[] least;
   private final int[] greatest;
   private final int[] sweep;
   private final BitSet joinsNext;
   private final BitSet tiedToSuccessor;
+  private final BitSet forbiddenAfter;
   private Edges neededBy;
   private int[] ranks;
   private Timeline timeline;
 
   private EventOrder(Trace trace, Edges needs, int[] sweep) {
     this.trace = trace;
+    this.events = trace.events();
+    this.forbiddenAfter = new BitSet();
     this.needs = needs;
     this.least = new int[trace.events().processCount()];
     this.greatest = trace.events().fullCut();
@@ -39,10 +44,27 @@ public final class EventOrder {
     this.ranks = trace.ranks();
   }
 
-  private EventOrder(EventOrder parent, Edges needs, int[] least, int[] greatest) {
+  private EventOrder(EventOrder parent, ProcessProjection projection) {
+    this.trace = parent.trace;
+    this.events = projection.events;
+    this.needs = projection.needs;
+    this.sweep = projection.sweep;
+    this.least = parent.least();
+    this.greatest = parent.greatest();
+    Arrays.setAll(least, process -> Math.min(least[process], events.countOf(process)));
+    Arrays.setAll(greatest, process -> Math.min(greatest[process], events.countOf(process)));
+    this.joinsNext = new BitSet();
+    this.tiedToSuccessor = new BitSet();
+    this.forbiddenAfter = new BitSet();
+  }
+
+  private EventOrder(EventOrder parent, Implications implications, int[] least, int[] greatest) {
+    this.needs = implications.joinedWith(parent.needs);
+    this.events = parent.events;
+    this.forbiddenAfter = (BitSet) parent.forbiddenAfter.clone();
+    implications.markForbidden(forbiddenAfter);
     StrongComponents groups = new StrongComponents(parent, needs, least, greatest);
     this.trace = parent.trace;
-    this.needs = needs;
     this.least = least;
     this.greatest = greatest;
     this.sweep = groups.sweep;
@@ -68,7 +90,7 @@ public final class EventOrder {
     }
     MovingCut high = frontier(false, implications);
     high.settle();
-    return Optional.of(new EventOrder(this, implications.joinedWith(needs), low.cut(), high.cut()));
+    return Optional.of(new EventOrder(this, implications, low.cut(), high.cut()));
   }
 
   /** A frontier that rises from the least cut, or falls from the greatest, obeying these too. */
@@ -90,6 +112,20 @@ public final class EventOrder {
       frontier.alsoFollow(implications.edges(rising));
     }
     return frontier;
+  }
+
+  /** Those of these cuts that lie between two of them. */
+  public EventOrder between(int[] low, int[] high) {
+    return new EventOrder(this, new Implications(events), low, high);
+  }
+
+  /** The open events in the order of their ranks. Only for a whole run is that a schedule. */
+  public Schedule schedule() {
+    Schedule.Builder schedule = new Schedule.Builder();
+    for (int event : sweep) {
+      schedule.run(events.processOf(event), 1);
+    }
+    return schedule.build();
   }
 
   public MovingCut rising() {
@@ -116,8 +152,37 @@ public final class EventOrder {
     return trace;
   }
 
+  /** The run's events, unless this is a projection. */
   public Events events() {
-    return trace.events();
+    return events;
+  }
+
+  /** Whether {@link #projectOn} may be called. */
+  public boolean canProject() {
+    return events == trace.events() && !hasGroups();
+  }
+
+  /**
+   * The order of these processes, which ascend, by only the edges among them. It has all cuts of
+   * this order, restricted to them, and perhaps more. Its events are numbered afresh, so only
+   * formulas that read no messages can be decided on it.
+   */
+  public EventOrder projectOn(int[] processes) {
+    return new EventOrder(this, new ProcessProjection(this, processes));
+  }
+
+  /** These events as the run numbers them. May be the same array. */
+  public int[] inRun(int[] own) {
+    return events == trace.events()
+        ? own
+        : Arrays.stream(own)
+            .map(event -> trace.events().event(events.processOf(event), events.numberOf(event)))
+            .toArray();
+  }
+
+  /** The events that lead to a state which a local condition of the slice forbids. Only read it. */
+  public BitSet forbiddenAfter() {
+    return forbiddenAfter;
   }
 
   /** From each event to those it needs besides its predecessor. Either end may not be open. */

@@ -24,11 +24,11 @@ final class HubChain {
     int[] least = order.least();
     int[] greatest = order.greatest();
     int[] path = criticalPath(order);
-    int most = traffic(messages, path);
+    int most = traffic(messages, order.inRun(path));
     int busiest = NONE;
     for (int process = 0; process < least.length; process++) {
-      int from = events.first(process) + least[process];
-      int to = events.first(process) + greatest[process];
+      int from = order.trace().events().first(process) + least[process];
+      int to = order.trace().events().first(process) + greatest[process];
       int traffic = Math.min(sends(messages, from, to), receipts(messages, from, to));
       if (traffic > most) {
         most = traffic;

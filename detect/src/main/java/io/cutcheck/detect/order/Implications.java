@@ -2,6 +2,7 @@ package io.cutcheck.detect.order;
 
 import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 
 /** Collects what a regular predicate demands of a cut: "this event only with that one". */
 public final class Implications {
@@ -33,6 +34,17 @@ public final class Implications {
 
   public void forbid(int event) {
     atMost(events.processOf(event), events.numberOf(event) - 1);
+  }
+
+  /** Marks the events that lead to a state which an edge forwards along one process skips. */
+  void markForbidden(BitSet after) {
+    for (int i = 0; i < sources.size(); i++) {
+      int source = sources.getInt(i);
+      int target = targets.getInt(i);
+      if (source < target && events.processOf(source) == events.processOf(target)) {
+        after.set(source, target);
+      }
+    }
   }
 
   boolean hasEdges() {

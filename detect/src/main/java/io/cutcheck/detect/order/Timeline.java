@@ -48,6 +48,11 @@ public final class Timeline {
     return lastTick;
   }
 
+  /** The events that begin the ticks. The array is shared: only read it. */
+  public int[] chain() {
+    return hub;
+  }
+
   /** The event that begins this tick, from 1. */
   public int hubEvent(int tick) {
     return hub[tick - 1];

@@ -4,9 +4,6 @@ package io.cutcheck.detect.pair;
 interface IntervalMatcher {
   int NO_MATCH = -1;
 
-  /** The matcher has used up its work, and proves nothing. */
-  int GAVE_UP = -2;
-
   IntervalSets sides();
 
   /** Forgets all intervals. */

@@ -1,6 +1,8 @@
 package io.cutcheck.detect.pair;
 
+import io.cutcheck.query.meter.Meter;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -12,32 +14,36 @@ import java.util.stream.IntStream;
  * narrower until they fit the budget.
  */
 final class IntervalSweep {
-  private static final int TOO_COSTLY = -3;
+  private static final int TOO_COSTLY = -2;
+
+  private static final long STEPS_PER_CLOCKED_EVENT = 8;
+  private static final int STEPS_PER_INTERVAL = 8;
 
   private final IntervalMatcher matcher;
   private final Intervals intervals;
   private final int[] byStart;
   private int met;
 
-  IntervalSweep(IntervalMatcher matcher) {
+  private final Meter meter;
+
+  IntervalSweep(IntervalMatcher matcher, Meter meter) {
+    this.meter = meter;
     this.matcher = matcher;
     this.intervals = matcher.sides().intervals;
     this.byStart = intervals.byStart();
   }
 
-  PairSolver.Result run(PairSolver.Limits limits) {
+  Optional<int[]> run(PairSolver.Limits limits) {
     if (byStart.length == 0) {
-      return PairSolver.Absent.BY_SWEEP;
+      return Optional.empty();
     }
     int match = sweep(new SearchedPast(intervals, limits.walkSteps()));
     if (match == TOO_COSTLY) {
       match = byShards(limits.clockBytes());
     }
-    return switch (match) {
-      case IntervalMatcher.NO_MATCH -> PairSolver.Absent.BY_SWEEP;
-      case IntervalMatcher.GAVE_UP -> PairSolver.Absent.NOT_KNOWN;
-      default -> new PairSolver.Found(intervals.leastCutIn(match, met));
-    };
+    return match == IntervalMatcher.NO_MATCH
+        ? Optional.empty()
+        : Optional.of(intervals.leastCutIn(match, met));
   }
 
   private int byShards(long budgetBytes) {
@@ -48,6 +54,7 @@ final class IntervalSweep {
     for (int done = 0; done < processes.length; ) {
       width = Math.min(width, processes.length - done);
       int[] shard = Arrays.copyOfRange(processes, done, done + width);
+      meter.charge(STEPS_PER_CLOCKED_EVENT * intervals.order.openCount());
       int match = sweep(new VectorClockPast(intervals, shard, budgetBytes));
       if (match == TOO_COSTLY) {
         width = Math.max(1, width / 3);
@@ -64,6 +71,7 @@ final class IntervalSweep {
     matcher.restart();
     for (int interval : byStart) {
       met = interval;
+      meter.charge(STEPS_PER_INTERVAL);
       int match = past.moveTo(interval) ? matcher.meet(interval, past) : TOO_COSTLY;
       if (match != IntervalMatcher.NO_MATCH) {
         return match;

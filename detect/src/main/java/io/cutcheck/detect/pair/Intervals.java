@@ -1,14 +1,16 @@
 package io.cutcheck.detect.pair;
 
 import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.order.Implications;
+import io.cutcheck.detect.order.RadixSort;
 import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -32,6 +34,11 @@ public final class Intervals {
   /** Whether the formula is true exactly where one of some intervals holds. */
   public static boolean canHold(Formula formula) {
     return formula instanceof Formula.Local || InFlightSum.someIn(formula) != null;
+  }
+
+  /** Whether each disjunct of the formula {@link #canHold}. */
+  public static boolean isUnion(Formula formula) {
+    return FormulaFactory.disjuncts(formula).stream().allMatch(Intervals::canHold);
   }
 
   /** Adds the intervals of a formula for which {@link #canHold} is true. */
@@ -95,8 +102,11 @@ public final class Intervals {
     return event == NO_EVENT ? ifNone : ranks[event];
   }
 
-  /** Bounds on all cuts in any of the intervals. */
-  public Implications hull() {
+  /** The ticks of the order's timeline from one to another, both included. */
+  public record Ticks(int first, int last) {}
+
+  /** The ticks of all cuts in any of the intervals, of which there must be one. */
+  public Ticks hull() {
     Timeline timeline = order.timeline();
     int first = timeline.lastTick();
     int last = 0;
@@ -112,14 +122,7 @@ public final class Intervals {
                   ? timeline.lastTick()
                   : timeline.until(end(interval)));
     }
-    Implications hull = new Implications(order.events());
-    int[] least = timeline.leastFrom(first);
-    int[] greatest = timeline.greatestUpTo(last);
-    for (int process = 0; process < least.length; process++) {
-      hull.atLeast(process, least[process]);
-      hull.atMost(process, greatest[process]);
-    }
-    return hull;
+    return new Ticks(first, last);
   }
 
   /** The least cut in the interval that starts first. */
@@ -134,6 +137,12 @@ public final class Intervals {
   /** The least cut in two intervals that can hold at once. */
   int[] leastCutIn(int interval, int other) {
     return order.leastCutWith(start(interval), start(other));
+  }
+
+  /** The events that start intervals, in order and numbered as in the run. */
+  public int[] startsInOrder() {
+    return order.inRun(
+        Arrays.stream(byStart()).map(this::start).filter(event -> event != NO_EVENT).toArray());
   }
 
   /** The intervals in the order of their starts. */

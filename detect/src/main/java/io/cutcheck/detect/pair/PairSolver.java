@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -19,16 +20,6 @@ public final class PairSolver {
   private static final long CLOCK_BYTES = 128L << 20;
   private static final long WORDS_PER_MESSAGE = 3;
   private static final long WORK_PER_MESSAGE = 4;
-
-  public sealed interface Result {}
-
-  public record Found(int[] cut) implements Result {}
-
-  public enum Absent implements Result {
-    BY_CHAIN,
-    BY_SWEEP,
-    NOT_KNOWN
-  }
 
   /** When to turn from walks to clocks, and how much memory those may take. */
   record Limits(long walkSteps, long clockBytes) {}
@@ -47,16 +38,15 @@ public final class PairSolver {
     this.limits = limits;
   }
 
-  public Result find(List<PairCondition> cases) {
+  /** A cut at which one of the cases is true, or empty if there is none. */
+  public Optional<int[]> find(List<PairCondition> cases) {
     Set<InFlightSum> flights = flightsOf(cases);
-    if (guardsExcludeEachOther(cases, flights)) {
-      return Absent.BY_CHAIN;
-    }
+
     long words = WORDS_PER_MESSAGE * sizeOf(flights);
     formulas.memory().keep(words);
     formulas.memory().release(words); // it only has to fit while the sweep lasts
-    ThresholdMatcher thresholds = new ThresholdMatcher(order);
-    RelationMatcher relations = new RelationMatcher(order);
+    ThresholdMatcher thresholds = new ThresholdMatcher(order, formulas.meter());
+    RelationMatcher relations = new RelationMatcher(order, formulas.meter());
     for (PairCondition twoSided : cases) {
       switch (twoSided) {
         case PairCondition.Plain(Formula first, Formula second) ->
@@ -64,28 +54,32 @@ public final class PairSolver {
         case PairCondition.Related related -> add(related, thresholds, relations);
       }
     }
-    Result result = new IntervalSweep(thresholds).run(limits);
-    if (result instanceof Found || relations.valuesNeverMatch()) {
+    Optional<int[]> result = new IntervalSweep(thresholds, formulas.meter()).run(limits);
+    if (result.isPresent() || relations.valuesNeverMatch()) {
       return result;
     }
-    Result related = new IntervalSweep(relations).run(limits);
-    return related == Absent.BY_SWEEP ? result : related; // either sweep may have given up
+    return new IntervalSweep(relations, formulas.meter()).run(limits);
   }
 
-  /** If no two guards ever hold at once, it doesn't matter what else the cases ask. */
-  private boolean guardsExcludeEachOther(List<PairCondition> cases, Set<InFlightSum> flights) {
+  /**
+   * The intervals of all guards, if no two ever hold at once. Then no case is true, whatever else
+   * it asks.
+   */
+  public Optional<Intervals> exclusiveGuards(List<PairCondition> cases) {
+    Set<InFlightSum> flights = flightsOf(cases);
+    formulas.meter().charge(WORK_PER_MESSAGE * sizeOf(flights));
     Set<StepFunction> locals = new LinkedHashSet<>();
     for (PairCondition twoSided : cases) {
       if (twoSided instanceof PairCondition.Related related) {
         if (related.firstGuard() == null || related.secondGuard() == null) {
-          return false;
+          return Optional.empty();
         }
         locals.add(related.firstGuard());
         locals.add(related.secondGuard());
       } else if (twoSided instanceof PairCondition.Plain(Formula first, Formula second)) {
         if (InFlightSum.someIn(first) instanceof InFlightSum flight
             && flight == InFlightSum.someIn(second)) {
-          return false; // one message would do for both
+          return Optional.empty(); // one message would do for both
         }
         for (Formula guard : List.of(first, second)) {
           if (guard instanceof Formula.Local(StepFunction holds)) {
@@ -96,7 +90,7 @@ public final class PairSolver {
     }
     Formula any = formulas.any(locals.stream().<Formula>map(Formula.Local::new).toList());
     if (any instanceof Formula.Truth(boolean value) && value) {
-      return false;
+      return Optional.empty();
     }
     Intervals intervals = new Intervals(order); // a case never has two guards of one process
     if (!locals.isEmpty()) {
@@ -105,9 +99,11 @@ public final class PairSolver {
     BitSet messages = new BitSet();
     flights.forEach(flight -> messagesOf(flight).forEach(messages::set));
     messages.stream().forEach(intervals::addMessage);
-    return ExclusionCheck.cutInTwo(intervals).isEmpty()
-        && (messages.cardinality() == sizeOf(flights)
-            || cases.stream().noneMatch(this::oneMessageIsBothHalves));
+    boolean exclusive =
+        ExclusionCheck.cutInTwo(intervals).isEmpty()
+            && (messages.cardinality() == sizeOf(flights)
+                || cases.stream().noneMatch(this::oneMessageIsBothHalves));
+    return exclusive ? Optional.of(intervals) : Optional.empty();
   }
 
   private boolean oneMessageIsBothHalves(PairCondition twoSided) {

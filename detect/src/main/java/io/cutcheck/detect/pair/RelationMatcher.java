@@ -5,6 +5,7 @@ import io.cutcheck.detect.formula.FormulaEvaluator;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.meter.Meter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -26,9 +27,9 @@ import java.util.Set;
  * are tried.
  */
 final class RelationMatcher implements IntervalMatcher {
-  private static final long MOST_WORK = 2_000_000_000L;
+
   private static final int WORK_PER_TRY = 16;
-  private static final long MOST_KIND_TRIES = 150_000_000;
+  private static final long MOST_KIND_TRIES = 30_000_000;
   private static final int MOST_KINDS_SHARED = 128;
   private static final int MOST_PATTERNS = 1 << 12;
   private static final int NONE = -1;
@@ -55,9 +56,10 @@ final class RelationMatcher implements IntervalMatcher {
   private int[] latestOfKind;
   private int[] earlier; // with `later`: the latest of each kind, listed by side and key
   private int[] later;
-  private long work;
+  private final Meter meter;
 
-  RelationMatcher(EventOrder order) {
+  RelationMatcher(EventOrder order, Meter meter) {
+    this.meter = meter;
     this.sides = new IntervalSets(order);
     this.cut = new int[order.events().processCount()];
   }
@@ -69,6 +71,7 @@ final class RelationMatcher implements IntervalMatcher {
 
   private int add(Shape shape) {
     int side = sides.addStates(shape.process, shape.guard, shape.values);
+    meter.charge((long) WORK_PER_TRY * (sides.first(side + 1) - sides.first(side)));
     Object2IntMap<LongArrayList> kindOfValues = new Object2IntOpenHashMap<>();
     for (int interval = sides.first(side); interval < sides.first(side + 1); interval++) {
       int state = sides.state(interval);
@@ -184,8 +187,8 @@ final class RelationMatcher implements IntervalMatcher {
       }
       remember(interval, latest.set(own, interval));
     }
-    work += latest.size();
-    return work > MOST_WORK ? GAVE_UP : NO_MATCH;
+    meter.charge(latest.size());
+    return NO_MATCH;
   }
 
   private int tryUnended(int interval, int latest, CausalPast past) {
@@ -196,7 +199,7 @@ final class RelationMatcher implements IntervalMatcher {
       if (linked == null) {
         break;
       }
-      work += WORK_PER_TRY;
+
       if (related(linked, interval, other) && !past.hasEnded(other)) {
         return other;
       }
@@ -220,6 +223,7 @@ final class RelationMatcher implements IntervalMatcher {
   }
 
   private boolean related(List<Formula> linked, int interval, int other) {
+    meter.charge(WORK_PER_TRY);
     cut[sides.process(sides.sideOf(interval))] = sides.state(interval);
     cut[sides.process(sides.sideOf(other))] = sides.state(other);
     FormulaEvaluator evaluation = new FormulaEvaluator(sides.intervals.order.trace(), cut);

@@ -3,6 +3,7 @@ package io.cutcheck.detect.pair;
 import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.meter.Meter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -62,7 +63,7 @@ final class ThresholdMatcher implements IntervalMatcher {
     }
   }
 
-  private static final long MOST_WORK = 20_000_000_000L;
+  private static final int PARTNERS_PER_STEP = 4;
 
   private final IntervalSets sides;
   private final Map<Key, Half> stateHalves = new HashMap<>();
@@ -74,9 +75,10 @@ final class ThresholdMatcher implements IntervalMatcher {
   private int[] tops;
   private int[] stackedIntervals;
   private long[] stackedScores;
-  private long work;
+  private final Meter meter;
 
-  ThresholdMatcher(EventOrder order) {
+  ThresholdMatcher(EventOrder order, Meter meter) {
+    this.meter = meter;
     this.sides = new IntervalSets(order);
   }
 
@@ -157,8 +159,8 @@ final class ThresholdMatcher implements IntervalMatcher {
         }
       }
     }
-    work += half.partnerSides;
-    return work > MOST_WORK ? GAVE_UP : NO_MATCH;
+    meter.charge(half.partnerSides / PARTNERS_PER_STEP);
+    return NO_MATCH;
   }
 
   /** Of the side's intervals that score this much, or if strict more, the one that ends last. */

@@ -2,43 +2,79 @@ package io.cutcheck.detect.plan;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.order.EventOrder;
-import java.util.EnumSet;
+import io.cutcheck.query.Schedule;
+import io.cutcheck.query.proof.Derivation;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
-/** What the fast methods can say about whether a formula is true at some cut. */
-sealed interface Finding {
-  record Witness(Set<Method> methods, int[] cut) implements Finding {}
+/** What a rule has found out about a goal. */
+public sealed interface Finding {
+  /** For {@code possibly}: the predicate is true at this cut. */
+  record Witness(int[] cut) implements Finding {}
 
-  record Refuted(Set<Method> methods) implements Finding {}
+  /** For {@code possibly}: the predicate is false at every cut. */
+  record Refuted(Derivation derivation) implements Finding {}
 
-  /** It is true at exactly those cuts of this order at which this formula is. */
-  record Open(EventOrder order, Formula formula, String obstacle) implements Finding {}
+  /** For {@code definitely}: every schedule passes a true cut, such as this one. */
+  record Unavoidable(int[] cut, Derivation derivation) implements Finding {}
 
-  static Finding of(Method method, Optional<int[]> cut) {
-    return cut.isPresent() ? witness(method, cut.get()) : refuted(method);
+  /**
+   * For {@code definitely}: a schedule passes no true cut. It is large, so it is made on request.
+   *
+   * @param neverTrue the refutation, if the reason is that there is no true cut at all
+   */
+  record Avoided(Supplier<Schedule> schedule, Optional<Derivation> neverTrue) implements Finding {}
+
+  /**
+   * The goal is undecided, and has the same answer as this formula on this order.
+   *
+   * @param obstacle what in the query no rule can take
+   * @param completion makes the goal's derivation from one for what is left
+   */
+  record Open(
+      EventOrder order, Formula formula, String obstacle, UnaryOperator<Derivation> completion)
+      implements Finding {}
+
+  /** The query's aggregates can't be written out for this run, so not even a search can take it. */
+  record TooLarge() implements Finding {}
+
+  static Finding witness(int[] cut) {
+    return new Witness(cut);
   }
 
-  static Finding witness(Method method, int[] cut) {
-    return new Witness(EnumSet.of(method), cut);
+  static Finding refuted(Derivation derivation) {
+    return new Refuted(derivation);
   }
 
-  static Finding refuted(Method method) {
-    return new Refuted(EnumSet.of(method));
+  static Finding avoided(Supplier<Schedule> schedule) {
+    return new Avoided(schedule, Optional.empty());
   }
 
-  /** The same, reached by way of another method too. */
-  default Finding by(Method method) {
+  /**
+   * For {@code definitely} of a predicate that is never true: any schedule of the run avoids it.
+   */
+  static Finding neverTrue(EventOrder whole, Derivation refutation) {
+    return new Avoided(whole::schedule, Optional.of(refutation));
+  }
+
+  static Open open(EventOrder order, Formula formula, String obstacle) {
+    return new Open(order, formula, obstacle, UnaryOperator.identity());
+  }
+
+  /** This finding about a subgoal as one about its goal, whose derivation has one more step. */
+  default Finding under(UnaryOperator<Derivation> step) {
     return switch (this) {
-      case Witness(Set<Method> methods, int[] cut) -> new Witness(with(method, methods), cut);
-      case Refuted(Set<Method> methods) -> new Refuted(with(method, methods));
-      case Open open -> open;
+      case Refuted refuted -> new Refuted(step.apply(refuted.derivation()));
+      case Avoided avoided -> new Avoided(avoided.schedule(), avoided.neverTrue().map(step));
+      case Open open ->
+          new Open(
+              open.order(),
+              open.formula(),
+              open.obstacle(),
+              rest -> step.apply(open.completion().apply(rest)));
+      case Unavoidable it -> new Unavoidable(it.cut(), step.apply(it.derivation()));
+      case Witness _, TooLarge _ -> this;
     };
-  }
-
-  private static Set<Method> with(Method method, Set<Method> methods) {
-    Set<Method> all = EnumSet.of(method);
-    all.addAll(methods);
-    return all;
   }
 }

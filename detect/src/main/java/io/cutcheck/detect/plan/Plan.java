@@ -1,16 +1,11 @@
 package io.cutcheck.detect.plan;
 
-import io.cutcheck.detect.Decision;
-import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.order.EventOrder;
+import java.util.List;
 
-/** Where planning ends: with an answer, or with the one search that is left to do. */
-public sealed interface Plan {
-  record Decided(Decision decision) implements Plan {}
-
-  /** {@code obstacle} says what in the query no fast method can take. */
-  record NeedsSearch(EventOrder order, Formula formula, String obstacle) implements Plan {}
-
-  /** The query's aggregates, written out for this run, would not fit in memory. */
-  record TooLarge() implements Plan {}
-}
+/**
+ * How far the rules got with a question.
+ *
+ * @param methods the rules on which the finding rests, outermost first
+ * @param tree all rules that were applied, whether or not they helped
+ */
+public record Plan(Finding finding, List<RuleEntry<?>> methods, List<PlanNode> tree) {}

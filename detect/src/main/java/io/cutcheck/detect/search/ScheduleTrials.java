@@ -1,6 +1,5 @@
 package io.cutcheck.detect.search;
 
-import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.search.program.Program;
@@ -13,13 +12,11 @@ import io.cutcheck.trace.Events;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Tries a few schedules, in time linear in the run. Finding nothing proves nothing. */
 public final class ScheduleTrials {
-  private static final String METHOD = "schedule";
 
   private final Program program;
   private final List<int[]> deadEnds = new ArrayList<>();
@@ -31,9 +28,9 @@ public final class ScheduleTrials {
     this.program = Program.compile(order, formula, meter.safePoint());
   }
 
-  /** Decides {@code possibly}, if one of the schedules meets a true cut. */
-  public Optional<Decision.Held> witness() {
-    return WitnessSweeps.several(program).map(cut -> new Decision.Held(METHOD, cut));
+  /** A true cut, if one of the schedules meets one. */
+  public Optional<int[]> witness() {
+    return WitnessSweeps.several(program);
   }
 
   /** A true cut, for a formula that is known to be unavoidable. */
@@ -41,10 +38,9 @@ public final class ScheduleTrials {
     return WitnessSweeps.plain(program, meter).orElseThrow();
   }
 
-  /** Decides {@code definitely}, if greedy steering avoids the formula. Not for a slice. */
-  public Optional<Decision.Avoidable> avoid() {
-    return GreedyScheduler.avoid(program, deadEnds::add)
-        .map(schedule -> new Decision.Avoidable(METHOD, schedule));
+  /** A schedule that avoids the formula, if a greedy one gets through. Not for a slice. */
+  public Optional<Supplier<Schedule>> avoid() {
+    return GreedyScheduler.avoid(program, deadEnds::add);
   }
 
   /** A schedule that avoids the formula, by steering that keeps close to this order of events. */
@@ -62,14 +58,14 @@ public final class ScheduleTrials {
     return WitnessSweeps.turns(program, most);
   }
 
-  /** Evaluates the formula at one cut after another, and tells what each cost. */
-  public Predicate<int[]> evaluator(LongConsumer cost) {
+  /** Evaluates the formula at one cut after another, and charges the meter for each. */
+  public Predicate<int[]> evaluator() {
     CutWalker walker = new CutWalker(program);
     Events events = program.space().order().events();
     return cut -> {
       long before = walker.work();
       walker.jumpTo(process -> events.first(process) + cut[process]);
-      cost.accept(walker.work() - before);
+      meter.charge(walker.work() - before);
       return walker.isTrue();
     };
   }

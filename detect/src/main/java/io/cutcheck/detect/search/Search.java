@@ -15,9 +15,11 @@ import io.cutcheck.detect.search.walk.SimulatedAnnealing;
 import io.cutcheck.detect.search.walk.WitnessSweeps;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.proof.Derivation;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Decides any formula, given steps enough. It looks only at the events that can change the formula.
@@ -44,7 +46,8 @@ public final class Search {
     Program program = whole.projected();
     InputHistories tracks = new InputHistories(program);
     if (ValueSets.ruleOut(tracks)) {
-      return new Decision.NeverHeld(METHOD, "no values that its terms can have make it true");
+      return new Decision.NeverHeld(
+          METHOD, "no values that its terms can have make it true", new Derivation.Searched(0));
     }
     BoxSearch search =
         new BoxSearch(
@@ -65,7 +68,10 @@ public final class Search {
         case UnitLedger.Witness(int[] positions) ->
             new Decision.Held(METHOD, program.space().cutAt(positions));
         case UnitLedger.AllCovered _ ->
-            new Decision.NeverHeld(METHOD, "the whole space: " + work(search.ledger().tally()));
+            new Decision.NeverHeld(
+                METHOD,
+                "the whole space: " + work(search.ledger().tally()),
+                new Derivation.Searched(search.ledger().tally().steps()));
         case UnitLedger.OutOfBudget _ ->
             incomplete(
                 search.ledger().share(),
@@ -96,7 +102,11 @@ public final class Search {
             new Decision.Held(
                 METHOD,
                 WitnessSweeps.plain(whole, Meter.of(Long.MAX_VALUE, whole.safePoint()))
-                    .orElseThrow());
+                    .orElseThrow(),
+                Optional.of(
+                    new Derivation.SchedulesSearched(
+                        IntStream.range(0, order.events().processCount()).toArray(),
+                        levels.steps())));
         case LevelSearch.Avoided avoided -> new Decision.Avoidable(METHOD, avoided.schedule());
         case LevelSearch.OutOfBudget(int done, int all, long cuts) ->
             incomplete((double) done / all, text(LEVELS_DONE, done, all, cuts), given.steps());

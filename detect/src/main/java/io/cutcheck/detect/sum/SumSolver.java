@@ -2,100 +2,81 @@ package io.cutcheck.detect.sum;
 
 import io.cutcheck.detect.closure.LowSumScheduler;
 import io.cutcheck.detect.closure.MaximumClosure;
-import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.StepFunction;
-import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.query.proof.Flow;
-import io.cutcheck.trace.Events;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.proof.SumBound;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * Whether a linear sum can reach a bound (Chase and Garg 1998). The last closure is kept, as suites
- * ask several thresholds of one sum; its answers don't depend on what it was asked before.
+ * Decides whether a linear sum can reach a bound (Chase and Garg 1998). The last closure is kept,
+ * as suites ask several thresholds of one sum. Safe to share between threads.
  */
 public final class SumSolver {
-  private EventOrder order;
-  private List<StepFunction> parts;
-  private MaximumClosure closure;
+  /** Whether some cut satisfies a constraint. */
+  public sealed interface Result {}
 
-  /** Whether all changes of the sum together stay within what a flow can carry. */
-  public static boolean accepts(LinearConstraint linear) {
-    double variation = 0;
-    for (StepFunction part : linear.parts()) {
-      variation += (part.size() - 1) * ((double) part.range().greatest() - part.range().least());
-    }
-    return variation < 0x1p60 || variation(linear) < 0x1p60;
+  public record Reached(int[] cut) implements Result {}
+
+  public record Bounded(SumBound bound) implements Result {}
+
+  private record Kept(EventOrder order, List<StepFunction> parts, MaximumClosure closure) {}
+
+  private volatile Kept kept;
+
+  /** A cut at which the sum weighs at least the threshold, or the evidence that there is none. */
+  public Result reach(EventOrder order, WeightedSum sum, long threshold, Meter meter) {
+    long open = threshold - sum.weightAt(order.least());
+    return switch (closureOf(order, sum, meter).reach(open, meter)) {
+      case MaximumClosure.Reached(int[] cut) -> new Reached(cut);
+      case MaximumClosure.NotReached(List<SumBound.Window> windows) ->
+          new Bounded(
+              new SumBound(
+                  mixOf(order, sum),
+                  threshold - 1,
+                  order.inRun(order.timeline().chain()),
+                  windows));
+    };
   }
 
-  /** All changes of the sum, up and down, added up. */
-  public static double variation(LinearConstraint linear) {
-    double variation = 0;
-    for (StepFunction part : linear.parts()) {
-      for (int step = 1; step < part.size(); step++) {
-        variation += Math.abs((double) (part.value(step) - part.value(step - 1)));
-      }
-    }
-    return variation;
+  /** The evidence for a sum that falls short even if every process is free of the others. */
+  public static SumBound withoutFlow(EventOrder order, WeightedSum sum) {
+    return new SumBound(mixOf(order, sum), sum.threshold() - 1, new int[0], List.of());
   }
 
-  public Optional<int[]> cutReaching(EventOrder within, LinearConstraint linear) {
-    return closureOf(within, linear).cutWeighingAtLeast(openBound(within, linear));
+  public int[] heaviestCut(EventOrder order, WeightedSum sum, Meter meter) {
+    return closureOf(order, sum, meter).heaviestCut(meter);
   }
 
-  public int[] heaviestCut(EventOrder within, LinearConstraint linear) {
-    return closureOf(within, linear).heaviestCut();
-  }
-
-  public List<Integer> lowestTicks(EventOrder within, LinearConstraint linear, int count) {
-    return closureOf(within, linear).lowestTicks(count);
+  /** Up to so many ticks of the order's timeline, far apart, at which the sum must be low. */
+  public List<Integer> lowestTicks(EventOrder order, WeightedSum sum, int count, Meter meter) {
+    return closureOf(order, sum, meter).lowestTicks(count);
   }
 
   /** The events of a whole run, in an order in which the sum never reaches its bound. */
-  public static Optional<int[]> scheduleBelow(EventOrder whole, LinearConstraint linear) {
-    return LowSumScheduler.below(whole, linear.weights(whole.events()), openBound(whole, linear));
+  public static Optional<int[]> scheduleBelow(EventOrder whole, WeightedSum sum, Meter meter) {
+    return LowSumScheduler.below(whole, sum.weights(whole.events()), sum.threshold(), meter);
   }
 
-  /** The flow between processes that shows that {@link #cutReaching} is empty. */
-  public Flow flowBelow(EventOrder within, LinearConstraint linear) {
-    var flow = closureOf(within, linear).flow(openBound(within, linear));
-    Events events = within.events();
-    Edges needs = within.needs();
-    IntArrayList from = new IntArrayList();
-    IntArrayList to = new IntArrayList();
-    LongArrayList amounts = new LongArrayList();
-    for (int event = 0; event < events.count(); event++) {
-      for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
-        if (flow.alongEdge(edge) > 0
-            && events.processOf(needs.target(edge)) != events.processOf(event)) {
-          from.add(event);
-          to.add(needs.target(edge));
-          amounts.add(flow.alongEdge(edge));
-        }
-      }
+  private static List<SumBound.Multiple> mixOf(EventOrder order, WeightedSum sum) {
+    return List.of(new SumBound.Multiple(sum.id(order.trace().events()), 1));
+  }
+
+  private MaximumClosure closureOf(EventOrder order, WeightedSum sum, Meter meter) {
+    meter.charge(order.events().count());
+    List<StepFunction> asked = sum.constraint().parts();
+    Kept last = kept;
+    if (last == null
+        || last.order != order
+        || asked.size() != last.parts.size()
+        || !IntStream.range(0, asked.size())
+            .allMatch(i -> asked.get(i).sameAs(last.parts.get(i)))) {
+      Kept fresh = new Kept(order, asked, new MaximumClosure(order, sum.weights(order.events())));
+      kept = fresh;
+      return fresh.closure;
     }
-    return new Flow(from.toIntArray(), to.toIntArray(), amounts.toLongArray());
-  }
-
-  private static long openBound(EventOrder within, LinearConstraint linear) {
-    return linear.bound() - linear.sumAt(within.least());
-  }
-
-  private MaximumClosure closureOf(EventOrder within, LinearConstraint linear) {
-    List<StepFunction> asked = linear.parts();
-    if (within != order
-        || asked.size() != parts.size()
-        || !IntStream.range(0, asked.size()).allMatch(i -> asked.get(i).sameAs(parts.get(i)))) {
-      order = null; // so that the old one can be collected, and is not trusted if this fails
-      closure = null;
-      closure = new MaximumClosure(within, linear.weights(within.events()));
-      parts = asked;
-      order = within;
-    }
-    return closure;
+    return last.closure;
   }
 }

@@ -1,19 +1,18 @@
 package io.cutcheck.detect.closure;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.ortools.Loader;
 import com.google.ortools.graph.MaxFlow;
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import net.jqwik.api.EdgeCasesMode;
 import net.jqwik.api.Example;
@@ -34,7 +33,7 @@ class MaximumClosureTest {
     long maximum = cuts.stream().mapToLong(problem::weightOf).max().orElseThrow();
     int[] least = cuts.stream().filter(c -> problem.weightOf(c) == maximum).findFirst().get();
 
-    assertThat(problem.closure().heaviestCut()).isEqualTo(least);
+    assertThat(problem.closure().heaviestCut(Meter.unlimited())).isEqualTo(least);
     assertAnswers(problem, maximum, random);
   }
 
@@ -64,36 +63,33 @@ class MaximumClosureTest {
   private static void assertAnswers(WeightedOrder problem, long maximum, SplittableRandom random) {
     MaximumClosure asked = problem.closure();
     long[] bounds = {
-      maximum,
-      maximum + 1,
-      maximum - 1,
-      maximum / 2,
-      maximum * 2 + 1,
-      Long.MIN_VALUE,
-      Long.MAX_VALUE
+      maximum, maximum + 1, maximum - 1, maximum / 2, maximum * 2 + 1, -(1L << 62), 1L << 62
     };
     int first = random.nextInt(bounds.length);
     for (int i = 0; i < bounds.length; i++) {
       long bound = bounds[(first + i) % bounds.length];
-      Optional<int[]> cut = asked.cutWeighingAtLeast(bound);
-      assertThat(cut.isPresent())
+      Meter meter = Meter.unlimited();
+      MaximumClosure.Result result = asked.reach(bound, meter);
+      Meter freshMeter = Meter.unlimited();
+      assertThat(result)
+          .as("the same answer, with no earlier questions")
+          .usingRecursiveComparison()
+          .isEqualTo(problem.closure().reach(bound, freshMeter));
+      assertThat(meter.used()).isEqualTo(freshMeter.used());
+      assertThat(result instanceof MaximumClosure.Reached)
           .as("a cut of %d, at most %d", bound, maximum)
           .isEqualTo(bound <= maximum);
-      if (cut.isPresent()) {
-        assertThat(problem.isCut(cut.get())).isTrue();
-        assertThat(problem.weightOf(cut.get())).isGreaterThanOrEqualTo(bound);
-        assertThat(problem.closure().cutWeighingAtLeast(bound).orElseThrow())
-            .as("the same cut, with no earlier questions")
-            .isEqualTo(cut.get());
+      if (result instanceof MaximumClosure.Reached(int[] cut)) {
+        assertThat(problem.isCut(cut)).isTrue();
+        assertThat(problem.weightOf(cut)).isGreaterThanOrEqualTo(bound);
       } else {
-        assertThat(problem.boundProvedBy(asked.flow(bound))).isLessThan(bound);
+        assertThat(problem.boundProvedBy(((MaximumClosure.NotReached) result).windows()))
+            .isLessThan(bound);
       }
       if (random.nextInt(4) == 0) {
-        assertThat(asked.maximum()).isEqualTo(maximum);
+        assertThat(problem.weightOf(asked.heaviestCut(meter))).isEqualTo(maximum);
       }
     }
-    assertThat(asked.maximum()).isEqualTo(maximum);
-    assertThatIllegalArgumentException().isThrownBy(() -> asked.flow(maximum));
   }
 
   /** Picard's reduction, with a node for each event and no contraction. */
@@ -124,7 +120,7 @@ class MaximumClosureTest {
     long maximum = positive - flow.getOptimalFlow();
     flow.delete();
 
-    int[] heaviest = problem.closure().heaviestCut();
+    int[] heaviest = problem.closure().heaviestCut(Meter.unlimited());
     assertThat(problem.isCut(heaviest)).isTrue();
     assertThat(problem.weightOf(heaviest)).isEqualTo(maximum);
     assertAnswers(problem, maximum, random);

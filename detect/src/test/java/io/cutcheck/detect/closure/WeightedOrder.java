@@ -5,10 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Implications;
+import io.cutcheck.detect.order.Timeline;
+import io.cutcheck.query.proof.Flow;
+import io.cutcheck.query.proof.SumBound;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
+import java.util.BitSet;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** A random closure problem, and the plainest checks of answers to it. */
 record WeightedOrder(EventOrder order, long[] weights, ClosureTuning tuning) {
@@ -98,28 +104,63 @@ record WeightedOrder(EventOrder order, long[] weights, ClosureTuning tuning) {
     return sum;
   }
 
-  long boundProvedBy(Flow flow) {
-    long[] shifted = weights.clone();
+  /** The ceiling outside the windows, and in each window the bound that its flow gives. */
+  long boundProvedBy(List<SumBound.Window> windows) {
+    Timeline timeline = order.timeline();
+    TickCeiling ceiling = new TickCeiling(order, weights);
+    BitSet inWindow = new BitSet();
+    long bound = Long.MIN_VALUE;
+    for (SumBound.Window window : windows) {
+      inWindow.set(window.firstTick(), window.lastTick() + 1);
+      bound =
+          Math.max(
+              bound,
+              boundIn(
+                  timeline.leastFrom(window.firstTick()),
+                  timeline.greatestUpTo(window.lastTick()),
+                  window.flow()));
+    }
+    for (int tick = inWindow.nextClearBit(0);
+        tick <= timeline.lastTick();
+        tick = inWindow.nextClearBit(tick + 1)) {
+      bound = Math.max(bound, ceiling.at(tick));
+    }
+    return bound;
+  }
+
+  private long boundIn(int[] least, int[] greatest, Flow flow) {
+    Events events = order.events();
     Edges needs = order.needs();
-    for (int event = 0; event < weights.length; event++) {
-      for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
-        long amount = flow.alongEdge(edge);
-        if (amount != 0) {
-          assertThat(amount > 0 && order.isOpen(event) && order.isOpen(needs.target(edge)))
-              .as("a flow of %d on edge %d is allowed", amount, edge)
-              .isTrue();
-          shifted[event] -= amount;
-          shifted[needs.target(edge)] += amount;
-        }
-      }
+    long[] shifted = weights.clone();
+    for (int arc = 0; arc < flow.arcs(); arc++) {
+      int from = flow.from()[arc];
+      int to = flow.to()[arc];
+      boolean isEdge =
+          IntStream.range(needs.first(from), needs.first(from + 1))
+              .anyMatch(edge -> needs.target(edge) == to);
+      assertThat(
+              isEdge
+                  && flow.amounts()[arc] > 0
+                  && events.isIn(from, greatest)
+                  && !events.isIn(to, least))
+          .as("arc %d is allowed", arc)
+          .isTrue();
+      shifted[from] -= flow.amounts()[arc];
+      shifted[to] += flow.amounts()[arc];
     }
     long bound = 0;
-    for (int process = 0; process < order.events().processCount(); process++) {
+    int[] start = order.least();
+    for (int process = 0; process < least.length; process++) {
+      if (least[process] > greatest[process]) {
+        return Long.MIN_VALUE;
+      }
       long sum = 0;
-      long most = 0;
-      for (int state = order.least()[process]; state < order.greatest()[process]; state++) {
-        sum = Math.addExact(sum, shifted[order.events().event(process, state + 1)]);
-        most = Math.max(most, sum);
+      long most = Long.MIN_VALUE;
+      for (int state = start[process]; state <= greatest[process]; state++) {
+        boolean moved = state > start[process];
+        sum += moved ? shifted[events.event(process, state)] : 0;
+        boolean forbidden = moved && order.forbiddenAfter().get(events.event(process, state));
+        most = state < least[process] || forbidden ? most : Math.max(most, sum);
       }
       bound = Math.addExact(bound, most);
     }

@@ -66,11 +66,8 @@ class PairSolverTest {
       boolean held = truth.status(query) == Status.HELD;
       for (PairSolver.Limits limits : LIMITS) {
         PairSolver pairs = new PairSolver(EventOrder.of(trace), formulas, limits);
-        PairSolver.Result result = pairs.find(cases.stream().map(Optional::orElseThrow).toList());
-        boolean right =
-            result instanceof PairSolver.Found(int[] cut)
-                ? truth.isWitness(query, cut)
-                : !held && result != PairSolver.Absent.NOT_KNOWN;
+        Optional<int[]> result = pairs.find(cases.stream().map(Optional::orElseThrow).toList());
+        boolean right = result.map(cut -> truth.isWitness(query, cut)).orElse(!held);
         assertThat(right).as("%s with %s on %s", result, limits, run).isTrue();
       }
       byOutcome[held ? 1 : 0]++;

@@ -52,7 +52,9 @@ class SearchTest {
         searched.merge(question.confirm(decision, truth, recipe), 1, Integer::sum);
         ScheduleTrials trials =
             new ScheduleTrials(EventOrder.of(trace), question.formula(), Meter.unlimited());
-        (question.query().modality() == Modality.POSSIBLY ? trials.witness() : trials.avoid())
+        (question.query().modality() == Modality.POSSIBLY
+                ? trials.witness().<Decision>map(cut -> new Decision.Held("schedule", cut))
+                : trials.avoid().<Decision>map(way -> new Decision.Avoidable("schedule", way)))
             .ifPresent(
                 found -> tried.merge(question.confirm(found, truth, recipe), 1, Integer::sum));
       }
@@ -114,7 +116,7 @@ class SearchTest {
       }
       new ScheduleTrials(slice, question.formula(), Meter.unlimited())
           .witness()
-          .ifPresent(held -> assertThat(held.witness()).as(run + ": " + text).matches(isWitness));
+          .ifPresent(held -> assertThat(held).as(run + ": " + text).matches(isWitness));
     }
   }
 

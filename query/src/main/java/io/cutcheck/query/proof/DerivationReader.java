@@ -105,6 +105,9 @@ final class DerivationReader {
 
   private SumBound.Window window() {
     Flow flow = new Flow(ints("from"), ints("to"), longs("amounts"));
+    if (Arrays.stream(flow.amounts()).anyMatch(amount -> amount < 0)) {
+      throw new IllegalArgumentException("a flow has a negative amount");
+    }
     return new SumBound.Window(integer("first_tick"), integer("last_tick"), flow);
   }
 

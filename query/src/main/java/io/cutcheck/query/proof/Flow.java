@@ -11,6 +11,8 @@ import java.util.Objects;
  * <p>The arrays are parallel, and are never changed.
  */
 public record Flow(int[] from, int[] to, long[] amounts) {
+  public static final Flow NONE = new Flow(new int[0], new int[0], new long[0]);
+
   public Flow {
     if (from.length != to.length || from.length != amounts.length) {
       throw new IllegalArgumentException("a flow's from, to and amounts differ in length");

@@ -5,6 +5,7 @@ import io.cutcheck.detect.search.program.DistanceToTrue;
 import io.cutcheck.detect.search.program.MoveEffects;
 import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.space.SearchSpace;
+import io.cutcheck.query.meter.Meter;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Random;
@@ -80,7 +81,9 @@ public final class SimulatedAnnealing {
     }
     double heaviest = Arrays.stream(weights).map(Math::abs).max().orElse(0);
     if (heaviest > 0 && Double.isFinite(heaviest)) {
-      int[] cut = new MaximumClosure(space.order(), rounded(pulls, heaviest)).heaviestCut();
+      int[] cut =
+          new MaximumClosure(space.order(), rounded(pulls, heaviest))
+              .heaviestCut(Meter.of(Long.MAX_VALUE, program.safePoint()));
       for (int process = 0; process < cut.length; process++) {
         walker.place(process, space.order().events().first(process) + cut[process]);
       }

@@ -1,0 +1,241 @@
+package io.cutcheck.detect.rules;
+
+import static io.cutcheck.detect.plan.RuleEntry.method;
+import static io.cutcheck.detect.plan.RuleEntry.step;
+
+import io.cutcheck.detect.plan.RuleEntry;
+import io.cutcheck.detect.plan.SymbolicGoal;
+import io.cutcheck.detect.rules.definitely.BottleneckRule;
+import io.cutcheck.detect.rules.definitely.CrossingRule;
+import io.cutcheck.detect.rules.definitely.DefinitelyGoal;
+import io.cutcheck.detect.rules.definitely.EndOfRunRule;
+import io.cutcheck.detect.rules.definitely.FewProcessesRule;
+import io.cutcheck.detect.rules.definitely.FirstTimeRule;
+import io.cutcheck.detect.rules.definitely.GreedyScheduleRule;
+import io.cutcheck.detect.rules.definitely.LowSumScheduleRule;
+import io.cutcheck.detect.rules.definitely.NeverTrueRule;
+import io.cutcheck.detect.rules.definitely.OneIntervalRule;
+import io.cutcheck.detect.rules.definitely.OverlapRule;
+import io.cutcheck.detect.rules.definitely.SufficientConditionRule;
+import io.cutcheck.detect.rules.possibly.AnyIntervalGoal;
+import io.cutcheck.detect.rules.possibly.AnyIntervalRule;
+import io.cutcheck.detect.rules.possibly.ConjunctionGoal;
+import io.cutcheck.detect.rules.possibly.ConstantRule;
+import io.cutcheck.detect.rules.possibly.DisjunctionRule;
+import io.cutcheck.detect.rules.possibly.DistributionRule;
+import io.cutcheck.detect.rules.possibly.EliminationRule;
+import io.cutcheck.detect.rules.possibly.ExactSumRule;
+import io.cutcheck.detect.rules.possibly.ExclusiveAddendsRule;
+import io.cutcheck.detect.rules.possibly.ExclusiveGuardsRule;
+import io.cutcheck.detect.rules.possibly.FewerConjunctsRule;
+import io.cutcheck.detect.rules.possibly.HullRule;
+import io.cutcheck.detect.rules.possibly.PairGoal;
+import io.cutcheck.detect.rules.possibly.PairSweepRule;
+import io.cutcheck.detect.rules.possibly.PivotRule;
+import io.cutcheck.detect.rules.possibly.PossiblyGoal;
+import io.cutcheck.detect.rules.possibly.ProjectionRule;
+import io.cutcheck.detect.rules.possibly.RemainderGoal;
+import io.cutcheck.detect.rules.possibly.SliceRule;
+import io.cutcheck.detect.rules.possibly.StaircaseRule;
+import io.cutcheck.detect.rules.possibly.SumRangeRule;
+import io.cutcheck.detect.rules.possibly.SumRule;
+import io.cutcheck.detect.rules.possibly.TwoSidedRule;
+import io.cutcheck.detect.rules.possibly.WeakeningRule;
+import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
+import io.cutcheck.detect.rules.possibly.WholeFormulaRule;
+import io.cutcheck.detect.rules.text.AlternativesRule;
+import io.cutcheck.detect.rules.text.BeforeSearchGoal;
+import io.cutcheck.detect.rules.text.RelaxationRule;
+import io.cutcheck.detect.rules.text.TrialScheduleRule;
+import io.cutcheck.detect.rules.text.WriteOutRule;
+import java.util.List;
+
+/** All rules. A goal is offered to those for its type in this order, which is cheapest first. */
+public final class RuleTable {
+  private static final Class<SymbolicGoal> TEXT = SymbolicGoal.class;
+  private static final Class<WholeFormulaGoal> WHOLE = WholeFormulaGoal.class;
+  private static final Class<PossiblyGoal> POSSIBLY = PossiblyGoal.class;
+  private static final Class<AnyIntervalGoal> INTERVALS = AnyIntervalGoal.class;
+  private static final Class<PairGoal> PAIRS = PairGoal.class;
+  private static final Class<ConjunctionGoal> CONJUNCTION = ConjunctionGoal.class;
+  private static final Class<RemainderGoal> REMAINDER = RemainderGoal.class;
+  private static final Class<DefinitelyGoal> DEFINITELY = DefinitelyGoal.class;
+  private static final Class<BeforeSearchGoal> BEFORE_SEARCH = BeforeSearchGoal.class;
+
+  public static final List<RuleEntry<?>> RULES =
+      List.of(
+          step(
+              TEXT,
+              "alternatives",
+              new AlternativesRule(),
+              "takes the operands of an \"or\" in turn"),
+          step(TEXT, "write out", new WriteOutRule(), "writes the aggregates out for this run"),
+          method(
+              TEXT,
+              "shallow",
+              new RelaxationRule(),
+              "leaves out the conditions that need a third nested process"),
+          method(
+              WHOLE,
+              "weaken",
+              new WeakeningRule(),
+              "counts simpler conditions that those asked for imply"),
+          step(WHOLE, "possibly", new WholeFormulaRule(), "looks for a true cut"),
+          method(
+              POSSIBLY,
+              "bounds",
+              new ConstantRule(),
+              "looks at which values occur in this run, in whatever order"),
+          method(
+              POSSIBLY,
+              "project",
+              new ProjectionRule(),
+              "decides each small group of processes on its own events"),
+          step(
+              POSSIBLY,
+              "cases",
+              new DisjunctionRule(),
+              "sorts the disjuncts by what can decide them"),
+          method(
+              INTERVALS,
+              "local",
+              new AnyIntervalRule(),
+              "looks at each state of each process, and at each message, alone"),
+          method(
+              PAIRS,
+              "chain",
+              new ExclusiveGuardsRule(),
+              "checks that each interval ends before the next begins"),
+          method(
+              PAIRS,
+              "pair",
+              new PairSweepRule(),
+              "compares every two intervals that can hold at once"),
+          method(
+              CONJUNCTION,
+              "linear",
+              new EliminationRule(),
+              "moves each process past the states that can't be part of a true cut"),
+          step(
+              CONJUNCTION,
+              "two sides",
+              new TwoSidedRule(),
+              "finds that it asks for two intervals at once"),
+          step(
+              CONJUNCTION,
+              "conjuncts",
+              new FewerConjunctsRule(),
+              "tries one or two conjuncts alone"),
+          method(
+              CONJUNCTION,
+              "pivot",
+              new PivotRule(),
+              "takes in turn each value of a process that many others are compared with"),
+          method(
+              CONJUNCTION,
+              "chain",
+              new ExclusiveAddendsRule(),
+              "checks that each interval ends before the next begins"),
+          method(
+              CONJUNCTION, "sum", new SumRule(), "bounds the sum at all consistent cuts by a flow"),
+          method(
+              CONJUNCTION,
+              "sum",
+              new ExactSumRule(),
+              "looks for the exact sum between a cut above it and one below"),
+          method(
+              CONJUNCTION,
+              "staircase",
+              new StaircaseRule(),
+              "bounds each maximum or minimum in a sum by the events that its levels need"),
+          method(
+              CONJUNCTION,
+              "slice",
+              new SliceRule(),
+              "keeps only the cuts at which the regular part is true"),
+          method(
+              CONJUNCTION,
+              "slice",
+              new HullRule(),
+              "keeps only the stretch of the run in which a disjunction can be true"),
+          step(
+              CONJUNCTION,
+              "distribute",
+              new DistributionRule(),
+              "takes each choice of an inner \"or\" in turn"),
+          method(
+              REMAINDER,
+              "span",
+              new SumRangeRule(),
+              "finds the least and the greatest value of each sum by a flow"),
+          method(
+              DEFINITELY,
+              "ends",
+              new EndOfRunRule(),
+              "looks at the start and the end, which every schedule passes"),
+          method(
+              DEFINITELY,
+              "interval",
+              new OverlapRule(),
+              "looks for true intervals, one a process, that overlap in every schedule"),
+          method(
+              DEFINITELY,
+              "local",
+              new OneIntervalRule(),
+              "looks at each state of each process, and at each message, alone"),
+          method(
+              DEFINITELY,
+              "crossing",
+              new CrossingRule(),
+              "shows that a value which moves by 1 must pass the one asked for"),
+          step(DEFINITELY, "never true", new NeverTrueRule(), "asks whether it is possible at all"),
+          method(DEFINITELY, "schedule", new GreedyScheduleRule(), "tries a few schedules"),
+          method(
+              DEFINITELY,
+              "interval",
+              SufficientConditionRule.LIKELY,
+              "looks for unavoidable local conditions that imply it"),
+          method(
+              DEFINITELY,
+              "first",
+              new FirstTimeRule(),
+              "shows that it is true as soon as an unavoidable part of it is"),
+          method(
+              DEFINITELY,
+              "gate",
+              BottleneckRule.FROM_FORMULA,
+              "finds a stretch that every schedule passes, and in which it can't be false"),
+          method(
+              DEFINITELY,
+              "valley",
+              new LowSumScheduleRule(),
+              "leads a schedule through cuts at which a flow finds the sum lowest"),
+          method(
+              DEFINITELY,
+              "gate",
+              BottleneckRule.AT_DEAD_ENDS,
+              "finds a stretch that every schedule passes, and in which it can't be false"),
+          method(
+              DEFINITELY,
+              "interval",
+              SufficientConditionRule.AT_DEAD_ENDS,
+              "looks for unavoidable local conditions that imply it"),
+          method(
+              DEFINITELY,
+              "few",
+              new FewProcessesRule(),
+              "follows every schedule of the few processes that block the way"),
+          method(
+              DEFINITELY,
+              "gate",
+              BottleneckRule.AT_RARE_EVENTS,
+              "finds a stretch that every schedule passes, and in which it can't be false"),
+          method(
+              DEFINITELY,
+              "interval",
+              SufficientConditionRule.REMAINING,
+              "looks for unavoidable local conditions that imply it"),
+          method(BEFORE_SEARCH, "schedule", new TrialScheduleRule(), "tries a few schedules"));
+
+  private RuleTable() {}
+}

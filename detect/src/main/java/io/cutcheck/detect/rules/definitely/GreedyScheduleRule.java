@@ -1,0 +1,17 @@
+package io.cutcheck.detect.rules.definitely;
+
+import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.plan.Rule;
+import java.util.Optional;
+
+/**
+ * Builds a schedule greedily, holding back each event that would make the formula true. If it gets
+ * through, it is the evidence. If not, its dead ends guide the later rules. Cost: linear.
+ */
+public final class GreedyScheduleRule implements Rule<DefinitelyGoal> {
+  @Override
+  public Optional<Finding> apply(DefinitelyGoal goal, PlanningContext context) {
+    return goal.trials().avoid().map(Finding::avoided);
+  }
+}

@@ -1,0 +1,34 @@
+package io.cutcheck.detect.rules.definitely;
+
+import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.detect.sum.SumSolver;
+import io.cutcheck.detect.sum.WeightedSum;
+import java.util.Optional;
+
+/**
+ * Plans a schedule that keeps one of the formula's sums below its bound, by flows, and lets the
+ * greedy scheduler follow that plan. A schedule that gets through is its own evidence. Cost: a flow
+ * for each halving of the run.
+ */
+public final class LowSumScheduleRule implements Rule<DefinitelyGoal> {
+  private static final int MOST_PASSES = 300;
+
+  @Override
+  public Optional<Finding> apply(DefinitelyGoal goal, PlanningContext context) {
+    return goal.firstOf(
+        goal.widestSums(),
+        MOST_PASSES,
+        inequality ->
+            context
+                .linear(inequality)
+                .filter(WeightedSum::fits)
+                .flatMap(
+                    sum ->
+                        SumSolver.scheduleBelow(
+                            goal.order(), new WeightedSum(sum), context.meter()))
+                .flatMap(goal.trials()::avoidAlong)
+                .map(Finding::avoided));
+  }
+}

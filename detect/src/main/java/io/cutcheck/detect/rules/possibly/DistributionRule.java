@@ -1,0 +1,41 @@
+package io.cutcheck.detect.rules.possibly;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.plan.Rule;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * {@code a and (b or c)} is {@code a and b} or {@code a and c}. This splits a conjunction on its
+ * smallest disjunction, unless multiplying all of them out would give too many cases.
+ */
+public final class DistributionRule implements Rule<ConjunctionGoal> {
+  private static final int MOST_CASES = 4096;
+
+  @Override
+  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+    List<Formula> parts = goal.conjuncts().irregularParts();
+    int place = placeToSplit(parts);
+    if (place < 0) {
+      return Optional.empty();
+    }
+    List<Formula> disjuncts = FormulaFactory.disjuncts(parts.get(place));
+    List<Formula> choices = ClassifiedDisjuncts.split(parts, place, context.formulas());
+    CaseList cases = new CaseList(goal.possibly(), context);
+    for (int i = 0; i < choices.size(); i++) {
+      PossiblyGoal choice = goal.possibly().about(choices.get(i));
+      cases.add(disjuncts.get(i), () -> choice);
+    }
+    return Optional.of(cases.solve());
+  }
+
+  /** The place of the conjunct to split on, or -1. */
+  static int placeToSplit(List<Formula> parts) {
+    return ClassifiedDisjuncts.products(parts) > MOST_CASES
+        ? -1
+        : ClassifiedDisjuncts.smallestDisjunction(parts);
+  }
+}

@@ -1,0 +1,34 @@
+package io.cutcheck.detect.rules.possibly;
+
+import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.query.proof.Derivation;
+import java.util.Optional;
+
+/**
+ * Finds the least cut at which a conjunction's linear parts hold, or the greatest for its
+ * post-linear parts (Chase and Garg 1998). If there is none, the conjunction is refuted; if the
+ * other parts hold there too, it is a witness. Cost: one pass each way.
+ */
+public final class EliminationRule implements Rule<ConjunctionGoal> {
+  @Override
+  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+    Optional<Finding> finding =
+        goal.conjuncts().hasLinearParts()
+            ? judge(goal.leastCut(), goal, context)
+            : Optional.empty();
+    if (finding.isEmpty() && goal.conjuncts().hasPostLinearParts()) {
+      context.chargePasses(goal.order(), 1);
+      return judge(goal.conjuncts().greatestCut(), goal, context);
+    }
+    return finding;
+  }
+
+  private static Optional<Finding> judge(
+      Optional<int[]> cut, ConjunctionGoal goal, PlanningContext context) {
+    return cut.isEmpty()
+        ? Optional.of(Finding.refuted(Derivation.ELIMINATION))
+        : cut.filter(it -> context.isTrue(goal.formula(), it)).map(Finding::witness);
+  }
+}

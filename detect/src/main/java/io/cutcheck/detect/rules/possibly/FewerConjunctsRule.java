@@ -1,0 +1,53 @@
+package io.cutcheck.detect.rules.possibly;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.pair.Intervals;
+import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.query.proof.Derivation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * Tries each of the first few irregular conjuncts alone, and each two that are unions of intervals.
+ * One that is never true refutes the whole, and its witness may do for the whole.
+ */
+public final class FewerConjunctsRule implements Rule<ConjunctionGoal> {
+  private static final int MOST_TRIED = 8;
+
+  @Override
+  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+    if (!(goal.formula() instanceof Formula.All(List<Formula> all))) {
+      return Optional.empty();
+    }
+    List<Formula> parts = goal.conjuncts().irregularParts().stream().limit(MOST_TRIED).toList();
+    List<Formula> weaker = new ArrayList<>(parts);
+    List<Formula> intervals = parts.stream().filter(Intervals::isUnion).toList();
+    for (int i = 0; i < intervals.size() && all.size() > 2; i++) {
+      for (Formula other : intervals.subList(0, i)) {
+        weaker.add(context.formulas().and(other, intervals.get(i)));
+      }
+    }
+    PossiblyGoal whole = goal.possibly().withoutPivots();
+    for (Formula part : weaker) {
+      Finding finding = whole.memo().conjunctsAlone.get(part);
+      if (finding == null) {
+        finding = context.solve(whole.about(part));
+        whole.memo().conjunctsAlone.put(part, finding);
+      }
+      if (whole.isSettledBy(finding, context)) {
+        return Optional.of(finding.under(keeping(FormulaFactory.conjuncts(part), context)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The step that drops all but these conjuncts. */
+  static UnaryOperator<Derivation> keeping(List<Formula> kept, PlanningContext context) {
+    return rest -> new Derivation.Conjuncts(kept.stream().map(context::processesOf).toList(), rest);
+  }
+}

@@ -1,0 +1,30 @@
+package io.cutcheck.detect.rules.possibly;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.linear.ClassifiedConjuncts;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.plan.Rule;
+import java.util.Optional;
+
+/**
+ * The cuts at which a conjunction's regular parts hold are the cuts of an order with more edges,
+ * the slice (Mittal and Garg 2005). The other parts are decided on that. Cost: some ten passes.
+ */
+public final class SliceRule implements Rule<ConjunctionGoal> {
+  /** What it costs to build a slice. */
+  public static final int PASSES = 10;
+
+  @Override
+  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+    ClassifiedConjuncts conjuncts = goal.conjuncts();
+    if (!conjuncts.hasRegularParts()) {
+      return Optional.empty();
+    }
+    context.chargePasses(goal.order(), PASSES);
+    EventOrder slice = conjuncts.slice(goal.leastCut().orElseThrow()).orElseThrow();
+    Formula others = context.formulas().all(conjuncts.irregularParts());
+    return Optional.of(context.solve(PossiblyGoal.of(slice, others).withoutPivots()));
+  }
+}

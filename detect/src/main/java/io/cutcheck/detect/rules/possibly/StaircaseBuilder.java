@@ -1,0 +1,174 @@
+package io.cutcheck.detect.rules.possibly;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.order.DenseVectorClocks;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.RadixSort;
+import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.proof.Staircase;
+import io.cutcheck.trace.Events;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * Builds the {@link Staircase} of a maximum or minimum over a few processes, times a factor.
+ *
+ * <p>Take a maximum whose values rise. It exceeds a level only once one of the processes has done
+ * so for the first time. Every such cut has the common past of those first events, so the level is
+ * credited to the latest event of that past. A minimum needs all of them, and the latest will do.
+ * For values that fall, the run is read from its end.
+ */
+final class StaircaseBuilder {
+  private static final int MOST_PROCESSES = 32;
+  private static final int NONE = -1;
+
+  private final int[] processes;
+
+  /** Whether the signed term is the greatest of the signed values, or else the least. */
+  private final boolean greatest;
+
+  private final StepFunction[] values;
+  private final long[] constants;
+  private final boolean rising;
+  private final EventOrder own;
+  private final Meter meter;
+
+  StaircaseBuilder(Term.Extreme extreme, long factor, PlanningContext context) {
+
+    this.meter = context.meter();
+    this.greatest = extreme.greatest() == factor > 0;
+    List<Term> signed =
+        extreme.options().stream().map(it -> context.terms().times(factor, it.value())).toList();
+    this.values =
+        signed.stream().filter(StepFunction.class::isInstance).toArray(StepFunction[]::new);
+    this.constants =
+        signed.stream()
+            .filter(Term.Constant.class::isInstance)
+            .mapToLong(it -> ((Term.Constant) it).value())
+            .toArray();
+    this.processes = context.processesOf(extreme);
+    this.rising =
+        Arrays.stream(values).mapToDouble(it -> it.value(it.size() - 1) - it.value(0)).sum() >= 0;
+    this.own = context.wholeRun().projectOn(processes);
+    context.chargePasses(own, 4 + processes.length);
+  }
+
+  /** Whether the addend is an extreme of a few values of one process each, all always present. */
+  static boolean accepts(Term.Addend addend) {
+    return addend.term() instanceof Term.Extreme(_, List<Term.Option> options)
+        && options.size() <= MOST_PROCESSES
+        && options.stream()
+            .allMatch(
+                it ->
+                    it.guard() instanceof Formula.Truth
+                        && (it.value() instanceof StepFunction
+                            || it.value() instanceof Term.Constant));
+  }
+
+  Staircase build() {
+    DenseVectorClocks clocks = greatest ? new DenseVectorClocks(own, processes, rising) : null;
+    int[] steps = new int[values.length]; // for each value, how many of its steps are passed
+    long level = startingLevel();
+    long cap = greatest ? Long.MAX_VALUE : Arrays.stream(constants).min().orElse(Long.MAX_VALUE);
+    LongArrayList levels = LongArrayList.of(level);
+    IntArrayList events = new IntArrayList();
+    IntArrayList firsts = new IntArrayList();
+    while (level < cap) {
+      long next = exceed(level, steps, firsts);
+      if (next == level) {
+        break;
+      }
+      meter.charge((long) values.length * processes.length);
+      level = Math.min(next, cap);
+      int event = greatest ? clocks.nearestCommon(firsts) : furthest(firsts);
+      if (event == NONE || !events.isEmpty() && events.topInt() == event) {
+        levels.set(levels.size() - 1, level);
+      } else {
+        events.add(event);
+        levels.add(level);
+      }
+    }
+    return new Staircase(processes, rising, levels.toLongArray(), own.inRun(events.toIntArray()));
+  }
+
+  private long startingLevel() {
+    LongStream all =
+        LongStream.concat(
+            Arrays.stream(constants), Arrays.stream(values).mapToLong(it -> valueOf(it, 0)));
+    return (greatest ? all.max() : all.min()).orElseThrow();
+  }
+
+  /**
+   * Collects the events at which the values first exceed the level, and returns the least value
+   * that they then have. That is the level itself if the term never exceeds it.
+   */
+  private long exceed(long level, int[] steps, IntArrayList firsts) {
+    firsts.clear();
+    long next = Long.MAX_VALUE;
+    for (int i = 0; i < values.length; i++) {
+      StepFunction value = values[i];
+      while (steps[i] < value.size() && valueOf(value, steps[i]) <= level) {
+        steps[i]++;
+      }
+      if (steps[i] == value.size() && !greatest) {
+        return level;
+      }
+      if (steps[i] < value.size()) {
+        next = Math.min(next, valueOf(value, steps[i]));
+        if (steps[i] > 0) {
+          int state = value.start(rising ? steps[i] : value.size() - steps[i]);
+          firsts.add(own.events().event(value.process(), state));
+        }
+      }
+    }
+    return firsts.isEmpty() ? level : next;
+  }
+
+  private long valueOf(StepFunction value, int passed) {
+    return value.value(rising ? passed : value.size() - 1 - passed);
+  }
+
+  private int furthest(IntArrayList events) {
+    int[] ranks = own.ranks();
+    int best = events.getInt(0);
+    for (int event : events) {
+      best = ranks[event] > ranks[best] == rising ? event : best;
+    }
+    return best;
+  }
+
+  /** The staircase as a linear sum. */
+  static List<Term.Addend> asAddends(Staircase staircase, Events events) {
+    long[] levels = staircase.levels();
+    long[] byEvent = new long[staircase.events().length];
+    Arrays.setAll(byEvent, i -> (long) staircase.events()[i] << Integer.SIZE | i);
+    int[] sorted = RadixSort.lowHalvesByHigh(byEvent, events.count());
+    long atStart = staircase.rising() ? levels[0] : levels[levels.length - 1];
+    List<Term.Addend> addends =
+        new ArrayList<>(List.of(new Term.Addend(1, new Term.Constant(atStart))));
+    StepFunction.Builder builder = new StepFunction.Builder();
+    int next = 0;
+    for (int process : staircase.processes()) {
+      builder.start(process, sorted.length);
+      long total = 0;
+      while (next < sorted.length && staircase.events()[sorted[next]] < events.first(process + 1)) {
+        int event = staircase.events()[sorted[next]];
+        for (; next < sorted.length && staircase.events()[sorted[next]] == event; next++) {
+          long height = levels[sorted[next] + 1] - levels[sorted[next]];
+          total += staircase.rising() ? height : -height;
+        }
+        builder.set(events.numberOf(event), total);
+      }
+      addends.add(new Term.Addend(1, TermFactory.of(builder.build())));
+    }
+    return addends;
+  }
+}

@@ -1,0 +1,73 @@
+package io.cutcheck.detect.rules.possibly;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.Linearizer;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.query.Relation;
+import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.query.proof.Staircase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Decides an inequality whose sum has many maxima or minima over small groups, as in "each shard's
+ * furthest replica". Each is replaced by its {@link Staircase}, a linear function that is never
+ * smaller, and one flow bounds the sum of those. A refutation is sound; a witness is tested. The
+ * bound is tight where values only rise, or only fall, and replicas learn them from each other.
+ * Cost: vector clocks within each group, and a flow.
+ */
+public final class StaircaseRule implements Rule<ConjunctionGoal> {
+  private static final double GREATEST_MAGNITUDE = 0x1p58;
+
+  @Override
+  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+    if (!(goal.formula()
+            instanceof Formula.Compare(Relation relation, Term.Sum sum, Term.Constant(long bound)))
+        || relation != Relation.AT_LEAST && relation != Relation.AT_MOST
+        || !context.terms().areModest(sum, new Term.Constant(bound))
+        || context.terms().rangeOf(sum).magnitude() > GREATEST_MAGNITUDE
+        || sum.addends().stream().allMatch(Linearizer::isLinear)
+        || !sum.addends().stream()
+            .allMatch(it -> Linearizer.isLinear(it) || StaircaseBuilder.accepts(it))) {
+      return Optional.empty();
+    }
+    int sign = relation == Relation.AT_LEAST ? 1 : -1;
+    List<Staircase> staircases = new ArrayList<>();
+    List<Term.Addend> above = new ArrayList<>();
+    List<Term.Addend> guess = new ArrayList<>();
+    for (Term.Addend addend : sum.addends()) {
+      long factor = sign * addend.factor();
+      if (addend.term() instanceof Term.Extreme extreme) {
+        Staircase staircase = new StaircaseBuilder(extreme, factor, context).build();
+        staircases.add(staircase);
+        above.addAll(StaircaseBuilder.asAddends(staircase, context.trace().events()));
+        guess.add(new Term.Addend(factor, extreme.options().getFirst().value()));
+      } else {
+        above.add(new Term.Addend(factor, addend.term()));
+        guess.add(above.getLast());
+      }
+    }
+    long needed = sign * (bound - sum.constant());
+    Optional<Finding> upper = reach(goal, above, needed, context);
+    if (upper.isEmpty() || goal.possibly().isSettledBy(upper.get(), context)) {
+      return upper.map(it -> it.under(rest -> new Derivation.Staircases(staircases, rest)));
+    }
+    // A witness may still be found by letting one process stand for each group.
+    return reach(goal, guess, needed, context)
+        .filter(it -> it instanceof Finding.Witness && goal.possibly().isSettledBy(it, context));
+  }
+
+  private static Optional<Finding> reach(
+      ConjunctionGoal goal, List<Term.Addend> addends, long needed, PlanningContext context) {
+    Formula linear =
+        context.formulas().compare(Relation.AT_LEAST, context.terms().sum(0, addends), needed);
+    return Optional.of(
+            context.solve(
+                goal.possibly().withoutPivots().about(context.normaliser().normalise(linear))))
+        .filter(finding -> !(finding instanceof Finding.Open));
+  }
+}

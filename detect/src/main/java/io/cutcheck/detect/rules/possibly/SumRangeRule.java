@@ -1,0 +1,82 @@
+package io.cutcheck.detect.rules.possibly;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.Linearizer;
+import io.cutcheck.detect.formula.Subformulas;
+import io.cutcheck.detect.formula.Substitution;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.TermRange;
+import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.detect.sum.WeightedSum;
+import io.cutcheck.query.Relation;
+import io.cutcheck.query.proof.Derivation;
+import java.util.Optional;
+
+/**
+ * Finds how far the wide sums in a non-linear formula really go. A count of 512 processes may have
+ * any of 513 values for all that the formula knows, but two flows give its least and greatest at
+ * any cut. Comparisons that those settle are folded, and a sum with few values is split by value.
+ * Both keep the meaning at every cut of the order. Cost: two flows a sum, and a subgoal a value.
+ */
+public final class SumRangeRule implements Rule<RemainderGoal> {
+  private static final int MOST_SUMS = 4;
+  private static final int MOST_VALUES_SPLIT = 4;
+
+  @Override
+  public Optional<Finding> apply(RemainderGoal goal, PlanningContext context) {
+    SumRanges ranges = new SumRanges(goal.order(), context);
+    Subformulas.within(goal.formula()).stream()
+        .filter(part -> part instanceof Term && !(part instanceof Term.Sum))
+        .flatMap(nonLinear -> Subformulas.of(nonLinear).stream())
+        .filter(Linearizer::isWideSum)
+        .limit(MOST_SUMS)
+        .forEach(sum -> ranges.measure((Term) sum));
+    Formula folded = ranges.fold(goal.formula());
+    PossiblyGoal simpler = PossiblyGoal.of(goal.order(), folded);
+    Optional<Term> narrow = ranges.firstWithAtMost(MOST_VALUES_SPLIT);
+    if (narrow.isEmpty() && folded == goal.formula()) {
+      return Optional.empty();
+    }
+    Finding finding =
+        narrow.isEmpty() || folded instanceof Formula.Truth
+            ? context.solve(simpler)
+            : byValue(narrow.get(), ranges.of(narrow.get()), simpler, context);
+    return finding instanceof Finding.Open
+        ? Optional.empty()
+        : Optional.of(finding.under(rest -> new Derivation.SumBounds(ranges.evidence(), rest)));
+  }
+
+  /** Splits on the least value of the range first. */
+  private static Finding byValue(
+      Term sum, TermRange range, PossiblyGoal goal, PlanningContext context) {
+    long value = range.least();
+    Finding least = context.solve(goal.about(withValue(goal.formula(), sum, value, context)));
+    if (value == range.greatest() || least instanceof Finding.Witness) {
+      return least;
+    }
+    Finding others = byValue(sum, new TermRange(value + 1, range.greatest()), goal, context);
+    if (!(least instanceof Finding.Refuted(Derivation below))) {
+      return others instanceof Finding.Witness ? others : least;
+    }
+    WeightedSum above =
+        new WeightedSum(
+            context
+                .linear(new Formula.Compare(Relation.GREATER, sum, new Term.Constant(value)))
+                .orElseThrow());
+    long id = above.id(context.trace().events());
+    return others.under(atLeast -> new Derivation.SumSplit(id, above.threshold(), below, atLeast));
+  }
+
+  private static Formula withValue(Formula formula, Term sum, long value, PlanningContext context) {
+    FormulaFactory formulas = context.formulas();
+    Term.Constant constant = new Term.Constant(value);
+    Formula fixed =
+        new Substitution(formulas, term -> sum.equals(term) ? constant : null).in(formula);
+    return context
+        .normaliser()
+        .normalise(formulas.and(formulas.compare(Relation.EQUAL, sum, constant), fixed));
+  }
+}

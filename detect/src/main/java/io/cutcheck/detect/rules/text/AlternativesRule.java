@@ -1,0 +1,65 @@
+package io.cutcheck.detect.rules.text;
+
+import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.detect.plan.SymbolicGoal;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Modality;
+import io.cutcheck.query.Span;
+import io.cutcheck.query.proof.Derivation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * {@code possibly a or b} is {@code possibly a} or {@code possibly b}. Splitting before anything is
+ * written out lets each operand have its own rule, such as a join. It costs one binding for each
+ * operand, so a long list of them is left whole.
+ */
+public final class AlternativesRule implements Rule<SymbolicGoal> {
+  private static final int MOST_OPERANDS = 16;
+
+  @Override
+  public Optional<Finding> apply(SymbolicGoal goal, PlanningContext context) {
+    if (goal.modality() != Modality.POSSIBLY
+        || !(goal.predicate() instanceof Expr.Or(List<Expr> operands, Span span))
+        || operands.size() > MOST_OPERANDS
+        || operands.stream().noneMatch(AlternativesRule::hasAggregate)) {
+      return Optional.empty();
+    }
+    List<Finding> findings = new ArrayList<>();
+    List<Expr> undecided = new ArrayList<>();
+    Finding rest = Finding.refuted(Derivation.BOUNDS);
+    for (Expr operand : operands) {
+      Finding finding = context.solve(goal.about(operand));
+      if (finding instanceof Finding.Witness) {
+        return Optional.of(finding);
+      }
+      findings.add(finding);
+      if (!(finding instanceof Finding.Refuted)) {
+        undecided.add(operand);
+        rest = finding;
+      }
+    }
+    if (findings.contains(new Finding.TooLarge())) {
+      return Optional.of(new Finding.TooLarge());
+    }
+    if (undecided.size() > 1) {
+      rest = WriteOutRule.forSearch(goal.about(new Expr.Or(undecided, span)), context, rest);
+    }
+    return Optional.of(rest.under(searched -> together(findings, searched)));
+  }
+
+  private static Derivation together(List<Finding> findings, Derivation searched) {
+    return new Derivation.Alternatives(
+        findings.stream()
+            .map(it -> it instanceof Finding.Refuted refuted ? refuted.derivation() : searched)
+            .toList());
+  }
+
+  private static boolean hasAggregate(Expr expr) {
+    return expr instanceof Expr.Aggregate
+        || expr.children().stream().anyMatch(AlternativesRule::hasAggregate);
+  }
+}

@@ -1,0 +1,100 @@
+package io.cutcheck.detect.rules.text;
+
+import io.cutcheck.detect.bind.Binder;
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.MemoryLimit;
+import io.cutcheck.detect.formula.Subformulas;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.detect.plan.SymbolicGoal;
+import io.cutcheck.detect.rules.definitely.DefinitelyGoal;
+import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
+import io.cutcheck.query.Modality;
+import io.cutcheck.query.meter.OutOfSteps;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
+/**
+ * Writes a predicate's aggregates out for this run, and hands the formula to the rules for
+ * formulas. The formula has the predicate's value at every consistent cut. Its size is the product
+ * of the nested domains, less what the run makes constant; if it is too large, the goal passes on.
+ */
+public final class WriteOutRule implements Rule<SymbolicGoal> {
+  /** A deep predicate must leave steps for {@link RelaxationRule}. */
+  private static final long STEPS_IF_DEEP = 500_000_000;
+
+  private static final int PASSES_IF_DEEP = 1_000;
+
+  /** Binders keep groups of messages between questions. A question takes one out while it binds. */
+  private static final class IdleBinders {
+    final Deque<Binder> binders = new ConcurrentLinkedDeque<>();
+  }
+
+  @Override
+  public Optional<Finding> apply(SymbolicGoal goal, PlanningContext context) {
+    long steps =
+        RelaxedPredicate.isDeep(goal.predicate())
+            ? STEPS_IF_DEEP + context.stepsOfPasses(PASSES_IF_DEEP)
+            : Long.MAX_VALUE;
+    try {
+      // Once the nested context is gone, its memory is free for the schedules and the search.
+      return Optional.of(beforeSearch(goal, context, decide(goal, context.nested(steps))));
+    } catch (MemoryLimit.Exceeded | OutOfSteps _) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * What is left for the search, for a goal whose parts the rules have failed on, as on this one.
+   */
+  static Finding forSearch(SymbolicGoal goal, PlanningContext context, Finding part) {
+    try {
+      Formula bound = bind(goal, context.nested(Long.MAX_VALUE));
+      String obstacle = ((Finding.Open) part).obstacle();
+      return beforeSearch(goal, context, Finding.open(goal.order(), bound, obstacle));
+    } catch (MemoryLimit.Exceeded _) {
+      return new Finding.TooLarge();
+    }
+  }
+
+  private static Finding beforeSearch(SymbolicGoal goal, PlanningContext context, Finding finding) {
+    return finding instanceof Finding.Open open
+        ? context.solve(new BeforeSearchGoal(goal.modality(), open))
+        : finding;
+  }
+
+  private static Finding decide(SymbolicGoal goal, PlanningContext context) {
+    Formula bound = bind(goal, context);
+    try {
+      return goal.modality() == Modality.POSSIBLY
+          ? possibly(goal.order(), bound, context)
+          : context.solve(new DefinitelyGoal(goal.order(), bound, context));
+    } catch (MemoryLimit.Exceeded | OutOfSteps _) {
+      return Finding.open(goal.order(), bound, "it has too many separate cases");
+    }
+  }
+
+  private static Finding possibly(EventOrder order, Formula bound, PlanningContext context) {
+    Finding finding =
+        context.solve(new WholeFormulaGoal(order, context.normaliser().normalise(bound)));
+    // Normalising can square a formula's size, and a search pays for size at every cut.
+    return finding instanceof Finding.Open open
+            && Subformulas.within(open.formula()).size() > 2 * Subformulas.within(bound).size()
+        ? new Finding.Open(open.order(), bound, open.obstacle(), open.completion())
+        : finding;
+  }
+
+  private static Formula bind(SymbolicGoal goal, PlanningContext context) {
+    Deque<Binder> idle = context.shared(IdleBinders.class, IdleBinders::new).binders;
+    Binder binder = Objects.requireNonNullElseGet(idle.poll(), () -> new Binder(context.trace()));
+    try {
+      return binder.bind(goal.predicate(), context.formulas());
+    } finally {
+      idle.push(binder);
+    }
+  }
+}
