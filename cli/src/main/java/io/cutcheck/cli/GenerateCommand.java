@@ -21,6 +21,7 @@ import picocli.CommandLine.Spec;
     footerHeading = "%nExamples:%n",
     footer = {
       "  cutcheck generate --seed 7 --processes 512 --events 2000000 --out r7",
+      "  cutcheck generate --shape sharded --processes 64 --events 100000 --out s1",
       "  cutcheck generate --shape hot --cuts 1000000000 --processes 8 --out hard",
       "  cutcheck generate --broken causal_cycle --out bad.tar"
     })
@@ -49,7 +50,8 @@ final class GenerateCommand implements Callable<Integer> {
   @Option(
       names = "--shape",
       description =
-          "payments (the default); the extremes lopsided, chain, silent and flood; or hot, which"
+          "payments (the default); sharded, with timed leases and transactions in maps; the"
+              + " extremes lopsided, chain, silent and flood; or hot, which"
               + " has 90%% of its cuts in one region and needs a search.")
   private Shape shape = Shape.PAYMENTS;
 

@@ -5,6 +5,7 @@ import io.cutcheck.cluster.night.NightPlan;
 import io.cutcheck.cluster.night.NightRecord;
 import io.cutcheck.cluster.night.RunCache;
 import io.cutcheck.cluster.night.UploadPacing;
+import io.cutcheck.generate.Shape;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -61,13 +62,19 @@ final class NightCommand implements Callable<Integer> {
       description = "Of a full-size run. Default: 2000000.")
   private int events = 2_000_000;
 
+  @Option(
+      names = "--shape",
+      description =
+          "payments (the default), or sharded, whose suite is about keys, history and time.")
+  private Shape shape = Shape.PAYMENTS;
+
   @Option(names = "--full-size", description = "Make every run full size, not one in 16.")
   private boolean fullSize;
 
   @Option(
       names = "--batch",
       paramLabel = "NAME",
-      description = "Also starts each run's name. Default: night-SEED.")
+      description = "Also starts each run's name. Default: night-SEED, or sharded-SEED.")
   private String batch;
 
   @Option(
@@ -167,11 +174,12 @@ final class NightCommand implements Callable<Integer> {
       throw new UsageError("--share is written like 3/10, not " + share);
     }
     return new NightPlan(
-        batch == null ? "night-" + seed : batch,
+        batch != null ? batch : (shape == Shape.SHARDED ? "sharded-" : "night-") + seed,
         seed,
         runs,
         processes,
         events,
+        shape,
         fullSize,
         Integer.parseInt(parts.group(1)),
         Integer.parseInt(parts.group(2)));

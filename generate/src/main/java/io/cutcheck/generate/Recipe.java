@@ -27,8 +27,8 @@ public record Recipe(
   public static final int MOST_PLAIN_EVENTS = 100_000;
 
   public Recipe {
-    require("processes", processes, 2, MOST_PROCESSES);
-    require("events", events, 1, MOST_EVENTS);
+    require("processes", processes, shape.leastProcesses(), MOST_PROCESSES);
+    require("events", events, shape.leastEvents(), MOST_EVENTS);
     require("cuts", cuts, 1, MOST_CUTS);
   }
 

@@ -1,2 +1,2 @@
-/** Seeded payment-cluster runs whose verdicts are known from how they were built. */
+/** Seeded runs of simulated systems, whose verdicts are known from how they were built. */
 package io.cutcheck.generate;

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Status;
+import io.cutcheck.query.Suite;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
@@ -28,6 +30,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class GeneratorTest {
   private static final Pattern TIMESTAMP = Pattern.compile("\"ts\":(\\d+)");
+
+  /** Joins over sets that only grow. They are slow at every cut, and the last cut decides them. */
+  private static final Set<String> STAY_TRUE =
+      Set.of("applied_twice", "abort_before_prepare", "late_decision");
 
   @Test
   void plantedTruthIsWhatBruteForceFinds() throws Exception {
@@ -56,6 +62,20 @@ class GeneratorTest {
             "barrier_while_idle")) {
       assertThat(seen).contains(planted + "=true", planted + "=false");
     }
+  }
+
+  @Test
+  void shardedTruthIsWhatBruteForceFinds() throws Exception {
+    Set<String> seen = new HashSet<>();
+    for (int seed = 0; seed < 30; seed++) {
+      int events = seed % 3 == 0 ? 11 + 2 * seed : 70 + seed;
+      GeneratedRun run =
+          agreeWithBruteForce(
+              Recipe.of(seed, seed % 10 == 0 ? 7 : 5, events).shaped(Shape.SHARDED));
+      run.queries().forEach(query -> seen.add(query.name() + "=" + query.held()));
+    }
+    // Of the eleven queries, only "decision_changes" and "all_resolved" always have one answer.
+    assertThat(seen).hasSize(2 * 11 - 2);
   }
 
   @Test
@@ -145,9 +165,17 @@ class GeneratorTest {
     Trace trace = read(run);
     assertThat(trace.processNames()).as("%s", recipe).hasSize(recipe.processes());
     assertThat(trace.events().count()).as("%s", recipe).isEqualTo(recipe.events());
-    BruteForce bruteForce = new BruteForce(trace);
+    BruteForce unbounded = new BruteForce(trace);
     for (GeneratedQuery query : run.queries()) {
-      Status found = bruteForce.status(Queries.parse(query.query()));
+      ClockSkew skew = Suite.parse(query.toml()).questions().getFirst().skew();
+      BruteForce bruteForce = query.skew().isEmpty() ? unbounded : new BruteForce(trace, skew);
+      Query parsed = Queries.parse(query.query());
+      Status found =
+          !STAY_TRUE.contains(query.name())
+              ? bruteForce.status(parsed)
+              : bruteForce.isTrue(parsed, trace.events().fullCut())
+                  ? Status.HELD
+                  : Status.NEVER_HELD;
       assertThat(query.truth()).as("%s in %s", query.name(), recipe).isEqualTo(found);
     }
     return run;

@@ -7,14 +7,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 
 /**
  * The logs of processes {@code n0}, {@code n1} and so on, written one event at a time: {@link
- * #begin}, what the event does, {@link #end}. Timestamps rise with every event, so the order of
- * writing is both the timestamp order and a schedule.
+ * #begin}, what the event does, {@link #end}. The order of writing is a schedule. Unless a clock is
+ * given, timestamps rise with every event, so it is also the timestamp order.
  */
 public final class LogWriter {
-  private static final long FIRST_TIMESTAMP = 1_799_020_800_000L;
+  public static final long FIRST_TIMESTAMP = 1_799_020_800_000L;
 
   /** A log is compressed a frame at a time, which costs less memory than a stream a process. */
   private static final int FRAME_BYTES = 2_000_000;
@@ -29,6 +30,7 @@ public final class LogWriter {
   private int events;
   private int process;
   private int sent;
+  private IntToLongFunction clock = _ -> FIRST_TIMESTAMP + events;
 
   public LogWriter(int processes, boolean compress) {
     this.compress = compress;
@@ -37,6 +39,11 @@ public final class LogWriter {
     counts = new int[processes];
     Arrays.setAll(open, _ -> new AsciiBuffer());
     Arrays.setAll(written, _ -> new ByteArrayOutputStream());
+  }
+
+  /** Gives each event its process's reading of this clock as its timestamp. */
+  public void useClock(IntToLongFunction clockOfProcess) {
+    clock = clockOfProcess;
   }
 
   public int processes() {
@@ -64,7 +71,8 @@ public final class LogWriter {
         .add("{\"seq\":")
         .add(++counts[process])
         .add(",\"ts\":")
-        .add(FIRST_TIMESTAMP + events++);
+        .add(clock.applyAsLong(process));
+    events++;
     return this;
   }
 
@@ -110,6 +118,12 @@ public final class LogWriter {
 
   public LogWriter set(String variable, boolean value) {
     changes.next().add("\"").add(variable).add(value ? "\":true" : "\":false");
+    return this;
+  }
+
+  /** Sets one key of a map. An event may do so once for each map. */
+  public LogWriter put(String map, int key, String value) {
+    changes.next().add("\"").add(map).add("\":{\"").add(key).add("\":\"").add(value).add("\"}");
     return this;
   }
 

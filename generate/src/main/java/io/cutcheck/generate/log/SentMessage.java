@@ -10,7 +10,15 @@ public record SentMessage(int from, int seq, int index, int to, Kind kind, int v
     COMMIT("commit", "batch"),
     PAUSE("pause", null),
     RESUME("resume", null),
-    SYNC("sync", null);
+    SYNC("sync", null),
+    PREPARE("prepare", "txn"),
+    YES("yes", "txn"),
+    NO("no", "txn"),
+    COMMIT_TRANSFER("commit", "txn"),
+    ABORT_TRANSFER("abort", "txn"),
+    FORWARD_COMMIT("forward_commit", "txn"),
+    REPLICATE_COMMIT("replicate_commit", "txn"),
+    REPLICATE_ABORT("replicate_abort", "txn");
 
     final String word;
     final String field;

@@ -4,12 +4,14 @@ import io.cutcheck.generate.Shape;
 import io.cutcheck.generate.log.LogWriter;
 import io.cutcheck.generate.log.SentMessage;
 import io.cutcheck.generate.log.SentMessage.Kind;
+import io.cutcheck.generate.simulation.BackgroundWorkload;
+import io.cutcheck.generate.simulation.WeightedNodePicker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /** The background between scenarios: random work and faults that break no invariant. */
-final class BackgroundTraffic {
+final class BackgroundTraffic implements BackgroundWorkload {
   /** At most so many pings that will arrive are ever on their way to node 1. */
   static final int INBOX_PINGS = 64;
 
@@ -69,8 +71,8 @@ final class BackgroundTraffic {
             random);
   }
 
-  /** The events written, and those that the messages on the wire will take to receive. */
-  int committedEvents() {
+  @Override
+  public int committedEvents() {
     return logs.events() + network.size();
   }
 
@@ -84,8 +86,8 @@ final class BackgroundTraffic {
     logs.end();
   }
 
-  /** Runs until {@link #committedEvents} is at least this, and never takes it beyond. */
-  void runUntil(int events) {
+  @Override
+  public void runUntil(int events) {
     for (int room; (room = events - committedEvents()) > 0; ) {
       if (shape == Shape.CHAIN) {
         relay();
@@ -99,8 +101,8 @@ final class BackgroundTraffic {
     }
   }
 
-  /** Delivers all that is on the wire, which leaves nothing in flight. */
-  void drain() {
+  @Override
+  public void drain() {
     while (network.size() > 0) {
       deliver();
       logs.end();

@@ -3,6 +3,7 @@ package io.cutcheck.generate.payments;
 import io.cutcheck.generate.GeneratedQuery;
 import io.cutcheck.generate.Shape;
 import io.cutcheck.generate.log.LogWriter;
+import io.cutcheck.generate.simulation.ScenarioSchedule;
 import java.util.List;
 import java.util.SplittableRandom;
 

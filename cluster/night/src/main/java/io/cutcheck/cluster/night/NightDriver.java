@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.ClusterException;
 import io.cutcheck.cluster.client.UploadResult;
-import io.cutcheck.generate.Generator;
 import io.cutcheck.generate.Recipe;
 import java.io.IOException;
 import java.net.URI;
@@ -53,7 +52,7 @@ public final class NightDriver implements AutoCloseable {
     all = connect.apply(servers, pace.timeout());
     hot = skewed ? connect.apply(servers.subList(0, 1), PATIENCE_WITH_THE_HOT_NODE) : all;
     others = skewed ? connect.apply(servers.subList(1, servers.size()), pace.timeout()) : all;
-    suite = Generator.generate(Recipe.of(0, plan.processes(), 1)).suite();
+    suite = plan.suite();
     suiteName = "night-%08x".formatted(suite.hashCode());
   }
 

@@ -1,13 +1,15 @@
 package io.cutcheck.cluster.night;
 
+import io.cutcheck.generate.Generator;
 import io.cutcheck.generate.Recipe;
+import io.cutcheck.generate.Shape;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
  * Which runs a night has, and which of them are this machine's share. A run depends only on the
- * seed, its number and the sizes, so machines need not talk to each other.
+ * seed, its number, the shape and the sizes, so machines need not talk to each other.
  *
  * @param processes the most that a run has, as with {@code events}
  * @param share from 1 to {@code shares}
@@ -18,6 +20,7 @@ public record NightPlan(
     int runs,
     int processes,
     int events,
+    Shape shape,
     boolean allFullSize,
     int share,
     int shares) {
@@ -35,7 +38,10 @@ public record NightPlan(
               + LEAST_PROCESSES
               + " processes, and a share from 1/N to N/N");
     }
-    Recipe.of(seed, processes, events);
+    if (shape != Shape.PAYMENTS && shape != Shape.SHARDED) {
+      throw new IllegalArgumentException("a night's shape is payments or sharded");
+    }
+    Recipe.of(seed, processes, events).shaped(shape);
   }
 
   List<Integer> myRuns() {
@@ -51,13 +57,26 @@ public record NightPlan(
     SplittableRandom random = new SplittableRandom(new SplittableRandom(seed).nextLong() + run);
     long runSeed = random.nextLong();
     if (allFullSize || random.nextInt(ONE_FULL_SIZE_IN) == 0) {
-      return Recipe.of(runSeed, processes, events).compressed(true);
+      return recipe(runSeed, processes, events);
     }
+    return recipe(
+        runSeed,
+        (int) (processes / Math.pow(PROCESS_SPREAD, random.nextDouble())),
+        (int) (events / Math.pow(EVENT_SPREAD, random.nextDouble())));
+  }
+
+  /** The suite that all the night's runs share. */
+  String suite() {
+    return Generator.generate(recipe(0, processes, 1)).suite();
+  }
+
+  private Recipe recipe(long runSeed, int wantedProcesses, int wantedEvents) {
+    int leastProcesses = Math.max(LEAST_PROCESSES, shape.leastProcesses());
     return Recipe.of(
             runSeed,
-            Math.max(
-                LEAST_PROCESSES, (int) (processes / Math.pow(PROCESS_SPREAD, random.nextDouble()))),
-            Math.max(1, (int) (events / Math.pow(EVENT_SPREAD, random.nextDouble()))))
+            Math.max(leastProcesses, wantedProcesses),
+            Math.max(shape.leastEvents(), wantedEvents))
+        .shaped(shape)
         .compressed(true);
   }
 }

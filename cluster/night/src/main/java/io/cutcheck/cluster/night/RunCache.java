@@ -86,6 +86,6 @@ public final class RunCache implements Closeable {
 
   private Path file(Recipe recipe, String ending) {
     return folder.resolve(
-        "%016x-%d-%d%s".formatted(recipe.seed(), recipe.processes(), recipe.events(), ending));
+        "%016x-%d-%d-%s%s".formatted(recipe.seed(), recipe.processes(), recipe.events(), recipe.shape(), ending));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.cutcheck.generate.Recipe;
+import io.cutcheck.generate.Shape;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,7 @@ class NightScoreTest {
   void sharesSplitANightOfDistinctUnevenRuns() {
     List<Recipe> recipes =
         IntStream.rangeClosed(1, 7)
-            .mapToObj(share -> new NightPlan("n", 1, 200, 512, 2_000_000, false, share, 7))
+            .mapToObj(share -> new NightPlan("n", 1, 200, 512, 2_000_000, Shape.PAYMENTS, false, share, 7))
             .flatMap(plan -> plan.myRuns().stream().map(plan::recipe))
             .toList();
     assertThat(recipes).hasSize(200).extracting(Recipe::seed).doesNotHaveDuplicates();

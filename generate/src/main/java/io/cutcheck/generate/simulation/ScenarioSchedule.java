@@ -1,26 +1,26 @@
-package io.cutcheck.generate.payments;
+package io.cutcheck.generate.simulation;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
 /** Which scenarios a run has room for, and where among the background traffic each is played. */
-final class ScenarioSchedule {
+public final class ScenarioSchedule {
   private record Scenario(double position, int mostEvents, Runnable script) {}
 
   private final List<Scenario> scenarios = new ArrayList<>();
-  private final BackgroundTraffic traffic;
+  private final BackgroundWorkload traffic;
   private final int events;
   private int spareEvents;
 
-  ScenarioSchedule(BackgroundTraffic traffic, int events) {
+  public ScenarioSchedule(BackgroundWorkload traffic, int events) {
     this.traffic = traffic;
     this.events = events;
     this.spareEvents = events - traffic.committedEvents();
   }
 
   /** Adds a scenario at a position from 0 to 1, if there is still room for it. */
-  void add(double position, int mostEvents, Runnable script) {
+  public void add(double position, int mostEvents, Runnable script) {
     if (mostEvents <= spareEvents) {
       spareEvents -= mostEvents;
       scenarios.add(new Scenario(position, mostEvents, script));
@@ -30,7 +30,7 @@ final class ScenarioSchedule {
   /**
    * Plays the run to its end. A scenario is never interrupted, so only its own messages order it.
    */
-  void play() {
+  public void play() {
     int reserved = traffic.committedEvents();
     scenarios.sort(Comparator.comparingDouble(Scenario::position));
     for (Scenario scenario : scenarios) {

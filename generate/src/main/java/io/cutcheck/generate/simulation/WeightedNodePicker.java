@@ -1,4 +1,4 @@
-package io.cutcheck.generate.payments;
+package io.cutcheck.generate.simulation;
 
 import java.util.Arrays;
 import java.util.Collections;
@@ -9,13 +9,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Draws nodes in proportion to a weight for each rank, with the ranks dealt out at random. */
-final class WeightedNodePicker {
+public final class WeightedNodePicker {
   private static final int SLOTS = 1 << 16;
 
   private final char[] slots = new char[SLOTS];
   private final SplittableRandom random;
 
-  WeightedNodePicker(int nodes, IntToDoubleFunction weightOfRank, SplittableRandom random) {
+  public WeightedNodePicker(int nodes, IntToDoubleFunction weightOfRank, SplittableRandom random) {
     this.random = random;
     List<Integer> ranked = IntStream.range(0, nodes).boxed().collect(Collectors.toList());
     Collections.shuffle(ranked, random);
@@ -30,7 +30,7 @@ final class WeightedNodePicker {
     }
   }
 
-  int draw() {
+  public int draw() {
     return slots[random.nextInt(SLOTS)];
   }
 }
