@@ -34,6 +34,7 @@ public final class Main {
       List.of(
           // Checking
           DemoCommand.class,
+          InspectCommand.class,
           CheckCommand.class,
           ViewCommand.class,
           ExplainCommand.class,

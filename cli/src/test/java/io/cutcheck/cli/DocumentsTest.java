@@ -56,7 +56,13 @@ class DocumentsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"README.md", "docs/tutorial.md", "docs/cookbook.md", "docs/writing-logs.md"})
+      strings = {
+        "README.md",
+        "docs/tutorial.md",
+        "docs/cookbook.md",
+        "docs/inspecting.md",
+        "docs/writing-logs.md"
+      })
   void commandsPrintWhatTheDocumentShows(String path) throws Exception {
     Document document = Document.read(path);
     assertThat(document.blocksTagged("console")).isNotEmpty();

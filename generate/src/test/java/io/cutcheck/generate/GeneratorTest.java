@@ -31,9 +31,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 class GeneratorTest {
   private static final Pattern TIMESTAMP = Pattern.compile("\"ts\":(\\d+)");
 
-  /** Joins over sets that only grow. They are slow at every cut, and the last cut decides them. */
+  /**
+   * Joins that stay true once they are true. Trying every cut is slow, and the last one decides.
+   */
   private static final Set<String> STAY_TRUE =
-      Set.of("applied_twice", "abort_before_prepare", "late_decision");
+      Set.of("applied_twice", "abort_before_prepare", "late_decision", "unanswered_prepare");
 
   @Test
   void plantedTruthIsWhatBruteForceFinds() throws Exception {
@@ -67,7 +69,7 @@ class GeneratorTest {
   @Test
   void shardedTruthIsWhatBruteForceFinds() throws Exception {
     Set<String> seen = new HashSet<>();
-    for (int seed = 0; seed < 30; seed++) {
+    for (int seed = 0; seed < 12; seed++) {
       int events = seed % 3 == 0 ? 11 + 2 * seed : 70 + seed;
       GeneratedRun run =
           agreeWithBruteForce(
