@@ -47,6 +47,26 @@ class CheckerTest {
     compareWithBruteForce(RandomRuns.small(seed), questions(seed, 20));
   }
 
+  @Property(tries = 300, shrinking = ShrinkingMode.OFF)
+  void aDefinitelyWarnsExactlyIfItIsTrueAtTheEmptyCut(@ForAll long seed) {
+    Trace trace = RandomRuns.tiny(seed).trace();
+    Checker checker = new Checker(trace);
+    RandomQueries queries = new RandomQueries(seed);
+    for (int i = 0; i < 10; i++) {
+      Question question = Question.adHoc("definitely " + queries.predicate());
+      boolean atStart =
+          new BruteForce(trace).isTrue(question.query(), new int[trace.processNames().size()]);
+      assertThat(
+              checker
+                  .check(question, CheckOptions.DEFAULT)
+                  .warnings()
+                  .toString()
+                  .contains("empty cut"))
+          .as(question.query().text())
+          .isEqualTo(atStart);
+    }
+  }
+
   private static void compareWithBruteForce(RandomRun run, List<Question> questions)
       throws IOException {
     Trace trace = run.trace();

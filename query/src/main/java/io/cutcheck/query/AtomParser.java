@@ -22,12 +22,12 @@ final class AtomParser {
                   + " proc prev sender receiver")
               .split(" "));
 
-  private final Tokens tokens;
-  private final Parser operators;
+  private final TokenCursor tokens;
+  private final OperatorParser operators;
   private final ReferenceParser references;
   private final DomainParser domains;
 
-  AtomParser(Tokens tokens, Parser operators, ReferenceParser references) {
+  AtomParser(TokenCursor tokens, OperatorParser operators, ReferenceParser references) {
     this.tokens = tokens;
     this.operators = operators;
     this.references = references;
@@ -86,7 +86,7 @@ final class AtomParser {
       throw function.error("this is a domain; it follows \"in\", as in any(p.x for p in procs)");
     }
     if (!FUNCTIONS.contains(name)) {
-      throw function.error("no function " + Json.quote(name) + Near.hint(name, FUNCTIONS));
+      throw function.error("no function " + Json.quote(name) + SpellingHint.among(name, FUNCTIONS));
     }
     references.requireVisible(function);
     String constant = name.toUpperCase(Locale.ROOT);
@@ -134,10 +134,10 @@ final class AtomParser {
 
   private Expr fold(Fold fold, Token function, int start) {
     int bracket = tokens.position();
-    while (tokens.forInside(bracket) == Tokens.NONE && tokens.wrapsBracket(bracket)) {
+    while (tokens.forInside(bracket) == TokenCursor.NONE && tokens.wrapsBracket(bracket)) {
       bracket++;
     }
-    if (tokens.forInside(bracket) != Tokens.NONE) {
+    if (tokens.forInside(bracket) != TokenCursor.NONE) {
       return aggregate(fold, start, bracket);
     }
     List<Expr> operands = new ArrayList<>();

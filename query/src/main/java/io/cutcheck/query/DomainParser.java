@@ -14,10 +14,10 @@ final class DomainParser {
       "procs, procs(\"glob\"), pairs(procs), inflight, sent, received, events, history(p),"
           + " keys(\"map\") or a map such as p.txn";
 
-  private final Tokens tokens;
+  private final TokenCursor tokens;
   private final ReferenceParser references;
 
-  DomainParser(Tokens tokens, ReferenceParser references) {
+  DomainParser(TokenCursor tokens, ReferenceParser references) {
     this.tokens = tokens;
     this.references = references;
   }

@@ -22,9 +22,9 @@ public final class Queries {
           "the query is longer than " + MAX_LENGTH + " characters",
           new Span(MAX_LENGTH, MAX_LENGTH + 1));
     }
-    Tokens tokens = new Tokens(Lexer.split(text));
+    TokenCursor tokens = new TokenCursor(Lexer.split(text));
     Modality modality = modality(tokens);
-    Expr predicate = new Parser(tokens).expression();
+    Expr predicate = new OperatorParser(tokens).expression();
     if (tokens.peek().kind() != Token.Kind.END) {
       throw tokens.unexpected("an operator or the end of the query");
     }
@@ -32,7 +32,7 @@ public final class Queries {
     return new Query(text, modality, predicate);
   }
 
-  private static Modality modality(Tokens tokens) {
+  private static Modality modality(TokenCursor tokens) {
     if (tokens.accept("possibly")) {
       return Modality.POSSIBLY;
     }

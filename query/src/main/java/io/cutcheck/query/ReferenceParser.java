@@ -21,10 +21,10 @@ final class ReferenceParser {
       Set.of(
           "all any count sum min max abs name src dst lost proc procs pairs inflight".split(" "));
 
-  private final Tokens tokens;
+  private final TokenCursor tokens;
   private final List<Domain> scope = new ArrayList<>();
 
-  ReferenceParser(Tokens tokens) {
+  ReferenceParser(TokenCursor tokens) {
     this.tokens = tokens;
   }
 
@@ -63,19 +63,21 @@ final class ReferenceParser {
 
   /** Whether a state or a message comes next, perhaps in parentheses. */
   boolean atReference() {
-    return length(0) != Tokens.NONE;
+    return length(0) != TokenCursor.NONE;
   }
 
   /** Whether a state or a message comes next, and then one of its variables or fields. */
   boolean atMember() {
     int length = length(0);
-    return length != Tokens.NONE && (tokens.peek(length).is(".") || tokens.peek(length).is("["));
+    return length != TokenCursor.NONE
+        && (tokens.peek(length).is(".") || tokens.peek(length).is("["));
   }
 
   /** Whether a state or a message comes next, and then {@code ==} or {@code !=}. */
   boolean atIdentity() {
     int length = length(0);
-    return length != Tokens.NONE && (tokens.peek(length).is("==") || tokens.peek(length).is("!="));
+    return length != TokenCursor.NONE
+        && (tokens.peek(length).is("==") || tokens.peek(length).is("!="));
   }
 
   /** Whether the reference that comes next is to a message. */
@@ -93,16 +95,18 @@ final class ReferenceParser {
     Token first = tokens.peek(ahead);
     if (first.is("(")) {
       int inner = length(ahead + 1);
-      return inner != Tokens.NONE && tokens.peek(inner).is(")") ? inner + 1 : Tokens.NONE;
+      return inner != TokenCursor.NONE && tokens.peek(inner).is(")") ? inner + 1 : TokenCursor.NONE;
     }
     if (first.kind() != Kind.NAME || first.is("true") || first.is("false")) {
-      return Tokens.NONE;
+      return TokenCursor.NONE;
     }
     if (tokens.peek(ahead + 1).is("(")) {
-      return STATE_FUNCTIONS.contains(first.text()) ? tokens.closer(ahead + 1) + 1 : Tokens.NONE;
+      return STATE_FUNCTIONS.contains(first.text())
+          ? tokens.closer(ahead + 1) + 1
+          : TokenCursor.NONE;
     }
     boolean value = isKey(first.text()) || (first.is("ended") && !isBound("ended"));
-    return value ? Tokens.NONE : ahead + 1;
+    return value ? TokenCursor.NONE : ahead + 1;
   }
 
   /** A state. {@code user} says what needs it, for the error: "name() takes". */

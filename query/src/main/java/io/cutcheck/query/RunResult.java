@@ -2,7 +2,7 @@ package io.cutcheck.query;
 
 import java.io.IOException;
 
-/** What became of a run: it has a report, or it was rejected. */
+/** The result of checking one run: a report, or the rejection of its logs. */
 public sealed interface RunResult extends Json permits Report, Rejection {
   String run();
 

@@ -2,9 +2,7 @@ package io.cutcheck.query;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
-/**
- * A way through a run from the empty cut to the full one: so many events of each process in turn.
- */
+/** An order in which all of a run's events can happen: so many events of each process in turn. */
 public final class Schedule {
   private final int[] processes;
   private final int[] lengths;

@@ -108,7 +108,8 @@ public record Suite(List<Question> questions) {
         case "unset" -> unset = unset(name, parser);
         case "skew" -> ownSkews.put(name, skew(name, parser));
         default ->
-            throw new SuiteError(name + ": unknown key " + Json.quote(key) + Near.hint(key, KEYS));
+            throw new SuiteError(
+                name + ": unknown key " + Json.quote(key) + SpellingHint.among(key, KEYS));
       }
     }
     require(query != null, name, "has no query");

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** A real process with a data folder, and the things that can befall them. */
+/** A node as a real process with a data folder, which a test can kill, pause or wipe. */
 public final class Machine implements AutoCloseable {
   private final List<String> command;
   private final Path data;

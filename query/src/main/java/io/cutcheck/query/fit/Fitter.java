@@ -22,13 +22,13 @@ import java.util.Optional;
  */
 public final class Fitter {
   private final Trace trace;
-  private final ColumnIntervals columns;
+  private final ColumnBounds columns;
   private final OccurringStrings strings;
   private LeastSkew leastSkew;
 
   public Fitter(Trace trace) {
     this.trace = trace;
-    this.columns = new ColumnIntervals(trace);
+    this.columns = new ColumnBounds(trace);
     this.strings = new OccurringStrings(trace);
   }
 

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 
 /** A condition that must have this truth value for some part of a query to matter. */
-record Guard(Expr condition, boolean truth, BoundName scope) {
+record Guard(Expr condition, boolean truth, ScopedName scope) {
   /** The same demand, as guards that are as small as they can be. */
   List<Guard> parts() {
     if (condition instanceof Expr.Not not) {
@@ -26,13 +26,13 @@ record Guard(Expr condition, boolean truth, BoundName scope) {
    * The names that it depends on outside any aggregate, each with the expressions that read a state
    * through it. A name comes after the one that its domain is drawn from.
    */
-  Map<BoundName, List<Expr>> reads() {
-    Map<BoundName, List<Expr>> reads = new LinkedHashMap<>();
+  Map<ScopedName, List<Expr>> reads() {
+    Map<ScopedName, List<Expr>> reads = new LinkedHashMap<>();
     collect(condition, reads);
     return reads;
   }
 
-  private void collect(Expr expr, Map<BoundName, List<Expr>> reads) {
+  private void collect(Expr expr, Map<ScopedName, List<Expr>> reads) {
     for (StateRef state : expr.states()) {
       state.boundName().ifPresent(name -> through(scope.find(name), reads).add(expr));
     }
@@ -49,7 +49,7 @@ record Guard(Expr condition, boolean truth, BoundName scope) {
     }
   }
 
-  private static List<Expr> through(BoundName name, Map<BoundName, List<Expr>> reads) {
+  private static List<Expr> through(ScopedName name, Map<ScopedName, List<Expr>> reads) {
     name.domain
         .source()
         .flatMap(StateRef::boundName)

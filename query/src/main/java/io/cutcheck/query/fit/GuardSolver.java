@@ -1,6 +1,6 @@
 package io.cutcheck.query.fit;
 
-import static io.cutcheck.query.fit.BoundName.OPEN;
+import static io.cutcheck.query.fit.ScopedName.OPEN;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
@@ -28,8 +28,8 @@ final class GuardSolver {
   private final Trace trace;
   private final IntervalEvaluator evaluator;
   private final List<Guard> guards;
-  private final Map<BoundName, List<Expr>> reads = new LinkedHashMap<>();
-  private final List<BoundName> open;
+  private final Map<ScopedName, List<Expr>> reads = new LinkedHashMap<>();
+  private final List<ScopedName> open;
 
   /** It says "maybe" once the evaluator has used up its allowance. */
   GuardSolver(List<Guard> given, RunSchema schema, IntervalEvaluator evaluator) {
@@ -38,7 +38,7 @@ final class GuardSolver {
     this.evaluator = evaluator;
     this.guards = new ArrayList<>(given);
     given.forEach(this::addReads);
-    for (BoundName key : List.copyOf(reads.keySet())) {
+    for (ScopedName key : List.copyOf(reads.keySet())) {
       if (key.domain instanceof Domain.PresentKeys(String name, Expr.MapRef map, var span)
           && !name.equals(map.state().boundName().orElse(null))) {
         guards.add(
@@ -64,8 +64,8 @@ final class GuardSolver {
   private boolean choose(int step) {
     boolean certain = true;
     for (Guard guard : guards) {
-      ValueInterval value = evaluator.of(guard.condition(), guard.scope());
-      if (value.equals(ValueInterval.of(!guard.truth()))) {
+      ValueBounds value = evaluator.of(guard.condition(), guard.scope());
+      if (value.equals(ValueBounds.of(!guard.truth()))) {
         return evaluator.isExhausted();
       }
       certain &= value.isExact();
@@ -73,11 +73,11 @@ final class GuardSolver {
     if ((certain && step >= open.size()) || step == 2 * open.size() || evaluator.isExhausted()) {
       return true;
     }
-    BoundName name = open.get(step % open.size());
+    ScopedName name = open.get(step % open.size());
     return step < open.size() ? chooseSubject(name, step + 1) : chooseState(name, step + 1);
   }
 
-  private boolean chooseSubject(BoundName name, int next) {
+  private boolean chooseSubject(ScopedName name, int next) {
     if (name.subject != OPEN || name.domain instanceof Domain.StateHistory) {
       return choose(next);
     }
@@ -93,7 +93,7 @@ final class GuardSolver {
   }
 
   /** Whether a process, message or key that the name may stand for passes the test. */
-  boolean anySubject(BoundName name, IntPredicate test) {
+  boolean anySubject(ScopedName name, IntPredicate test) {
     return switch (name.domain) {
       case Domain.MessageSet set -> {
         Messages messages = trace.messages();
@@ -110,7 +110,7 @@ final class GuardSolver {
       case Domain.PresentKeys _, Domain.AllKeys _ -> {
         MapVariable map = trace.maps().get(name.map());
         int process =
-            name.domain.source().map(at -> BoundName.process(at, name.outer, trace)).orElse(OPEN);
+            name.domain.source().map(at -> ScopedName.process(at, name.outer, trace)).orElse(OPEN);
         yield map != null
             && (process == OPEN
                 ? anyBetween(0, map.keyCount(), test)
@@ -124,8 +124,8 @@ final class GuardSolver {
     };
   }
 
-  private boolean equalsItsPartner(BoundName name) {
-    for (BoundName other : open) {
+  private boolean equalsItsPartner(ScopedName name) {
+    for (ScopedName other : open) {
       if (other != name && other.domain == name.domain && other.subject == name.subject) {
         return true;
       }
@@ -133,11 +133,11 @@ final class GuardSolver {
     return false;
   }
 
-  private boolean chooseState(BoundName name, int next) {
+  private boolean chooseState(ScopedName name, int next) {
     if (reads.get(name).isEmpty() || name.domain instanceof Domain.MessageSet) {
       return choose(next);
     }
-    int process = BoundName.process(new StateRef.Bound(name.name), name, trace);
+    int process = ScopedName.process(new StateRef.Bound(name.name), name, trace);
     int first = name.domain instanceof Domain.EventStates ? 1 : 0;
     int last = trace.events().countOf(process);
     IntPredicate test =

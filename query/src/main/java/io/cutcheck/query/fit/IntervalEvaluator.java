@@ -19,13 +19,13 @@ final class IntervalEvaluator {
   private static final long TERMS_FOR_ANY_RUN = 4_000_000;
 
   private final RunSchema schema;
-  private final ReadIntervals reads;
+  private final ReadBounds reads;
   private long termsLeft;
 
-  IntervalEvaluator(RunSchema schema, ColumnIntervals columns) {
+  IntervalEvaluator(RunSchema schema, ColumnBounds columns) {
     Trace trace = schema.trace();
     this.schema = schema;
-    this.reads = new ReadIntervals(trace, columns);
+    this.reads = new ReadBounds(trace, columns);
     long items = (long) trace.events().count() + trace.messages().count();
     this.termsLeft = TERMS_FOR_ANY_RUN + TERMS_PER_ITEM * items;
   }
@@ -35,11 +35,11 @@ final class IntervalEvaluator {
     return termsLeft < 0;
   }
 
-  ValueInterval of(Expr expr, BoundName scope) {
+  ValueBounds of(Expr expr, ScopedName scope) {
     termsLeft--;
     return switch (expr) {
-      case Expr.IntegerLiteral literal -> ValueInterval.of(literal.value());
-      case Expr.BooleanLiteral literal -> ValueInterval.of(literal.value());
+      case Expr.IntegerLiteral literal -> ValueBounds.of(literal.value());
+      case Expr.BooleanLiteral literal -> ValueBounds.of(literal.value());
       case Expr.StringLiteral literal -> reads.string(literal.value());
       case Expr.VariableOf read -> reads.variable(read, scope);
       case Expr.NameOf name -> reads.name(reads.process(name.state(), scope));
@@ -55,9 +55,8 @@ final class IntervalEvaluator {
       case Expr.Before before -> reads.before(before, scope);
       case Expr.SameState same -> reads.sameState(same, scope).negatedIf(same.negated());
       case Expr.SameMessage(String left, String right, boolean negated, _) ->
-          ReadIntervals.same(scope.find(left).subject, scope.find(right).subject)
-              .negatedIf(negated);
-      case Expr.Ended _ -> ValueInterval.MAYBE;
+          ReadBounds.same(scope.find(left).subject, scope.find(right).subject).negatedIf(negated);
+      case Expr.Ended _ -> ValueBounds.MAYBE;
       case Expr.Not not -> of(not.operand(), scope).not();
       case Expr.And and -> combine(and.operands(), scope, Math::min);
       case Expr.Or or -> combine(or.operands(), scope, Math::max);
@@ -68,59 +67,59 @@ final class IntervalEvaluator {
       case Expr.InList membership -> member(membership, scope);
       case Expr.Arithmetic term -> arithmetic(term, scope);
       case Expr.Negate negate ->
-          exact(of(negate.operand(), scope), ValueInterval.of(-1), (a, b) -> a * b);
+          exact(of(negate.operand(), scope), ValueBounds.of(-1), (a, b) -> a * b);
       case Expr.Abs abs ->
-          exact(of(abs.operand(), scope), ValueInterval.of(0), (a, _) -> Math.abs(a));
+          exact(of(abs.operand(), scope), ValueBounds.of(0), (a, _) -> Math.abs(a));
       case Expr.Aggregate aggregate ->
           aggregate.fold() == Fold.ALL || aggregate.fold() == Fold.ANY
-              ? ValueInterval.MAYBE
-              : ValueInterval.ANY;
+              ? ValueBounds.MAYBE
+              : ValueBounds.ANY;
     };
   }
 
-  private boolean isText(Expr expr, BoundName scope) {
+  private boolean isText(Expr expr, ScopedName scope) {
     return schema.typeIn(scope, expr) == ValueType.STRING;
   }
 
   /** The operand's value as the other operand sees it: a key that meets a string is its text. */
-  private ValueInterval against(Expr other, Expr operand, BoundName scope) {
+  private ValueBounds against(Expr other, Expr operand, ScopedName scope) {
     return operand instanceof Expr.KeyName key && isText(other, scope)
         ? reads.key(scope.find(key.name()), true)
         : of(operand, scope);
   }
 
-  private int key(Expr.MapRef read, Expr key, BoundName scope) {
+  private int key(Expr.MapRef read, Expr key, ScopedName scope) {
     MapVariable map = schema.trace().maps().get(read.map());
-    ValueInterval value = of(key, scope);
+    ValueBounds value = of(key, scope);
     if (map == null || !value.isExact()) {
-      return ReadIntervals.ANY_KEY;
+      return ReadBounds.ANY_KEY;
     }
     return isText(key, scope) ? map.keyOfCode(value.low()) : map.keyOfInteger(value.low());
   }
 
   /** For an operator that is monotone in both operands. */
-  private ValueInterval combine(List<Expr> operands, BoundName scope, LongBinaryOperator operator) {
-    ValueInterval result = of(operands.getFirst(), scope);
+  private ValueBounds combine(List<Expr> operands, ScopedName scope, LongBinaryOperator operator) {
+    ValueBounds result = of(operands.getFirst(), scope);
     for (int index = 1; index < operands.size(); index++) {
-      ValueInterval next = of(operands.get(index), scope);
+      ValueBounds next = of(operands.get(index), scope);
       result =
-          new ValueInterval(
+          new ValueBounds(
               operator.applyAsLong(result.low(), next.low()),
               operator.applyAsLong(result.high(), next.high()));
     }
     return result;
   }
 
-  private ValueInterval choose(Expr.Conditional choice, BoundName scope) {
-    ValueInterval condition = of(choice.condition(), scope);
+  private ValueBounds choose(Expr.Conditional choice, ScopedName scope) {
+    ValueBounds condition = of(choice.condition(), scope);
     return condition.isExact()
         ? of(condition.low() == 1 ? choice.then() : choice.otherwise(), scope)
         : of(choice.then(), scope).union(of(choice.otherwise(), scope));
   }
 
-  private ValueInterval compare(Expr.Comparison comparison, BoundName scope) {
-    ValueInterval left = against(comparison.right(), comparison.left(), scope);
-    ValueInterval right = against(comparison.left(), comparison.right(), scope);
+  private ValueBounds compare(Expr.Comparison comparison, ScopedName scope) {
+    ValueBounds left = against(comparison.right(), comparison.left(), scope);
+    ValueBounds right = against(comparison.left(), comparison.right(), scope);
     return switch (comparison.relation()) {
       case EQUAL -> left.equalTo(right);
       case NOT_EQUAL -> left.equalTo(right).not();
@@ -131,19 +130,19 @@ final class IntervalEvaluator {
     };
   }
 
-  private ValueInterval member(Expr.InList membership, BoundName scope) {
-    ValueInterval value = of(membership.value(), scope);
-    ValueInterval found = ValueInterval.FALSE;
+  private ValueBounds member(Expr.InList membership, ScopedName scope) {
+    ValueBounds value = of(membership.value(), scope);
+    ValueBounds found = ValueBounds.FALSE;
     for (Expr literal : membership.literals()) {
-      ValueInterval left =
+      ValueBounds left =
           membership.value() instanceof Expr.KeyName key ? against(literal, key, scope) : value;
-      ValueInterval equal = left.equalTo(of(literal, scope));
+      ValueBounds equal = left.equalTo(of(literal, scope));
       found = equal.low() + equal.high() > found.low() + found.high() ? equal : found;
     }
     return found.negatedIf(membership.negated());
   }
 
-  private ValueInterval arithmetic(Expr.Arithmetic term, BoundName scope) {
+  private ValueBounds arithmetic(Expr.Arithmetic term, ScopedName scope) {
     LongBinaryOperator operator =
         switch (term.operator()) {
           case ADD -> Long::sum;
@@ -155,10 +154,10 @@ final class IntervalEvaluator {
     return exact(of(term.left(), scope), of(term.right(), scope), operator);
   }
 
-  private static ValueInterval exact(
-      ValueInterval left, ValueInterval right, LongBinaryOperator operator) {
+  private static ValueBounds exact(
+      ValueBounds left, ValueBounds right, LongBinaryOperator operator) {
     return left.isExact() && right.isExact()
-        ? ValueInterval.of(operator.applyAsLong(left.low(), right.low()))
-        : ValueInterval.ANY;
+        ? ValueBounds.of(operator.applyAsLong(left.low(), right.low()))
+        : ValueBounds.ANY;
   }
 }

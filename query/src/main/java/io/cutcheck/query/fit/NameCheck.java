@@ -5,9 +5,9 @@ import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.MapRef;
 import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Json;
-import io.cutcheck.query.Near;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Span;
+import io.cutcheck.query.SpellingHint;
 import io.cutcheck.trace.Trace;
 
 /**
@@ -29,7 +29,7 @@ final class NameCheck {
   }
 
   /** Checks the expression itself, and not its children. */
-  void check(Expr expr, BoundName scope) {
+  void check(Expr expr, ScopedName scope) {
     expr.states().forEach(state -> requireState(state, scope));
     switch (expr) {
       case Expr.VariableOf read -> requireVariable(read);
@@ -44,7 +44,7 @@ final class NameCheck {
     }
   }
 
-  void check(Domain domain, BoundName scope) {
+  void check(Domain domain, ScopedName scope) {
     domain.source().ifPresent(state -> requireState(state, scope));
     if (domain instanceof Domain.PresentKeys || domain instanceof Domain.AllKeys) {
       requireMap(RunSchema.mapOf(domain), domain.span());
@@ -58,12 +58,12 @@ final class NameCheck {
 
   void requireProcess(String name, Span span) {
     if (trace.processNamed(name) < 0) {
-      String hint = Near.hint(name, trace.processNames());
+      String hint = SpellingHint.among(name, trace.processNames());
       throw new QueryError("no process " + Json.quote(name) + " in this run" + hint, span);
     }
   }
 
-  private void requireState(StateRef state, BoundName scope) {
+  private void requireState(StateRef state, ScopedName scope) {
     switch (state) {
       case StateRef.Named(String name, Span span) -> requireProcess(name, span);
       case StateRef.Previous previous -> requireState(previous.state(), scope);
@@ -94,7 +94,7 @@ final class NameCheck {
     String hint =
         trace.fields().containsKey(name)
             ? "; it is a field of messages"
-            : Near.hint(name, trace.variables().keySet());
+            : SpellingHint.among(name, trace.variables().keySet());
     throw absent("variable", name, hint.isEmpty() ? UNSET_ADVICE : hint, read.span());
   }
 
@@ -110,7 +110,7 @@ final class NameCheck {
           default ->
               trace.variables().containsKey(name) || trace.maps().containsKey(name)
                   ? "; it is a variable of processes, as in sender(" + read.message() + ")"
-                  : Near.hint(name, trace.fields().keySet());
+                  : SpellingHint.among(name, trace.fields().keySet());
         };
     throw absent("field", name, hint.isEmpty() ? UNSET_ADVICE : hint, read.span());
   }
@@ -128,7 +128,7 @@ final class NameCheck {
           Json.quote(name) + " is a plain variable and has no keys; a map is logged as an object",
           span);
     }
-    String hint = Near.hint(name, trace.maps().keySet());
+    String hint = SpellingHint.among(name, trace.maps().keySet());
     String advice =
         "; if a healthy run may give it no key, declare it by a sample, as in unset = { %s = { k0 = \"\" } }"
             .formatted(Json.quote(name));

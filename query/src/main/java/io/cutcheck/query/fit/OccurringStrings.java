@@ -51,7 +51,7 @@ final class OccurringStrings {
   }
 
   /** Whether it ever has the value. What the run lacks, as its suite allows, could have any. */
-  boolean mayBe(Expr expr, String value, RunSchema schema, BoundName scope) {
+  boolean mayBe(Expr expr, String value, RunSchema schema, ScopedName scope) {
     return switch (expr) {
       case Expr.Conditional choice ->
           mayBe(choice.then(), value, schema, scope)
@@ -76,7 +76,7 @@ final class OccurringStrings {
   }
 
   /** Some of the values that it does have, to suggest one. */
-  List<String> sample(Expr expr, RunSchema schema, BoundName scope) {
+  List<String> sample(Expr expr, RunSchema schema, ScopedName scope) {
     IntStream codes =
         switch (expr) {
           case Expr.VariableOf _, Expr.FieldOf _, Expr.MapEntry _, Expr.StateProperty _ ->
@@ -101,7 +101,7 @@ final class OccurringStrings {
   }
 
   /** The column's codes: all of them, or enough to include the wanted one. */
-  private BitSet codes(Expr expr, int wanted, RunSchema schema, BoundName scope) {
+  private BitSet codes(Expr expr, int wanted, RunSchema schema, ScopedName scope) {
     if (expr instanceof Expr.FieldOf read) {
       Field field = trace.fields().get(read.field());
       return wanted == 0 && field.size() < trace.messages().count()

@@ -27,14 +27,14 @@ final class OverflowCheck {
   private final IntervalEvaluator reads;
   private long termsLeft;
 
-  private OverflowCheck(RunSchema schema, ColumnIntervals columns, long terms) {
+  private OverflowCheck(RunSchema schema, ColumnBounds columns, long terms) {
     this.schema = schema;
     this.trace = schema.trace();
     this.reads = new IntervalEvaluator(schema, columns);
     this.termsLeft = terms;
   }
 
-  static void requireExact(Expr predicate, RunSchema schema, ColumnIntervals columns) {
+  static void requireExact(Expr predicate, RunSchema schema, ColumnBounds columns) {
     if (!hasArithmetic(predicate)) {
       return;
     }
@@ -53,7 +53,7 @@ final class OverflowCheck {
     };
   }
 
-  private long bound(Expr expr, BoundName scope) {
+  private long bound(Expr expr, ScopedName scope) {
     termsLeft--;
     return switch (expr) {
       case Expr.Negate negate -> add(0, bound(negate.operand(), scope), expr);
@@ -75,7 +75,7 @@ final class OverflowCheck {
     };
   }
 
-  private long arithmetic(Expr.Arithmetic term, BoundName scope) {
+  private long arithmetic(Expr.Arithmetic term, ScopedName scope) {
     long left = bound(term.left(), scope);
     long right = bound(term.right(), scope);
     return switch (term.operator()) {
@@ -89,7 +89,7 @@ final class OverflowCheck {
     };
   }
 
-  private boolean neverNegative(Expr expr, BoundName scope) {
+  private boolean neverNegative(Expr expr, ScopedName scope) {
     if (expr instanceof Expr.Arithmetic term) {
       return term.operator() == Expr.Operator.REMAINDER
           || (term.operator() != Expr.Operator.SUBTRACT
@@ -100,7 +100,7 @@ final class OverflowCheck {
   }
 
   /** The bound of what the aggregate's clauses from this one on contribute. */
-  private long loop(Expr.Aggregate aggregate, int index, BoundName outer) {
+  private long loop(Expr.Aggregate aggregate, int index, ScopedName outer) {
     if (index == aggregate.clauses().size()) {
       long body = bound(aggregate.body(), outer);
       return aggregate.fold() == Fold.COUNT ? 1 : body;
@@ -110,7 +110,7 @@ final class OverflowCheck {
     long subjects = subjects(clause.domain());
     long total = 0;
     for (long walked = 0; walked < subjects; ) {
-      BoundName scope = BoundName.enter(clause.domain(), outer);
+      ScopedName scope = ScopedName.enter(clause.domain(), outer);
       boolean singly = termsLeft > 0;
       long taken = singly ? 1 : subjects - walked;
       if (!singly || choose(scope, walked)) {
@@ -140,7 +140,7 @@ final class OverflowCheck {
   }
 
   /** Lets the name stand for the subject at this place; false if the domain never has that one. */
-  private boolean choose(BoundName name, long place) {
+  private boolean choose(ScopedName name, long place) {
     int[] processes = schema.processes(name.domain);
     int count = processes.length;
     switch (name.domain) {
@@ -157,7 +157,7 @@ final class OverflowCheck {
   }
 
   /** How many members the domain has for each of its subjects. */
-  private long statesOfEach(BoundName name) {
+  private long statesOfEach(ScopedName name) {
     boolean history = name.domain instanceof Domain.StateHistory;
     if (!history && !(name.domain instanceof Domain.EventStates)) {
       return 1;
@@ -168,7 +168,7 @@ final class OverflowCheck {
     return reads.of(seq, name).high() + (history ? 1 : 0);
   }
 
-  private static long magnitude(ValueInterval range) {
+  private static long magnitude(ValueBounds range) {
     return greater(Math.abs(range.low()), Math.abs(range.high()));
   }
 

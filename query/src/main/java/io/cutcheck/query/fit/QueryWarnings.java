@@ -4,9 +4,9 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Json;
-import io.cutcheck.query.Near;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Relation;
+import io.cutcheck.query.SpellingHint;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ final class QueryWarnings {
   private final Set<String> found = new LinkedHashSet<>();
 
   /** A place in the query. {@code compared}: a comparison, min or max takes the value from here. */
-  private record Position(BoundName scope, Position outer, List<Guard> guards, boolean compared) {
+  private record Position(ScopedName scope, Position outer, List<Guard> guards, boolean compared) {
     Position within(List<Guard> more, boolean nowCompared) {
       return new Position(scope, this, more, nowCompared);
     }
@@ -49,7 +49,7 @@ final class QueryWarnings {
   }
 
   private QueryWarnings(
-      String text, RunSchema schema, ColumnIntervals columns, OccurringStrings strings) {
+      String text, RunSchema schema, ColumnBounds columns, OccurringStrings strings) {
     this.text = text;
     this.schema = schema;
     this.trace = schema.trace();
@@ -60,7 +60,7 @@ final class QueryWarnings {
   }
 
   static List<String> about(
-      Query query, RunSchema schema, ColumnIntervals columns, OccurringStrings strings) {
+      Query query, RunSchema schema, ColumnBounds columns, OccurringStrings strings) {
     QueryWarnings warnings = new QueryWarnings(query.text(), schema, columns, strings);
     warnings.visit(query.predicate(), new Position(null, null, List.of(), false));
     return warnings.found.stream().limit(MOST_WARNINGS).toList();
@@ -135,7 +135,7 @@ final class QueryWarnings {
                 + " can't be trusted");
       }
       absent |= schema.isAbsent(clause.domain());
-      BoundName scope = BoundName.enter(clause.domain(), place.scope());
+      ScopedName scope = ScopedName.enter(clause.domain(), place.scope());
       place = new Position(scope, place, List.of(), false);
       if (clause.filter().orElse(null) instanceof Expr condition) {
         Guard filter = new Guard(condition, true, scope);
@@ -186,7 +186,7 @@ final class QueryWarnings {
     }
   }
 
-  private void checkLiterals(Expr subject, List<Expr> others, BoundName scope) {
+  private void checkLiterals(Expr subject, List<Expr> others, ScopedName scope) {
     for (Expr other : others) {
       if (found.size() >= MOST_WARNINGS) {
         return;
@@ -196,7 +196,7 @@ final class QueryWarnings {
       } else if (other instanceof Expr.StringLiteral(String value, _)
           && !(subject instanceof Expr.StringLiteral)
           && !strings.mayBe(subject, value, schema, scope)) {
-        String hint = Near.hint(value, strings.sample(subject, schema, scope));
+        String hint = SpellingHint.among(value, strings.sample(subject, schema, scope));
         found.add(quote(subject) + " is never " + Json.quote(value) + " in this run" + hint);
       }
     }

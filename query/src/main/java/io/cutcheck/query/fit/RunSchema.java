@@ -64,7 +64,7 @@ public final class RunSchema {
     };
   }
 
-  ValueType typeIn(BoundName scope, Expr expr) {
+  ValueType typeIn(ScopedName scope, Expr expr) {
     return typeOf(expr, name -> scope.find(name).domain);
   }
 
@@ -155,8 +155,8 @@ public final class RunSchema {
   }
 
   /** The processes whose states the reference may stand for. */
-  int[] processes(StateRef reference, BoundName scope) {
-    BoundName.Origin origin = BoundName.origin(reference, scope);
+  int[] processes(StateRef reference, ScopedName scope) {
+    ScopedName.Origin origin = ScopedName.origin(reference, scope);
     return origin.reference() instanceof StateRef.Named named
         ? new int[] {trace.processNamed(named.process())}
         : processes(origin.chooser().domain);

@@ -25,7 +25,7 @@ final class TypeChecker {
     this.names = new NameCheck(schema, text);
   }
 
-  void require(Expr expr, ValueType expected, BoundName scope) {
+  void require(Expr expr, ValueType expected, ScopedName scope) {
     ValueType found = check(expr, scope);
     if (found != expected) {
       String advice =
@@ -40,7 +40,7 @@ final class TypeChecker {
     }
   }
 
-  private ValueType check(Expr expr, BoundName scope) {
+  private ValueType check(Expr expr, ScopedName scope) {
     names.check(expr, scope);
     switch (expr) {
       case Expr.Not _, Expr.And _, Expr.Or _ -> requireOperands(expr, BOOLEAN, scope);
@@ -64,11 +64,11 @@ final class TypeChecker {
     return schema.typeIn(scope, expr);
   }
 
-  private void requireOperands(Expr expr, ValueType type, BoundName scope) {
+  private void requireOperands(Expr expr, ValueType type, ScopedName scope) {
     expr.children().forEach(operand -> require(operand, type, scope));
   }
 
-  private void requireKey(Expr key, BoundName scope) {
+  private void requireKey(Expr key, ScopedName scope) {
     if (check(key, scope) == BOOLEAN) {
       throw new QueryError(
           "a key is a string or an integer, but this is a boolean; write (\"a\" if ... else \"b\")",
@@ -76,7 +76,7 @@ final class TypeChecker {
     }
   }
 
-  private void requireComparable(Expr value, List<Expr> others, BoundName scope) {
+  private void requireComparable(Expr value, List<Expr> others, ScopedName scope) {
     ValueType type = check(value, scope);
     for (Expr other : others) {
       ValueType otherType = check(other, scope);
@@ -107,11 +107,11 @@ final class TypeChecker {
     }
   }
 
-  private void checkAggregate(Expr.Aggregate aggregate, BoundName outer) {
-    BoundName scope = outer;
+  private void checkAggregate(Expr.Aggregate aggregate, ScopedName outer) {
+    ScopedName scope = outer;
     for (Expr.Clause clause : aggregate.clauses()) {
       names.check(clause.domain(), scope);
-      scope = BoundName.enter(clause.domain(), scope);
+      scope = ScopedName.enter(clause.domain(), scope);
       if (clause.filter().isPresent()) {
         require(clause.filter().get(), BOOLEAN, scope);
       }
@@ -121,7 +121,7 @@ final class TypeChecker {
   }
 
   /** One key that is no integer makes all of a map's keys strings, which may surprise. */
-  private String whyKeysAreStrings(Expr expr, BoundName scope) {
+  private String whyKeysAreStrings(Expr expr, ScopedName scope) {
     MapVariable map =
         expr instanceof Expr.KeyName key
             ? schema.trace().maps().get(scope.find(key.name()).map())

@@ -26,13 +26,13 @@ final class UnsetReads {
   }
 
   /** The processes that are read and never set the variable. */
-  BitSet neverSet(Expr.VariableOf read, BoundName scope, List<Guard> guards) {
+  BitSet neverSet(Expr.VariableOf read, ScopedName scope, List<Guard> guards) {
     Variable variable = trace.variables().get(read.variable());
     return readAmong(p -> variable.first(p) == variable.first(p + 1), read, scope, guards);
   }
 
   /** The processes that set the variable, but may be read before they first do. */
-  BitSet setLate(Expr.VariableOf read, BoundName scope, List<Guard> guards) {
+  BitSet setLate(Expr.VariableOf read, ScopedName scope, List<Guard> guards) {
     Variable variable = trace.variables().get(read.variable());
     int earliest =
         switch (read.state()) {
@@ -51,10 +51,10 @@ final class UnsetReads {
   }
 
   private BitSet readAmong(
-      IntPredicate lacks, Expr.VariableOf read, BoundName scope, List<Guard> guards) {
+      IntPredicate lacks, Expr.VariableOf read, ScopedName scope, List<Guard> guards) {
     BitSet lacking = new BitSet();
     IntStream.of(schema.processes(read.state(), scope)).filter(lacks).forEach(lacking::set);
-    BoundName chooser = BoundName.origin(read.state(), scope).chooser();
+    ScopedName chooser = ScopedName.origin(read.state(), scope).chooser();
     if (chooser == null || lacking.isEmpty()) {
       return lacking;
     }
@@ -69,13 +69,13 @@ final class UnsetReads {
         chooser,
         subject -> {
           chooser.subject = subject;
-          int process = BoundName.process(read.state(), scope, trace);
+          int process = ScopedName.process(read.state(), scope, trace);
           if (lacking.get(process) && !reached.get(process) && solver.maySatisfy()) {
             reached.set(process);
           }
           return evaluator.isExhausted() && chooser.domain instanceof Domain.MessageSet;
         });
-    chooser.subject = BoundName.OPEN;
+    chooser.subject = ScopedName.OPEN;
     return reached;
   }
 }

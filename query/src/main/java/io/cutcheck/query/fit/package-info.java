@@ -1,5 +1,6 @@
 /**
- * Holds a query against one run before anything is decided: its types, its schema, the size of its
- * arithmetic, and the signs of a typo that would otherwise pass for "never held".
+ * Checks a query against one run before anything is decided: its names, its types, the size of its
+ * arithmetic, its bound on clock skew, and the signs of a typo that would otherwise pass for "never
+ * held". {@link io.cutcheck.query.fit.Fitter} is the entry point.
  */
 package io.cutcheck.query.fit;

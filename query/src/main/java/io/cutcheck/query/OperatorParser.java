@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /** Parses operators by recursive descent, a method for each of Python's levels of precedence. */
-final class Parser {
+final class OperatorParser {
   /** A longer sum is regrouped in halves, so that its depth grows with its logarithm. */
   private static final int LONGEST_PLAIN_SUM = 8;
 
@@ -26,12 +26,12 @@ final class Parser {
   private static final String CONTAINER =
       "a list of literals, such as [1, 2], or a map such as p.txn";
 
-  private final Tokens tokens;
+  private final TokenCursor tokens;
   private final AtomParser atoms;
   private final ReferenceParser references;
   private int depth;
 
-  Parser(Tokens tokens) {
+  OperatorParser(TokenCursor tokens) {
     this.tokens = tokens;
     this.references = new ReferenceParser(tokens);
     this.atoms = new AtomParser(tokens, this, references);
@@ -201,7 +201,7 @@ final class Parser {
     }
   }
 
-  /** Bounds the recursion that uses no brackets; {@link Tokens} bounds the rest. */
+  /** Bounds the recursion that uses no brackets; {@link TokenCursor} bounds the rest. */
   private Expr nested(Supplier<Expr> rule) {
     if (++depth > Queries.MAX_DEPTH) {
       throw Queries.tooDeep(tokens.peek().span());

@@ -6,14 +6,14 @@ import java.util.Deque;
 import java.util.List;
 
 /** A cursor over a query's tokens, whose brackets are known to match. */
-final class Tokens {
+final class TokenCursor {
   static final int NONE = -1;
 
   private final List<Token> tokens;
   private final int[] closers;
   private int at;
 
-  Tokens(List<Token> tokens) {
+  TokenCursor(List<Token> tokens) {
     this.tokens = tokens;
     this.closers = new int[tokens.size()];
     Deque<Integer> open = new ArrayDeque<>();

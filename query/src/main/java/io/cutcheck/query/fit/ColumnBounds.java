@@ -12,22 +12,22 @@ import java.util.function.IntToLongFunction;
 
 /**
  * The least and greatest value of each column of a run, found on first use. What the run lacks is
- * 0. A process, message or key may be {@link BoundName#OPEN}, which means all of them.
+ * 0. A process, message or key may be {@link ScopedName#OPEN}, which means all of them.
  */
-final class ColumnIntervals {
-  private static final ValueInterval ZERO = ValueInterval.of(0);
+final class ColumnBounds {
+  private static final ValueBounds ZERO = ValueBounds.of(0);
 
-  private record ByProcess(ValueInterval overall, ValueInterval[] each) {}
+  private record ByProcess(ValueBounds overall, ValueBounds[] each) {}
 
   private final Trace trace;
   private final Map<Object, ByProcess> ofProcesses = new ConcurrentHashMap<>();
-  private final Map<Object, ValueInterval> ofRun = new ConcurrentHashMap<>();
+  private final Map<Object, ValueBounds> ofRun = new ConcurrentHashMap<>();
 
-  ColumnIntervals(Trace trace) {
+  ColumnBounds(Trace trace) {
     this.trace = trace;
   }
 
-  ValueInterval ofVariable(String name, int process) {
+  ValueBounds ofVariable(String name, int process) {
     Variable variable = trace.variables().get(name);
     return variable == null
         ? ZERO
@@ -43,62 +43,62 @@ final class ColumnIntervals {
   }
 
   /** The values of a map, with the 0 of an absent key. */
-  ValueInterval ofMap(MapVariable map, int process) {
+  ValueBounds ofMap(MapVariable map, int process) {
     return map == null
         ? ZERO
         : cached(map, process, p -> scan(0, map.first(p), map.first(p + 1), map::value));
   }
 
   /** The keys of a map, as integers. */
-  ValueInterval ofKeys(MapVariable map) {
+  ValueBounds ofKeys(MapVariable map) {
     return map == null
         ? ZERO
         : ofRun.computeIfAbsent(
             map, _ -> scan(map.keyInteger(0), 0, map.keyCount(), map::keyInteger));
   }
 
-  ValueInterval ofTimestamps(int process) {
+  ValueBounds ofTimestamps(int process) {
     return cached(
         trace.timestamps(),
         process,
         p -> scan(0, 1, trace.events().countOf(p) + 1, s -> trace.timestamps().floorAt(p, s)));
   }
 
-  ValueInterval ofStateNumbers(int process) {
-    return cached(trace.events(), process, p -> new ValueInterval(0, trace.events().countOf(p)));
+  ValueBounds ofStateNumbers(int process) {
+    return cached(trace.events(), process, p -> new ValueBounds(0, trace.events().countOf(p)));
   }
 
-  ValueInterval ofDeliveries(int message) {
-    return message == BoundName.OPEN
-        ? new ValueInterval(0, 1L + trace.messages().firstRedelivery(trace.messages().count()))
-        : ValueInterval.of(trace.messages().deliveries(message));
+  ValueBounds ofDeliveries(int message) {
+    return message == ScopedName.OPEN
+        ? new ValueBounds(0, 1L + trace.messages().firstRedelivery(trace.messages().count()))
+        : ValueBounds.of(trace.messages().deliveries(message));
   }
 
-  ValueInterval ofField(String name, int message) {
+  ValueBounds ofField(String name, int message) {
     Field field = trace.fields().get(name);
     if (field == null) {
       return ZERO;
     }
-    if (message != BoundName.OPEN) {
-      return ValueInterval.of(field.valueOf(message));
+    if (message != ScopedName.OPEN) {
+      return ValueBounds.of(field.valueOf(message));
     }
     long some = field.size() < trace.messages().count() ? 0 : field.value(0);
     return ofRun.computeIfAbsent(field, _ -> scan(some, 0, field.size(), field::value));
   }
 
-  private ValueInterval cached(Object column, int process, IntFunction<ValueInterval> ofOne) {
+  private ValueBounds cached(Object column, int process, IntFunction<ValueBounds> ofOne) {
     ByProcess known =
         ofProcesses.computeIfAbsent(
             column,
             _ -> {
-              ValueInterval[] each = new ValueInterval[trace.processNames().size()];
+              ValueBounds[] each = new ValueBounds[trace.processNames().size()];
               Arrays.setAll(each, ofOne);
-              return new ByProcess(Arrays.stream(each).reduce(each[0], ValueInterval::union), each);
+              return new ByProcess(Arrays.stream(each).reduce(each[0], ValueBounds::union), each);
             });
-    return process == BoundName.OPEN ? known.overall() : known.each()[process];
+    return process == ScopedName.OPEN ? known.overall() : known.each()[process];
   }
 
-  private static ValueInterval scan(long first, int from, int to, IntToLongFunction values) {
+  private static ValueBounds scan(long first, int from, int to, IntToLongFunction values) {
     long low = first;
     long high = first;
     for (int at = from; at < to; at++) {
@@ -106,6 +106,6 @@ final class ColumnIntervals {
       low = Math.min(low, value);
       high = Math.max(high, value);
     }
-    return new ValueInterval(low, high);
+    return new ValueBounds(low, high);
   }
 }

@@ -4,14 +4,14 @@ import java.util.Collection;
 import java.util.Locale;
 
 /** Finds the name that a misspelt one was probably meant to be. */
-public final class Near {
+public final class SpellingHint {
   private static final int LONGEST_NAME = 128;
   private static final int MOST_CANDIDATES = 10_000;
 
-  private Near() {}
+  private SpellingHint() {}
 
   /** The end of an error message that suggests the nearest candidate, or nothing. */
-  public static String hint(String word, Collection<String> candidates) {
+  public static String among(String word, Collection<String> candidates) {
     if (word.length() > LONGEST_NAME) {
       return "";
     }

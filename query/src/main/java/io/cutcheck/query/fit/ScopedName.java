@@ -8,36 +8,36 @@ import io.cutcheck.trace.Trace;
  * A name that a clause binds, with what it stands for while its domain is walked. It links to the
  * names outside it, so the innermost one serves as a scope. The empty scope is null.
  */
-final class BoundName {
+final class ScopedName {
   /** No particular process, message, key or state: it may be any. */
   static final int OPEN = -1;
 
   final String name;
   final Domain domain;
-  final BoundName outer;
+  final ScopedName outer;
 
   /** A process, a message or a key. A state of a history takes its process from the source. */
   int subject = OPEN;
 
   int state = OPEN;
 
-  private BoundName(String name, Domain domain, BoundName outer) {
+  private ScopedName(String name, Domain domain, ScopedName outer) {
     this.name = name;
     this.domain = domain;
     this.outer = outer;
   }
 
   /** Adds the domain's names. For pairs the result is the second, and its outer is the first. */
-  static BoundName enter(Domain domain, BoundName outer) {
-    BoundName scope = outer;
+  static ScopedName enter(Domain domain, ScopedName outer) {
+    ScopedName scope = outer;
     for (String name : domain.names()) {
-      scope = new BoundName(name, domain, scope);
+      scope = new ScopedName(name, domain, scope);
     }
     return scope;
   }
 
-  BoundName find(String wanted) {
-    BoundName bound = this;
+  ScopedName find(String wanted) {
+    ScopedName bound = this;
     while (!bound.name.equals(wanted)) {
       bound = bound.outer;
     }
@@ -52,15 +52,15 @@ final class BoundName {
   /**
    * A reference that is no {@code prev} and no state of a history, with the scope that it is in.
    */
-  record Origin(StateRef reference, BoundName scope) {
+  record Origin(StateRef reference, ScopedName scope) {
     /** The name that chooses the process, or null for {@code proc("n1")}. */
-    BoundName chooser() {
+    ScopedName chooser() {
       return reference.boundName().map(name -> scope.find(name)).orElse(null);
     }
   }
 
   /** Where the reference gets its process from. */
-  static Origin origin(StateRef reference, BoundName scope) {
+  static Origin origin(StateRef reference, ScopedName scope) {
     if (reference instanceof StateRef.Previous previous) {
       return origin(previous.state(), scope);
     }
@@ -71,10 +71,10 @@ final class BoundName {
   }
 
   /** The process that the reference now stands for, or {@link #OPEN}. */
-  static int process(StateRef reference, BoundName scope, Trace trace) {
+  static int process(StateRef reference, ScopedName scope, Trace trace) {
     return switch (reference) {
       case StateRef.Bound(String name) -> {
-        BoundName bound = scope.find(name);
+        ScopedName bound = scope.find(name);
         yield bound.domain instanceof Domain.StateHistory history
             ? process(history.state(), bound.outer, trace)
             : bound.subject;
@@ -89,7 +89,7 @@ final class BoundName {
   }
 
   /** The number of the state that the reference now stands for, or {@link #OPEN}. */
-  static int state(StateRef reference, BoundName scope, Trace trace) {
+  static int state(StateRef reference, ScopedName scope, Trace trace) {
     return switch (reference) {
       case StateRef.Bound(String name) -> scope.find(name).state;
       case StateRef.Named _ -> OPEN;
@@ -104,7 +104,7 @@ final class BoundName {
     };
   }
 
-  private static int event(StateRef end, BoundName scope, Trace trace) {
+  private static int event(StateRef end, ScopedName scope, Trace trace) {
     int message = scope.find(end.boundName().orElseThrow()).subject;
     if (message == OPEN) {
       return OPEN;
