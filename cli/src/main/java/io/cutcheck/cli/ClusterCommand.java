@@ -31,7 +31,8 @@ import picocli.CommandLine.Spec;
       ClusterCommand.Down.class,
       ClusterCommand.MakeCredentials.class,
       BackupCommand.class,
-      RebuildCommand.class
+      RebuildCommand.class,
+      DrainCommand.class
     },
     footerHeading = "%nExample:%n",
     footer = {

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.http.BatchRoutes;
 import io.cutcheck.cluster.http.CheckRoutes;
 import io.cutcheck.cluster.http.ClusterRoutes;
+import io.cutcheck.cluster.http.DrainRoutes;
 import io.cutcheck.cluster.http.HttpServer;
 import io.cutcheck.cluster.http.NodeStatus;
 import io.cutcheck.cluster.http.PageRoutes;
@@ -103,6 +104,7 @@ public final class Node implements AutoCloseable {
         new SearchService(settings.search(), catalog, peers, store.scratch(), jobs, chores);
     new SearchRoutes(searches).addTo(routes);
     int copies = settings.store().copies();
+    new DrainRoutes(catalog, peers, store.isShared() ? 1 : copies).addTo(routes);
     var rebuilder =
         new CatalogRebuilder(catalog, peers, store.rebuildSource(), Node::describeTrace);
     new RecoveryRoutes(catalog, rebuilder, store.scratch()).addTo(routes);

@@ -61,6 +61,7 @@ public final class Catalog {
     layOut(CatalogPaths.ASKED, CatalogPaths.askedClasses());
     layOut(CatalogPaths.TOMBSTONES, CatalogPaths.tombstoneShards());
     layOut(CatalogPaths.PREDECESSORS, List.of());
+    layOut(CatalogPaths.DRAINING, List.of());
     return id();
   }
 
@@ -161,6 +162,10 @@ public final class Catalog {
 
   public TombstoneTable tombstones() {
     return tombstones;
+  }
+
+  public DrainTable draining() {
+    return new DrainTable(znodes);
   }
 
   public CatalogArchive archive() {

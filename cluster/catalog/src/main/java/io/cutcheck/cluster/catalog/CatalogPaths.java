@@ -18,6 +18,7 @@ final class CatalogPaths {
   static final String CLOCK = "/clock";
   static final String BARRIER = "/barrier";
   static final String ID = "/id";
+  static final String DRAINING = "/draining";
   static final String STORE = "/store";
   static final String TOMBSTONES = "/deleted";
   static final String PREDECESSORS = "/predecessors";

@@ -14,6 +14,8 @@
  * /alarms/RUN,CHECK             two results that should have been equal
  * /deleted/SHARD/RUN            a tombstone: the run's files may be removed
  * /predecessors/ID              a lost catalog from whose files this one was rebuilt
+ * /draining                     the nodes that are to be taken away
+ * /store                        where the files are: on disks, or in which bucket
  * /clock, /barrier, /id
  * </pre>
  *

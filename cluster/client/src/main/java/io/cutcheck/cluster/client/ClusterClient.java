@@ -191,6 +191,25 @@ public final class ClusterClient implements AutoCloseable {
             "POST", "/admin/rebuild", backup.isPresent() ? ofFile(backup.get()) : noBody()));
   }
 
+  /** Starts moving all runs off these nodes. */
+  public void drain(List<String> nodes) throws IOException, InterruptedException {
+    json(
+        servers.send(
+            "PUT",
+            "/v1/cluster/drain",
+            ofString(JSON.createObjectNode().putPOJO("nodes", nodes).toString())));
+  }
+
+  /** Lets these nodes take runs again or, if none is given, all. */
+  public void cancelDrain(List<String> nodes) throws IOException, InterruptedException {
+    json(
+        servers.send(
+            "DELETE",
+            "/v1/cluster/drain"
+                + (nodes.isEmpty() ? "" : "?nodes=" + escape(String.join(",", nodes))),
+            noBody()));
+  }
+
   /** Any call that answers with a JSON object, such as {@code /v1/cluster}. */
   public ObjectNode get(String path) throws IOException, InterruptedException {
     return json(servers.send("GET", path, noBody()));

@@ -15,6 +15,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /** The state of the cluster and of this node: for people, probes and Prometheus. */
@@ -71,6 +72,7 @@ public record ClusterRoutes(
             .putPOJO("departed", peers.departed())
             .putPOJO(
                 "zookeeper", EnsembleHealth.of(coordination.configuredServers(), members, heard))
+            .putPOJO("draining", new TreeSet<>(peers.draining()))
             .put("runs", runs)
             .put(
                 "set_aside", heard.values().stream().mapToInt(NodeStatus::setAside).max().orElse(0))

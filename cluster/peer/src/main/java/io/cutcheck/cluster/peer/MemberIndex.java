@@ -3,26 +3,39 @@ package io.cutcheck.cluster.peer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * What follows from one list of members.
+ * What follows from one list of members and one set of draining nodes.
  *
  * @param all one for each id: a restarted node's old session may linger beside its new one
- * @param workers those that store and check runs
+ * @param workers those that take new runs
  */
 record MemberIndex(
-    List<Member> source, Map<String, Member> byId, List<Member> all, List<Member> workers) {
+    List<Member> source,
+    Set<String> draining,
+    Map<String, Member> byId,
+    List<Member> all,
+    List<Member> workers) {
   /** From this size on, ZooKeeper servers have enough to do with the catalog. */
   static final int LARGE = 50;
 
-  static MemberIndex of(List<Member> members) {
+  static MemberIndex of(List<Member> members, Set<String> draining) {
     var byId = new LinkedHashMap<String, Member>();
     members.forEach(member -> byId.put(member.id(), member));
     List<Member> all = List.copyOf(byId.values());
-    return new MemberIndex(
-        members,
-        byId,
-        all,
-        all.size() < LARGE ? all : all.stream().filter(member -> !member.runsZooKeeper()).toList());
+    List<Member> staying = all.stream().filter(member -> !draining.contains(member.id())).toList();
+    List<Member> workers =
+        staying.size() < LARGE
+            ? staying
+            : staying.stream().filter(member -> !member.runsZooKeeper()).toList();
+    return new MemberIndex(members, draining, byId, all, workers);
+  }
+
+  boolean isWorker(Member node) {
+    return !draining.contains(node.id())
+        && !(node.runsZooKeeper()
+            && byId.containsKey(node.id())
+            && !workers.contains(byId.get(node.id())));
   }
 }

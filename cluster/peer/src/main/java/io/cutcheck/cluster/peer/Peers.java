@@ -47,7 +47,8 @@ public final class Peers {
   private final Map<String, Long> knockedAtNanos = new ConcurrentHashMap<>();
   private final Map<String, Long> leftAtNanos = new ConcurrentHashMap<>();
   private final List<Consumer<String>> refusalListeners = new CopyOnWriteArrayList<>();
-  private volatile MemberIndex index = MemberIndex.of(List.of());
+  private volatile MemberIndex index = MemberIndex.of(List.of(), Set.of());
+  private volatile Set<String> draining = Set.of();
 
   public Peers(Membership membership, Transport transport, BackgroundTasks tasks) {
     this.membership = membership;
@@ -70,7 +71,10 @@ public final class Peers {
     return index().all();
   }
 
-  /** The nodes that store and check runs: in a large cluster, all but the ZooKeeper servers. */
+  /**
+   * The nodes that take new runs: none that is draining and, in a large cluster, no ZooKeeper
+   * server.
+   */
   public List<Member> workers() {
     return index().workers();
   }
@@ -80,7 +84,18 @@ public final class Peers {
   }
 
   public boolean isWorker() {
-    return !(isLarge() && self().runsZooKeeper());
+    return index().isWorker(self());
+  }
+
+  /** These nodes are no workers from now on. */
+  public void setDraining(Set<String> nodes) {
+    if (!nodes.equals(draining)) {
+      draining = Set.copyOf(nodes);
+    }
+  }
+
+  public Set<String> draining() {
+    return draining;
   }
 
   /**
@@ -266,8 +281,9 @@ public final class Peers {
   private MemberIndex index() {
     List<Member> members = membership.list();
     MemberIndex known = index;
-    if (known.source() != members) {
-      index = known = MemberIndex.of(members);
+    Set<String> leaving = draining;
+    if (known.source() != members || known.draining() != leaving) {
+      index = known = MemberIndex.of(members, leaving);
     }
     return known;
   }

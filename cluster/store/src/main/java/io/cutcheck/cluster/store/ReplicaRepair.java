@@ -10,6 +10,7 @@ import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -55,6 +56,7 @@ final class ReplicaRepair {
         return State.GONE;
       }
       List<String> replicas = run.record().replicas();
+      Set<String> draining = catalog.draining().nodes();
       repairs.heldBy(name, replicas);
       var sources = Stream.concat(replicas.stream(), Stream.of(peers.self().id())).distinct();
       List<Blob> files = catalog.runs().files(run);
@@ -64,9 +66,12 @@ final class ReplicaRepair {
       if (sound.size() >= replicator.majority() && !probe.lost().isEmpty()) {
         recompute(run, probe.lost(), sound.getFirst());
       }
-      List<String> repaired = recruit(request, replicas, probe);
+      List<String> repaired = recruit(request, replicas, probe, draining);
       if (repaired.equals(replicas)) {
-        boolean whole = probe.complete() && sound.size() >= replicator.wanted();
+        boolean whole =
+            probe.complete()
+                && sound.stream().filter(node -> !draining.contains(node.id())).count()
+                    >= replicator.wanted();
         return whole ? State.WHOLE : State.LACKING;
       }
       if (catalog.runs().move(run, repaired, Set.copyOf(files))) {
@@ -78,26 +83,36 @@ final class ReplicaRepair {
   }
 
   /** The replicas after filling the gaps, as far as there are nodes to fill them. */
-  private List<String> recruit(Hold request, List<String> replicas, ReplicaProbe probe)
+  private List<String> recruit(
+      Hold request, List<String> replicas, ReplicaProbe probe, Set<String> draining)
       throws InterruptedException {
-    List<Member> sound = probe.sound();
+    List<Member> sound =
+        probe.sound().stream().filter(node -> !draining.contains(node.id())).toList();
     var doubtful = new ArrayList<>(replicas);
     sound.forEach(replica -> doubtful.remove(replica.id()));
     var excused = new HashSet<>(probe.spared());
     // A node that is merely restarting keeps its place, unless the run is in danger.
-    if (sound.size() >= replicator.majority()) {
+    if (probe.sound().size() >= replicator.majority()) {
       doubtful.stream().filter(node -> peers.leftWithin(node, grace)).forEach(excused::add);
     }
+    draining.stream().filter(node -> !probe.spared().contains(node)).forEach(excused::remove);
     var recruits = new ArrayList<String>();
     for (Member candidate : ReplicaPlacement.candidates(peers, request.run(), sound)) {
       boolean needed = sound.size() + excused.size() + recruits.size() < replicator.wanted();
-      if (needed && !replicas.contains(candidate.id()) && takes(candidate, request)) {
+      if (needed
+          && !replicas.contains(candidate.id())
+          && !draining.contains(candidate.id())
+          && takes(candidate, request, probe.lost())) {
         recruits.add(candidate.id());
       }
     }
     var repaired = new ArrayList<>(replicas);
     repaired.addAll(recruits);
     doubtful.removeAll(excused);
+    // A draining node that has the files is the last to go.
+    doubtful.sort(
+        Comparator.comparing(
+            node -> probe.sound().stream().noneMatch(has -> has.id().equals(node))));
     while (!recruits.isEmpty() && repaired.size() > replicator.wanted() && !doubtful.isEmpty()) {
       repaired.remove(doubtful.removeLast());
     }
@@ -114,11 +129,10 @@ final class ReplicaRepair {
     }
   }
 
-  /** Whether the node has at least the trace afterwards. */
-  private boolean takes(Member node, Hold request) throws InterruptedException {
+  /** Whether the node has all files afterwards, but for those that no replica has. */
+  private boolean takes(Member node, Hold request, Set<Blob> lost) throws InterruptedException {
     try {
-      replicator.ask(node, request);
-      return true;
+      return lost.containsAll(replicator.ask(node, request).missing());
     } catch (IOException e) {
       LOG.info("{} can't hold {}: {}", node.id(), request.run(), e.getMessage());
       return false;

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,6 +81,7 @@ public final class ReplicatedStore implements RunStore {
             catalog, peers, folders, manifests, repairs, repair, collector, retention, settings,
             tasks)
         .start();
+    new DrainWatcher(catalog, peers, repairs::joined).start(tasks);
     retention.startClock(peers, tasks);
   }
 
@@ -149,9 +151,14 @@ public final class ReplicatedStore implements RunStore {
   @Override
   public List<String> storeTrace(String run, HashedFile trace)
       throws IOException, InterruptedException {
+    // Read after the caller's fence, so a later change of the list fails its commit.
+    Set<String> draining = catalog.draining().nodes();
+    if (draining.contains(peers.self().id())) {
+      throw new Unavailable("this node is draining");
+    }
     disk.keep(run, trace);
     CrashPoint.UPLOAD_KEPT.reach();
-    return replicator.place(run, trace.blob());
+    return replicator.place(run, trace.blob(), draining);
   }
 
   @Override

@@ -69,11 +69,13 @@ public final class Replicator {
   }
 
   /** Finds replicas for a new run, whose trace this node has just kept. This node comes first. */
-  public List<String> place(String run, Blob trace) throws IOException, InterruptedException {
+  public List<String> place(String run, Blob trace, Set<String> draining)
+      throws IOException, InterruptedException {
     List<Member> self = List.of(peers.self());
     var nodes = new ArrayList<>(self);
     nodes.addAll(
         ReplicaPlacement.candidates(peers, run, self, Set.copyOf(spared.asMap().keySet())));
+    nodes.removeIf(node -> draining.contains(node.id()));
     List<String> first = nodes.stream().limit(wanted).map(Member::id).toList();
     var request = new Hold(run, List.of(trace), first, true);
     return gather(request, nodes, true).stream()

@@ -145,6 +145,8 @@ final class StoreMaintenance {
         repairs.schedule(run.name(), QUIET);
       } else if (!disk.files(run.name()).contains(record.trace())) {
         repairs.lacking(run.name());
+      } else if (!Collections.disjoint(record.replicas(), peers.draining())) {
+        repairs.lacking(run.name());
       } else if (peers.live(record.replicas()).size() < settings.copies()) {
         repairs.lacking(run.name(), unlessHopeless(settings.repairAfter()));
       } else {

@@ -132,7 +132,8 @@ final class RunClient {
 
   /** The catalog and the store have what was acknowledged. */
   void assertReadable() throws IOException, InterruptedException {
-    SimulatedNode node = stores.anyNode();
+    SimulatedNode node =
+        Stream.generate(stores::anyNode).filter(SimulatedNode::isRunning).findFirst().orElseThrow();
     RunEntry run = entry();
     assertThat(run.exists()).as("%s is in the catalog", name).isEqualTo(isStored());
     if (isStored()) {

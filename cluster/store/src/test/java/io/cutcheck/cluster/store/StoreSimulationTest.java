@@ -8,9 +8,12 @@ import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -133,6 +136,38 @@ class StoreSimulationTest {
             for (SimulatedNode node : cluster.nodes()) {
               assertThat(stores.filesOnDisk(node, "run")).isEmpty();
               assertThat(stores.diskOf(node).setAside().runs()).isEmpty();
+            }
+          }
+        });
+  }
+
+  @Test
+  void drainedNodesMayAllBeDestroyedAsSoonAsTheyAreTold() {
+    SimulatedCluster.playMany(
+        300,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, Medium.DISKS, 7, FORTNIGHT)) {
+            List<RunClient> runs = clients(cluster, stores);
+            List<Future<Void>> work = startWork(cluster, runs);
+            pause(cluster, cluster.random().nextBoolean() ? 100 : 20_000);
+            Set<String> leaving = Set.of("n3", "n4", "n5", "n6");
+            cluster.node("n0").catalog().draining().update(_ -> leaving);
+            if (cluster.random().nextBoolean()) {
+              injectFault(cluster, stores, runs, false);
+            }
+            while (!DrainStatus.read(cluster.node("n0").catalog()).mayGo()) {
+              pause(cluster, 200);
+            }
+            for (String node : new TreeSet<>(leaving)) {
+              cluster.node(node).kill();
+            }
+            awaitAll(work);
+
+            for (RunClient run : runs) {
+              run.assertReadable();
+              if (run.isStored()) {
+                assertThat(run.entry().record().replicas()).isSubsetOf("n0", "n1", "n2");
+              }
             }
           }
         });

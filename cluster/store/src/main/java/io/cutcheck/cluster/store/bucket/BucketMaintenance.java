@@ -9,6 +9,7 @@ import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.DrainWatcher;
 import io.cutcheck.cluster.store.ManifestUpdater;
 import io.cutcheck.cluster.store.RebuildSource;
 import io.cutcheck.cluster.store.RecordCodec;
@@ -62,6 +63,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
 
   void start() {
     new ManifestUpdater(catalog, this, tasks).start();
+    new DrainWatcher(catalog, peers, _ -> {}).start(tasks);
     retention.startClock(peers, tasks);
     tasks.repeat("clean-up", Duration.ZERO, () -> hints.take().run());
     tasks.repeat("sweep", Duration.ofSeconds(1), this::sweep);

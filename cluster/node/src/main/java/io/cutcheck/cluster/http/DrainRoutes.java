@@ -1,0 +1,78 @@
+package io.cutcheck.cluster.http;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.security.Role;
+import io.cutcheck.cluster.store.DrainStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** {@code /v1/cluster/drain}: moving all runs off some nodes, so that those can go together. */
+public record DrainRoutes(Catalog catalog, Peers peers, int copies) {
+  private static final int MOST_BYTES = 1 << 20;
+  private static final String PATH = "/v1/cluster/drain";
+
+  private record NodeList(List<String> nodes) {}
+
+  public void addTo(Routes routes) {
+    routes.listing(PATH, call -> call.reply(200, DrainStatus.read(catalog)));
+    routes.put(PATH, this::start);
+    routes.add("DELETE", PATH, Role.WRITE, this::cancel);
+  }
+
+  private void start(HttpCall call) throws IOException {
+    List<String> nodes = call.json(NodeList.class, MOST_BYTES).nodes();
+    if (nodes == null || nodes.isEmpty() || nodes.contains(null)) {
+      throw new HttpProblem(400, "the body must be like {\"nodes\": [\"n4:7700\"]}");
+    }
+    catalog.catchUp();
+    catalog
+        .draining()
+        .update(
+            before -> {
+              nodes.stream().filter(node -> !before.contains(node)).forEach(this::requireDrainable);
+              var after = new TreeSet<>(before);
+              after.addAll(nodes);
+              long staying =
+                  peers.all().stream().filter(member -> !after.contains(member.id())).count();
+              if (staying < copies) {
+                throw new HttpProblem(
+                    409, "only " + staying + " nodes would stay, and " + copies + " are needed");
+              }
+              return after;
+            });
+    call.reply(202, DrainStatus.read(catalog));
+  }
+
+  private void requireDrainable(String node) {
+    Member member =
+        peers
+            .find(node)
+            .orElseThrow(
+                () -> HttpProblem.notFound("member " + node + "; /v1/cluster lists their ids"));
+    if (member.runsZooKeeper()) {
+      throw new HttpProblem(
+          409,
+          node
+              + " runs a ZooKeeper server; hand that over first, with --replace-keeper on another"
+              + " node");
+    }
+  }
+
+  /** Without the parameter, for all nodes. */
+  private void cancel(HttpCall call) throws IOException {
+    Optional<List<String>> nodes = call.parameter("nodes").map(list -> List.of(list.split(",")));
+    catalog
+        .draining()
+        .update(
+            before ->
+                before.stream()
+                    .filter(node -> nodes.isPresent() && !nodes.get().contains(node))
+                    .collect(Collectors.toSet()));
+    call.replyEmpty();
+  }
+}
