@@ -48,7 +48,7 @@ public final class LogFiles {
               .build());
 
   private final ValueCodes values = new ValueCodes();
-  private final SortedMap<String, ProcessLog> logs = new TreeMap<>();
+  private final SortedMap<String, ParsedLog> logs = new TreeMap<>();
   private final SortedMap<String, LoggedMap> maps = new TreeMap<>();
 
   private interface Content {
@@ -99,7 +99,7 @@ public final class LogFiles {
       }
     }
     for (Map.Entry<String, String> path : paths.entrySet()) {
-      ProcessLog log = new ProcessLog(path.getValue(), logs.size(), values, maps);
+      ParsedLog log = new ParsedLog(path.getValue(), logs.size(), values, maps);
       logs.put(path.getKey(), log);
       readLines(files.get(log.file), log.file, log::add);
     }
@@ -179,9 +179,9 @@ public final class LogFiles {
   private void checkManifest(JsonNode manifest) throws BadLogs {
     JsonNode counts = manifest.path("processes");
     require(counts.size() == logs.size(), MANIFEST, "does not name the processes that have logs");
-    for (Map.Entry<String, ProcessLog> log : logs.entrySet()) {
+    for (Map.Entry<String, ParsedLog> log : logs.entrySet()) {
       require(
-          ProcessLog.is(counts.path(log.getKey()), log.getValue().events),
+          ParsedLog.is(counts.path(log.getKey()), log.getValue().events),
           MANIFEST,
           "disagrees with " + log.getValue().file);
     }

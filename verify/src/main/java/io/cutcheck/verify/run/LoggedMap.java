@@ -23,7 +23,7 @@ final class LoggedMap implements MapChanges {
   private final IntArrayList keys = new IntArrayList();
   private final LongArrayList values = new LongArrayList();
   private final BitSet removals = new BitSet();
-  private final Map<Integer, ProcessLog.Column> sizes = new HashMap<>();
+  private final Map<Integer, ParsedLog.Column> sizes = new HashMap<>();
 
   /** The entries of the process whose log is being read. */
   private Int2LongLinkedOpenHashMap entries;
@@ -63,7 +63,7 @@ final class LoggedMap implements MapChanges {
       }
     }
     if (entries.size() != sizeBefore) {
-      sizes.computeIfAbsent(process, _ -> new ProcessLog.Column()).add(state, entries.size());
+      sizes.computeIfAbsent(process, _ -> new ParsedLog.Column()).add(state, entries.size());
     }
   }
 
@@ -167,6 +167,6 @@ final class LoggedMap implements MapChanges {
 
   @Override
   public Run.Assignments sizes(int process) {
-    return sizes.getOrDefault(process, new ProcessLog.Column());
+    return sizes.getOrDefault(process, new ParsedLog.Column());
   }
 }

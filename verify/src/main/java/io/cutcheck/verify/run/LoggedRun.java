@@ -17,7 +17,7 @@ import java.util.function.IntToLongFunction;
 /** Logs, linked by their message ids into a run. */
 final class LoggedRun implements Run {
   private final List<String> names;
-  private final List<ProcessLog> logs;
+  private final List<ParsedLog> logs;
   private final ValueCodes values;
   private final int[] first;
   private final int[] firstMessage;
@@ -32,7 +32,7 @@ final class LoggedRun implements Run {
   private final int[] order;
   private final Map<String, LoggedMap> maps;
 
-  LoggedRun(SortedMap<String, ProcessLog> byName, ValueCodes values, Map<String, LoggedMap> maps)
+  LoggedRun(SortedMap<String, ParsedLog> byName, ValueCodes values, Map<String, LoggedMap> maps)
       throws BadLogs {
     this.maps = maps;
     this.names = List.copyOf(byName.keySet());
@@ -75,9 +75,9 @@ final class LoggedRun implements Run {
   private void link() throws BadLogs {
     Map<String, Integer> byId = HashMap.newHashMap(sends.length);
     for (int process = 0; process < logs.size(); process++) {
-      ProcessLog log = logs.get(process);
+      ParsedLog log = logs.get(process);
       Arrays.fill(processOf, first[process], first[process + 1], process);
-      for (ProcessLog.Send send : log.sends) {
+      for (ParsedLog.Send send : log.sends) {
         int message = byId.size();
         require(byId.put(send.id(), message) == null, log.file, "an id is sent twice");
         sends[message] = first[process] + send.state() - 1;
@@ -88,8 +88,8 @@ final class LoggedRun implements Run {
       log.sends.clear();
     }
     for (int process = 0; process < logs.size(); process++) {
-      ProcessLog log = logs.get(process);
-      for (ProcessLog.Receive receive : log.receives) {
+      ParsedLog log = logs.get(process);
+      for (ParsedLog.Receive receive : log.receives) {
         Integer message = byId.get(receive.id());
         require(message != null, log.file, "receives a message that nobody sends");
         require(destinations[message] == process, log.file, "receives another's message");
@@ -97,7 +97,7 @@ final class LoggedRun implements Run {
         receives[message] = first[process] + receive.state() - 1;
         deliveries[message]++;
       }
-      for (ProcessLog.Receive duplicate : log.duplicates) {
+      for (ParsedLog.Receive duplicate : log.duplicates) {
         Integer message = byId.get(duplicate.id());
         require(
             message != null
@@ -231,15 +231,14 @@ final class LoggedRun implements Run {
 
   @Override
   public Assignments assignments(String variable, int process) {
-    return logs.get(process).variables.getOrDefault(variable, new ProcessLog.Column());
+    return logs.get(process).variables.getOrDefault(variable, new ParsedLog.Column());
   }
 
   @Override
   public IntToLongFunction field(String name) {
     long[] byMessage = new long[sends.length];
     for (int process = 0; process < logs.size(); process++) {
-      ProcessLog.Column column =
-          logs.get(process).fields.getOrDefault(name, new ProcessLog.Column());
+      ParsedLog.Column column = logs.get(process).fields.getOrDefault(name, new ParsedLog.Column());
       for (int i = 0; i < column.size(); i++) {
         byMessage[firstMessage[process] + column.places().getInt(i)] = column.value(i);
       }

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** One process's log, as read line by line and not yet linked to the others. */
-final class ProcessLog {
+final class ParsedLog {
   private static final Set<String> EVENT_KEYS =
       Set.of("seq", "recv", "recv_again", "send", "set", "label", "ts", "meta");
 
@@ -63,7 +63,7 @@ final class ProcessLog {
   private boolean started;
 
   /** The maps are those of the whole run, whose logs must be read in the order of processes. */
-  ProcessLog(String file, int process, ValueCodes values, Map<String, LoggedMap> maps) {
+  ParsedLog(String file, int process, ValueCodes values, Map<String, LoggedMap> maps) {
     this.process = process;
     this.maps = maps;
     this.file = file;

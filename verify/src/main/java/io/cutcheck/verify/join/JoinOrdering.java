@@ -1,0 +1,54 @@
+package io.cutcheck.verify.join;
+
+import io.cutcheck.verify.interval.IntervalNode;
+import io.cutcheck.verify.interval.QuantifiedName;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Chooses the order in which to bind names: one in which the fewest have no index to come from. Any
+ * order gives the same answer.
+ */
+record JoinOrdering(List<IntervalNode> conjuncts) {
+  /** Of equally good orders, a suggested one wins, and otherwise the nearest to the given one. */
+  List<QuantifiedName> best(List<QuantifiedName> names, boolean suggested) {
+    List<QuantifiedName> best = suggested || names.isEmpty() ? names : null;
+    for (QuantifiedName start : names) {
+      List<QuantifiedName> order = greedy(start, names);
+      if (best == null || scans(order) < scans(best)) {
+        best = order;
+      }
+    }
+    return best;
+  }
+
+  private List<QuantifiedName> greedy(QuantifiedName start, List<QuantifiedName> names) {
+    List<QuantifiedName> order = new ArrayList<>(List.of(start));
+    List<QuantifiedName> unbound = new ArrayList<>(names);
+    unbound.remove(start);
+    while (!unbound.isEmpty()) {
+      List<QuantifiedName> linked = unbound.stream().filter(it -> isLinked(it, unbound)).toList();
+      // A key comes first, since it leads to the few processes that have it.
+      QuantifiedName next =
+          linked.stream()
+              .filter(it -> it.kind == QuantifiedName.Kind.KEY)
+              .findFirst()
+              .orElse(linked.isEmpty() ? unbound.getFirst() : linked.getFirst());
+      order.add(next);
+      unbound.remove(next);
+    }
+    return order;
+  }
+
+  private int scans(List<QuantifiedName> order) {
+    int scans = 0;
+    for (int i = 0; i < order.size(); i++) {
+      scans += isLinked(order.get(i), order.subList(i, order.size())) ? 0 : 1;
+    }
+    return scans;
+  }
+
+  private boolean isLinked(QuantifiedName name, List<QuantifiedName> unbound) {
+    return conjuncts.stream().anyMatch(conjunct -> JoinLink.of(conjunct, name, unbound) != null);
+  }
+}

@@ -1,0 +1,182 @@
+package io.cutcheck.verify.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Queries;
+import io.cutcheck.query.Query;
+import io.cutcheck.query.Schedule;
+import io.cutcheck.query.Span;
+import io.cutcheck.query.fit.Fitter;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.testkit.BruteForce;
+import io.cutcheck.testkit.RandomHistoryQueries;
+import io.cutcheck.testkit.RandomQueries;
+import io.cutcheck.testkit.RandomRun;
+import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.run.LogFiles;
+import io.cutcheck.verify.run.TraceRun;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The join rule and the evaluator agree with brute force, on every form of the language. */
+class JoinCheckerTest {
+  private static final int SEED = Integer.getInteger("seed", 0);
+  private static final int RUNS = Integer.getInteger("runs", 150);
+  private static final int QUERIES = 30;
+
+  @TempDir Path scratch;
+
+  private record Trial(
+      JoinChecker checker,
+      BruteForce truth,
+      Query query,
+      CheckedPredicate predicate,
+      Random random) {
+    boolean isTrue(int[] cut) {
+      return truth.isTrue(query, cut);
+    }
+
+    int[] anyCut() {
+      return truth.cuts().get(random.nextInt(truth.cuts().size()));
+    }
+
+    /** The checker must find a true one of these cuts exactly when there is one. */
+    void expect(List<int[]> cuts, Optional<int[]> found) {
+      assertThat(found.isPresent()).isEqualTo(cuts.stream().anyMatch(this::isTrue));
+      found.ifPresent(
+          cut ->
+              assertThat(isTrue(cut) && cuts.stream().anyMatch(it -> Arrays.equals(it, cut)))
+                  .isTrue());
+    }
+  }
+
+  private interface Check {
+    void on(Trial trial);
+  }
+
+  @Test
+  void evaluatesAtOneCutAndRefusesInconsistentOnes() throws Exception {
+    forAll(
+        trial -> {
+          for (int tamperings = 0; tamperings < 3; tamperings++) {
+            int[] cut = trial.anyCut().clone();
+            cut[trial.random.nextInt(cut.length)] +=
+                trial.random.nextBoolean() ? tamperings : -tamperings;
+            assertThat(
+                    trial.checker.witnessFault(trial.predicate, cut, Meter.unlimited()).isEmpty())
+                .isEqualTo(trial.truth.isWitness(trial.query, cut));
+          }
+        });
+  }
+
+  @Test
+  void findsATrueCutExactlyWhenThereIsOneInAnyOrderOfBinding() throws Exception {
+    forAll(
+        trial -> {
+          List<Span> order = new ArrayList<>(domains(trial.query.predicate()).toList());
+          Collections.shuffle(order, trial.random);
+          for (List<Span> given : List.of(List.<Span>of(), order)) {
+            trial.expect(
+                trial.truth.cuts(),
+                trial.checker.trueCut(trial.predicate, given, Meter.unlimited()));
+          }
+        });
+  }
+
+  @Test
+  void settlesABox() throws Exception {
+    forAll(
+        trial -> {
+          int[] one = trial.anyCut();
+          int[] other = trial.anyCut();
+          int[] lower =
+              IntStream.range(0, one.length).map(p -> Math.min(one[p], other[p])).toArray();
+          int[] upper =
+              IntStream.range(0, one.length).map(p -> Math.max(one[p], other[p])).toArray();
+          trial.expect(
+              trial.truth.cuts().stream()
+                  .filter(cut -> isWithin(lower, cut) && isWithin(cut, upper))
+                  .toList(),
+              trial.checker.trueCutIn(trial.predicate, lower, upper, Meter.unlimited()));
+        });
+  }
+
+  @Test
+  void settlesASchedule() throws Exception {
+    forAll(
+        trial -> {
+          List<int[]> cuts = new ArrayList<>(List.of(trial.truth.cuts().getFirst()));
+          Schedule.Builder schedule = new Schedule.Builder();
+          while (!Arrays.equals(cuts.getLast(), trial.truth.cuts().getLast())) {
+            int[] next = cuts.getLast().clone();
+            int process = trial.random.nextInt(next.length);
+            next[process]++;
+            if (trial.truth.isConsistent(next)) {
+              cuts.add(next);
+              schedule.run(process, 1);
+            }
+          }
+          trial.expect(
+              cuts, trial.checker.trueCutOn(trial.predicate, schedule.build(), Meter.unlimited()));
+        });
+  }
+
+  private static boolean isWithin(int[] cut, int[] greater) {
+    return IntStream.range(0, cut.length).allMatch(process -> cut[process] <= greater[process]);
+  }
+
+  private static Stream<Span> domains(Expr expr) {
+    Stream<Span> own =
+        expr instanceof Expr.Aggregate it
+            ? it.clauses().stream().map(clause -> clause.domain().span())
+            : Stream.empty();
+    return Stream.concat(own, expr.children().stream().flatMap(JoinCheckerTest::domains));
+  }
+
+  /** Some runs are long enough for slices. Half are read by the checker's own reader. */
+  private void forAll(Check check) throws Exception {
+    for (int seed = SEED; seed < SEED + RUNS; seed++) {
+      RandomRun run =
+          seed % 15 == 0 ? RandomRuns.withHistory(seed, 2, 50) : RandomRuns.withHistory(seed);
+      Trace trace = run.trace();
+      var checker =
+          new JoinChecker(
+              seed % 2 == 0
+                  ? new TraceRun(trace)
+                  : LogFiles.read(run.writeTo(scratch.resolve("run" + seed))));
+      var fitter = new Fitter(trace);
+      var queries = new RandomHistoryQueries(seed);
+      var older = new RandomQueries(seed);
+      var random = new Random(seed);
+      for (int i = 0; i < QUERIES; i++) {
+        String text = i % 4 == 0 ? older.predicate() : queries.predicate();
+        Query query =
+            Queries.parse(
+                random.nextBoolean() ? "possibly " + text : "possibly not (" + text + ")");
+        ClockSkew skew = queries.skew();
+        if (fitter.fit(query, Map.of(), skew).error().isEmpty()) {
+          var predicate = new CheckedPredicate(query.predicate(), skew);
+          try {
+            check.on(new Trial(checker, new BruteForce(trace, skew), query, predicate, random));
+          } catch (AssertionError | RuntimeException e) {
+            throw new AssertionError(
+                "%s, with skew %s, on %s".formatted(query.text(), skew, run), e);
+          }
+        }
+      }
+    }
+  }
+}
