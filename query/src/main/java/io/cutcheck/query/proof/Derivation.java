@@ -27,8 +27,13 @@ public sealed interface Derivation {
   record Relaxation(List<Span> assumed, List<Span> dropped, Derivation rest)
       implements Derivation {}
 
-  /** An existential predicate has no satisfying tuple. The checker joins the tuples again. */
-  record Join() implements Derivation {}
+  /**
+   * An existential predicate has no satisfying tuple. The checker joins the tuples again.
+   *
+   * @param order the domains of the quantified names, in the order in which the engine bound them.
+   *     It is only a hint, and may be empty
+   */
+  record Join(List<Span> order) implements Derivation {}
 
   /** Interval arithmetic shows that the predicate is false. */
   record Bounds() implements Derivation {}

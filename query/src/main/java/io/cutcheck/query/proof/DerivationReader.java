@@ -62,7 +62,7 @@ final class DerivationReader {
     return switch (text("step")) {
       case "alternatives" -> new Alternatives(children());
       case "relaxation" -> new Relaxation(spans("assumed"), spans("dropped"), child("rest"));
-      case "join" -> new Join();
+      case "join" -> new Join(spans("order"));
       case "bounds" -> Derivation.BOUNDS;
       case "elimination" -> Derivation.ELIMINATION;
       case "mutual_exclusion" -> new MutualExclusion(ints("starts"));

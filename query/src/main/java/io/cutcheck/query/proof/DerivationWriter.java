@@ -52,7 +52,7 @@ final class DerivationWriter {
               .list("assumed", it.assumed(), this::span)
               .list("dropped", it.dropped(), this::span)
               .child("rest", it.rest());
-      case Join _ -> step("join");
+      case Join it -> step("join").list("order", it.order(), this::span);
       case Bounds _ -> step("bounds");
       case Elimination _ -> step("elimination");
       case MutualExclusion it -> step("mutual_exclusion").ints("starts", it.starts());
