@@ -17,4 +17,9 @@ record JsonLinesOutput(PrintWriter out) implements ResultPrinter.Sink {
     }
     out.println();
   }
+
+  @Override
+  public void addStored(RunResult result) throws IOException {
+    add(result, Optional.empty());
+  }
 }

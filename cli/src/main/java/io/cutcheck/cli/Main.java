@@ -50,6 +50,7 @@ public final class Main {
           // The cluster
           NodeCommand.class,
           SubmitCommand.class,
+          CancelCommand.class,
           DigestCommand.class,
           NightCommand.class,
           ClusterCommand.class,

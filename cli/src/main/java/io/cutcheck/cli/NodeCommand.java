@@ -8,13 +8,14 @@ import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
 import io.cutcheck.cluster.coordination.CoordinationOptions;
-import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.search.SearchSettings;
+import io.cutcheck.cluster.services.CheckingSettings;
 import io.cutcheck.cluster.store.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
@@ -97,6 +98,20 @@ final class NodeCommand implements Callable<Integer> {
   private long querySpaceMib = 256;
 
   @Option(
+      names = "--max-budget",
+      paramLabel = "STEPS",
+      converter = StepCountConverter.class,
+      description = "Refuse suites and queries with a larger budget (default: no limit).")
+  private long maxBudget = Long.MAX_VALUE;
+
+  @Option(
+      names = "--allow-host",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Further names by which clients reach a node that has no credentials.")
+  private List<String> allowedHosts = List.of();
+
+  @Option(
       names = "--certify",
       description = "Have the independent checker confirm every verdict, not just witnesses.")
   private boolean certify = CheckOptions.DEFAULT.certify();
@@ -167,11 +182,13 @@ final class NodeCommand implements Callable<Integer> {
       return new NodeSettings(
           data,
           place,
+          allowedHosts,
           new StoreSettings(copies, retention, repairAfter, reserveMib << 20),
-          new JobServices.Settings(
+          new CheckingSettings(
               cores,
               memoryMib << 20,
               querySpaceMib << 20,
+              maxBudget,
               limits.limits(),
               CheckOptions.DEFAULT.withCertify(certify)),
           new SearchSettings(checkpointEvery, traps));

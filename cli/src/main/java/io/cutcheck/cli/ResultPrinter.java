@@ -15,6 +15,9 @@ final class ResultPrinter implements Batch.Listener {
     /** {@code logs} are the run's, where they are at hand. */
     void add(RunResult result, Optional<RunSource> logs) throws IOException;
 
+    /** A run that a cluster has stored, with its verdicts so far. Nobody waits for the rest. */
+    default void addStored(RunResult result) throws IOException {}
+
     /** The tool failed on a run, which so has no result. */
     default void addFailure(String run, Throwable failure) throws IOException {}
 
@@ -58,10 +61,12 @@ final class ResultPrinter implements Batch.Listener {
     progress.advance();
   }
 
-  /** Prints a line for a run whose verdicts are not waited for, and so bear on no exit code. */
-  synchronized void addUnjudged(PrintWriter out, String line) {
+  /** Notes a run whose verdicts are not waited for, and so bear on no exit code. */
+  synchronized void addStored(RunResult result) throws IOException {
     progress.hide();
-    out.println(line);
+    for (Sink sink : sinks) {
+      sink.addStored(result);
+    }
     progress.advance();
   }
 

@@ -190,8 +190,7 @@ final class SubmitCommand implements Callable<Integer> {
         if (await || result instanceof Rejection) {
           results.add(result, item.logs());
         } else {
-          results.addUnjudged(
-              out, output.json() ? new String(result.toBytes(), UTF_8) : item.name() + ": stored");
+          results.addStored(result);
         }
       } catch (ExecutionException e) {
         results.addFailure(item.name(), e);

@@ -95,6 +95,14 @@ final class TerminalOutput implements ResultPrinter.Sink {
   }
 
   @Override
+  public void addStored(RunResult result) {
+    runs++;
+    count("stored");
+    totals.remove("as expected");
+    out.println(TextFormat.printable(result.run()) + ": stored");
+  }
+
+  @Override
   public void addFailure(String run, Throwable failure) {
     runs++;
     count("not checked");

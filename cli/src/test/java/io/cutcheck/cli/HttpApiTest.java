@@ -38,7 +38,7 @@ class HttpApiTest {
 
   @BeforeAll
   static void up() throws Exception {
-    cluster = TestCluster.up(folder.resolve("cluster"), 3);
+    cluster = TestCluster.up(folder.resolve("cluster"), 3, "--allow-host=ci.example.com");
     a = new Api(cluster.url(0));
     b = new Api(cluster.url(1));
     c = new Api(cluster.url(2));
@@ -228,6 +228,9 @@ class HttpApiTest {
     assertThat(queries.at("/1/runs/never_held").valueStream().map(JsonNode::asText))
         .containsExactly("late", "member-0", "member-1", "member-2", "member-3");
     assertThat(a.get("/v1/batches").json().findValuesAsText("name")).contains("night");
+    assertThat(a.get("/v1/runs?batch=night&after=member-1").json().get("runs"))
+        .hasToString("[\"member-2\",\"member-3\"]");
+    assertThat(a.get("/v1/runs?batch=day").json().get("count").asInt()).isZero();
     a.get("/v1/batches/day/checks/later").is(404);
     a.put("/v1/batches/night/checks/unknown", "").is(404);
   }
@@ -287,6 +290,28 @@ class HttpApiTest {
   }
 
   @Test
+  void aPageOfAnotherSiteIsRefused() throws Exception {
+    String own = "Host: 127.0.0.1:" + a.node().getPort();
+    assertThat(statusLine("Host: rebound.example.com")).contains("403");
+    assertThat(statusLine("Host: 127.0.0.1.example.com")).contains("403");
+    assertThat(statusLine(own + "\r\nOrigin: https://other.example.com")).contains("403");
+    assertThat(statusLine(own + "\r\nOrigin: null")).contains("403");
+    assertThat(statusLine(own + "\r\nOrigin: " + a.node())).contains("200");
+    assertThat(statusLine("Host: localhost:1")).contains("200");
+    assertThat(statusLine("Host: [::1]:1")).contains("200");
+    assertThat(statusLine("Host: CI.example.com:80")).contains("200");
+  }
+
+  private static String statusLine(String headers) throws Exception {
+    try (var socket = new Socket(a.node().getHost(), a.node().getPort())) {
+      socket
+          .getOutputStream()
+          .write(("GET /v1/runs HTTP/1.1\r\n" + headers + "\r\n\r\n").getBytes(UTF_8));
+      return new String(socket.getInputStream().readNBytes(12), UTF_8);
+    }
+  }
+
+  @Test
   void describesItself() throws Exception {
     a.get("/healthz").is(200);
     assertThat(b.get("/metrics").is(200).text()).contains("cutcheck_members 3");
@@ -329,8 +354,9 @@ class HttpApiTest {
         Ran.cutcheck("submit", "--suite", other, "--batch", "sent", "--wait", "--server", servers);
     assertThat(again.out()).contains("submitted");
     assertThat(again.exit()).isEqualTo(1);
-    assertThat(Ran.cutcheck("submit", good.tar(), "--suite", other, "--server", servers).exit())
-        .isZero();
+    Ran hurried = Ran.cutcheck("submit", good.tar(), "--suite", other, "--server", servers);
+    assertThat(hurried.exit()).isZero();
+    assertThat(hurried.out()).endsWith("1 run: 1 stored\n");
     assertThat(
             Ran.cutcheck(
                     "submit",

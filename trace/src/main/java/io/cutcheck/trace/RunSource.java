@@ -50,6 +50,11 @@ public final class RunSource {
     return new RunSource(name, () -> FolderArchive.inMemory(files));
   }
 
+  /** Calls the hook before each buffer is read. It may block, or throw to stop the reading. */
+  public RunSource withProgressHook(Runnable hook) {
+    return new RunSource(name, () -> new HookedArchive(open(), hook));
+  }
+
   public String name() {
     return name;
   }

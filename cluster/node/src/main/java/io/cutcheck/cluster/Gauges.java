@@ -2,20 +2,23 @@ package io.cutcheck.cluster;
 
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.coordination.Coordination;
-import io.cutcheck.cluster.jobs.JobServices;
+import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.security.Credentials;
+import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.cluster.store.RunStore;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The metrics that are read off a node's state. Events are counted where they happen. */
 record Gauges(MeterRegistry metrics) {
-  void watch(BooleanSupplier ready, Coordination coordination, RunStore store, JobServices jobs) {
+  void watch(BooleanSupplier ready, Coordination coordination, RunStore store, NodeServices jobs) {
     new JvmMemoryMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
     add("ready", "1 while /readyz says 200", () -> ready.getAsBoolean() ? 1 : 0);
@@ -36,10 +39,23 @@ record Gauges(MeterRegistry metrics) {
         "store.set.aside",
         "acknowledged runs here that the catalog has lost track of",
         () -> store.status().setAside());
-    add("jobs.open", "this node's checks, waiting or running", jobs::count);
-    add("work.waiting", "work that waits for a core or memory", () -> jobs.gate().load().waiting());
-    add("work.running", "work that has a core", () -> jobs.gate().load().running());
-    add("memory.free.bytes", "heap not promised to work", () -> jobs.gate().load().memoryFree());
+
+    add("jobs.open", "this node's checks, waiting or running", jobs.dispatcher()::jobs);
+    add("work.waiting", "work that waits to be admitted", () -> jobs.scheduler().load().waiting());
+    add("work.running", "work that has been admitted", () -> jobs.scheduler().load().running());
+    add(
+        "memory.free.bytes",
+        "heap not promised to work",
+        () -> jobs.scheduler().load().memoryFree());
+    for (WorkClass workClass : WorkClass.values()) {
+      FunctionCounter.builder(
+              "cutcheck.work.seconds",
+              jobs.scheduler(),
+              scheduler -> scheduler.timeUsedBy(workClass).toMillis() / 1e3)
+          .tag("class", workClass.name().toLowerCase(Locale.ROOT))
+          .description("the time for which each class of work has had a core")
+          .register(metrics);
+    }
     add("store.runs", "runs with files on this disk", () -> store.status().runs());
     add("store.bytes", "the size of those files", () -> store.status().bytes());
     add("store.free.bytes", "room for new runs", store.scratch()::freeBytes);

@@ -21,11 +21,10 @@ import io.cutcheck.cluster.http.Routes;
 import io.cutcheck.cluster.http.RunRoutes;
 import io.cutcheck.cluster.http.SearchRoutes;
 import io.cutcheck.cluster.http.SuiteRoutes;
-import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.search.SearchService;
+import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.cluster.store.CatalogRebuilder;
 import io.cutcheck.cluster.store.ForeignCatalog;
 import io.cutcheck.cluster.store.ReplicatedStore;
@@ -67,7 +66,7 @@ public final class Node implements AutoCloseable {
   private final Catalog catalog;
   private final Peers peers;
   private final RunStore store;
-  private final JobServices jobs;
+  private final NodeServices jobs;
   private final Routes routes = new Routes();
   private long openedInSession;
 
@@ -81,11 +80,13 @@ public final class Node implements AutoCloseable {
       catalog = new Catalog(coordination.tree(), chores.clock());
       peers = new Peers(coordination, new HttpTransport(settings.place().credentials()), chores);
       store = new ReplicatedStore(settings.data(), settings.store(), catalog, peers, chores);
-      jobs = new JobServices(settings.jobs(), catalog, peers, store, metrics, chores);
+      jobs =
+          NodeServices.create(
+              settings.jobs(), settings.search(), catalog, peers, store, metrics, chores);
       new Gauges(metrics).watch(this::ready, coordination, store, jobs);
       settings.place().credentials().ifPresent(new Gauges(metrics)::watch);
       addRoutes();
-      own(new HttpServer(settings.place(), routes, readiness, metrics));
+      own(new HttpServer(settings.place(), settings.allowedHosts(), routes, readiness, metrics));
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -93,16 +94,15 @@ public final class Node implements AutoCloseable {
   }
 
   private void addRoutes() {
-    var lookup = new ResourceLookup(catalog, jobs.questions());
-    new SuiteRoutes(catalog).addTo(routes);
-    new RunRoutes(lookup, store, jobs.intake(), settings.jobs().limits().logBytes()).addTo(routes);
-    new CheckRoutes(lookup, jobs.orders(), jobs.reports()).addTo(routes);
-    new BatchRoutes(lookup, jobs.orders()).addTo(routes);
+    var lookup = new ResourceLookup(catalog, jobs.suites(), settings.jobs().maxBudget());
+    new SuiteRoutes(catalog, lookup).addTo(routes);
+    new RunRoutes(lookup, store, jobs.uploads(), settings.jobs().limits().logBytes()).addTo(routes);
+    new CheckRoutes(lookup, jobs.submitter(), jobs.canceller(), jobs.reports()).addTo(routes);
+    new BatchRoutes(lookup, jobs.submitter(), jobs.canceller()).addTo(routes);
     new PageRoutes(lookup, jobs, settings.place().url()).addTo(routes);
     new PeerRoutes(store, jobs).addTo(routes);
-    var searches =
-        new SearchService(settings.search(), catalog, peers, store.scratch(), jobs, chores);
-    new SearchRoutes(searches).addTo(routes);
+
+    new SearchRoutes(jobs.searches()).addTo(routes);
     int copies = settings.store().copies();
     new DrainRoutes(catalog, peers, store.isShared() ? 1 : copies).addTo(routes);
     var rebuilder =
@@ -116,7 +116,7 @@ public final class Node implements AutoCloseable {
   public void catchUp() throws InterruptedException {
     persist(this::openCatalog);
     store.start();
-    own(jobs.start());
+    own(jobs.start(chores));
     persist(store::catchUp);
     readiness.open();
     chores.repeat("new session", Duration.ofMillis(RETRY_MILLIS), this::reopenInNewSession);

@@ -1,15 +1,17 @@
 package io.cutcheck.cluster;
 
 import io.cutcheck.cluster.coordination.CoordinationOptions;
-import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.search.SearchSettings;
+import io.cutcheck.cluster.services.CheckingSettings;
 import io.cutcheck.cluster.store.StoreSettings;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Everything that a node is started with. */
 public record NodeSettings(
     Path data,
     CoordinationOptions place,
+    List<String> allowedHosts,
     StoreSettings store,
-    JobServices.Settings jobs,
+    CheckingSettings jobs,
     SearchSettings search) {}

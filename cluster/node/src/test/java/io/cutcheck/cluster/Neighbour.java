@@ -14,8 +14,10 @@ import io.cutcheck.cluster.http.NodeStatus;
 import io.cutcheck.cluster.http.PeerRoutes;
 import io.cutcheck.cluster.http.Readiness;
 import io.cutcheck.cluster.http.Routes;
-import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.search.SearchSettings;
+import io.cutcheck.cluster.services.CheckingSettings;
+import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.cluster.store.ReplicatedStore;
 import io.cutcheck.cluster.store.StoreSettings;
 import io.cutcheck.testkit.Eventually;
@@ -26,6 +28,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -64,8 +67,17 @@ public final class Neighbour implements AutoCloseable {
     var settings = new StoreSettings(3, Duration.ofDays(1), Duration.ZERO, reserveBytes);
     store = new ReplicatedStore(data, settings, catalog, peers, new BackgroundTasks());
     var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    var work = new JobServices.Settings(1, 1 << 20, 0, Limits.DEFAULT, CheckOptions.DEFAULT);
-    var jobs = new JobServices(work, catalog, peers, store, metrics, new BackgroundTasks());
+    var work =
+        new CheckingSettings(1, 1 << 20, 0, Long.MAX_VALUE, Limits.DEFAULT, CheckOptions.DEFAULT);
+    var jobs =
+        NodeServices.create(
+            work,
+            new SearchSettings(Duration.ofDays(1), Optional.empty()),
+            catalog,
+            peers,
+            store,
+            metrics,
+            new BackgroundTasks());
     var real = new Routes();
     new PeerRoutes(store, jobs).addTo(real);
     new ClusterRoutes(
@@ -79,7 +91,7 @@ public final class Neighbour implements AutoCloseable {
         .addTo(real);
     var readiness = new Readiness();
     readiness.open();
-    server = new HttpServer(place, overABadLink(real), readiness, metrics);
+    server = new HttpServer(place, List.of(), overABadLink(real), readiness, metrics);
   }
 
   private Routes overABadLink(Routes real) {

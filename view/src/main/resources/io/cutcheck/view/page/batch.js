@@ -1,6 +1,7 @@
 // A batch against a suite: progress, then each query, with what needs attention first.
 import { follow, load, request, saved } from './api.js';
 import { isAsked, queryBox } from './ask.js';
+import { cancelButton, resumeButton } from './cancel.js';
 import { button, copyButton, html, link, number, path, plural, refill, refresh, tile } from './dom.js';
 import { runChips, runFinder } from './home.js';
 import { badge, bar, gravity, kindOf } from './status.js';
@@ -50,13 +51,15 @@ function overview(digest, expand) {
   const fails = (row) => row.groups[0].kind === 'failed';
   const cards = (rows) => rows.map((row) => queryCard(row, digest, expand));
   const target = (run) => link('runs', run, 'checks', digest.suite);
+  const check = path('v1', 'batches', digest.batch, 'checks', digest.suite);
   return [
     html('div.tiles', tile(runs, 'runs'), tile(failed, 'failed', 'failed'),
       tile(digest.doubtful, 'rejected, undecided or warned', 'warned'),
       tile(passed, 'passed', 'passed'), tile(running, 'still running', 'running')),
     running > 0 && html('p.progress',
       html('progress', { max: runs, value: runs - running, 'aria-label': 'Progress' }),
-      `${number(runs - running)} of ${plural(runs, 'run')} finished`),
+      `${number(runs - running)} of ${plural(runs, 'run')} finished`, cancelButton(check)),
+    !running && digest.queries.some((row) => row.counts.cancelled) && html('p', resumeButton(check)),
     (troubled.length > 0 || digest.notices.length > 0) && html('h2', 'Needs attention'),
     cards(troubled.filter(fails)),
     digest.notices.length > 0 && html(`section.card.tally.${digest.notices[0].kind}`,

@@ -2,6 +2,7 @@
 import { follow, load, saved } from './api.js';
 import { queryBox } from './ask.js';
 import { firstSuite, suiteTabs } from './batch.js';
+import { cancelButton, resumeButton } from './cancel.js';
 import { html, link, path, plural, refresh } from './dom.js';
 import { gravity, kindOf, verdictBadge, warningNotes } from './status.js';
 
@@ -46,10 +47,13 @@ export async function runScreen({ show, signal }, run, wanted) {
         .filter((verdict) => (kindOf(verdict) === 'passed') === passed)
         .sort((a, b) => gravity(kindOf(a)) - gravity(kindOf(b)))
         .map((verdict) => verdictCard(verdict, link('runs', run, 'checks', suite, verdict.name)));
+      const any = (status) => verdicts.some((verdict) => verdict.status === status);
+      const url = path('v1', 'runs', run, 'checks', suite);
       if (last !== (last = JSON.stringify(verdicts))) {
-        refresh(body, warningNotes(warnings), cards(false), html('div.brief', cards(true)));
+        refresh(body, html('p', any('running') ? cancelButton(url) : any('cancelled') && resumeButton(url)),
+          warningNotes(warnings), cards(false), html('div.brief', cards(true)));
       }
-      return verdicts.some((verdict) => verdict.status === 'running') && 1;
+      return any('running') && 1;
     });
   }
   show(about.crumbs(suite), html('div.heading', html('h1', run), html('span.quiet', about.size)),

@@ -3,7 +3,7 @@ import { html } from './dom.js';
 
 /** The gravest first, each with a sign, so that nothing depends on colour alone. */
 const SIGNS = {
-  failed: '✕', rejected: '⊘', invalid: '!', incomplete: '?', unchecked: '?',
+  failed: '✕', rejected: '⊘', invalid: '!', incomplete: '?', cancelled: '?', unchecked: '?',
   warned: '▲', running: '…', passed: '✓',
 };
 

@@ -1,6 +1,7 @@
 // One verdict: the reason in words, the diagram, and the log lines that decide it.
 import { follow, load } from './api.js';
 import { queryBox } from './ask.js';
+import { cancelButton } from './cancel.js';
 import { diagram } from './diagram.js';
 import { button, complaint, copyButton, html, number, path, pointAt, refill, table } from './dom.js';
 import { aboutRun, loadReport } from './run.js';
@@ -17,6 +18,8 @@ function sentences(verdict) {
     case 'incomplete':
       return [`The budget ran out, so this is NOT a pass: ${verdict.coverage}`,
         `Try a budget of ${number(verdict.suggested_budget)}.`];
+    case 'cancelled':
+      return ['This was cancelled, so it is NOT a pass. Asking again resumes it.'];
     case 'invalid':
       return [verdict.error.message];
     default:
@@ -73,7 +76,7 @@ export async function verdictScreen({ show, signal, options }, run, { suite, nam
     refill(body,
       html('div.heading', html('h1', key ? 'Your query' : name), verdictBadge(verdict),
         html('span.quiet', `${run}: ${about.size}${verdict.method ? `; method: ${verdict.method}` : ''}`),
-        copyButton('Copy link', () => location.href)),
+        running && cancelButton(url), copyButton('Copy link', () => location.href)),
       html(`section.card.tally.reason.${kindOf(verdict)}`,
         html('pre.query', verdict.error ? pointAt(verdict.query, verdict.error) : verdict.query),
         sentences(verdict).map((sentence) => html('p.sentence', sentence))),

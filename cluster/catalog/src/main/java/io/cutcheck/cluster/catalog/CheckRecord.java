@@ -7,7 +7,7 @@ import io.cutcheck.cluster.common.Blob;
  * that has nothing but its file, so that it is replicated, repaired and expired like a report.
  *
  * @param question for an ad-hoc query, a suite of that one query; otherwise null
- * @param claim null once every verdict is final
+ * @param claim null once every verdict is final or cancelled
  * @param file the report with the verdicts that are final so far, or null if there are none, or if
  *     every copy was lost and it is being computed again
  * @param statuses a letter for each verdict in that file, so that summaries need not open it
@@ -15,6 +15,9 @@ import io.cutcheck.cluster.common.Blob;
  */
 public record CheckRecord(
     String question, JobClaim claim, Blob file, String statuses, boolean warned) {
+  /** The letter of a cancelled verdict, which the file shows as running. */
+  public static final char CANCELLED = 'c';
+
   public static CheckRecord pending(String question, JobClaim claim) {
     return new CheckRecord(question, claim, null, "", false);
   }
@@ -23,6 +26,7 @@ public record CheckRecord(
     return new CheckRecord(null, null, file, "", false);
   }
 
+  /** Whether no job is left to do. */
   public boolean finished() {
     return claim == null;
   }
@@ -30,6 +34,14 @@ public record CheckRecord(
   /** How many of its verdicts are final: neither running nor cancelled. */
   public int finalVerdicts() {
     return (int) statuses.chars().filter(letter -> "rRcC".indexOf(letter) < 0).count();
+  }
+
+  public boolean hasCancelledVerdicts() {
+    return statuses.indexOf(CANCELLED) >= 0;
+  }
+
+  public CheckRecord withStatuses(String letters) {
+    return new CheckRecord(question, claim, file, letters, warned);
   }
 
   public CheckRecord with(JobClaim changed) {

@@ -66,7 +66,7 @@ public final class RunTransaction {
   public RunTransaction update(CheckEntry check, CheckRecord record) {
     CheckId id = check.id();
     CheckRecord old = check.record();
-    if (old.finished() && (id.isSuite() || id.isAdHoc())) {
+    if (old.finished() && !old.hasCancelledVerdicts() && (id.isSuite() || id.isAdHoc())) {
       throw new IllegalStateException("the verdicts of " + id + " are final");
     }
     operations.add(znodes.set(CatalogPaths.check(id), record, check.version()));
@@ -74,6 +74,7 @@ public final class RunTransaction {
     changesChecks |=
         !record.statuses().equals(old.statuses()) || record.finished() != old.finished();
     if (old.finished()) {
+      enqueue(id, record);
       return this;
     }
     String queued = CatalogPaths.job(id, old.claim());

@@ -148,13 +148,34 @@ public final class ClusterClient implements AutoCloseable {
   /** Asks one query of a stored run and waits for its final verdict. */
   public ObjectNode ask(String run, String query) throws IOException, InterruptedException {
     String body = JSON.createObjectNode().put("query", query).toString();
-    String path = runPath(run) + "/queries?wait=" + POLL_SECONDS;
-    while (true) {
-      ObjectNode verdict = json(servers.send("POST", path, ofString(body)));
-      if (!isRunning(verdict)) {
-        return verdict;
-      }
+    String wait = "?wait=" + POLL_SECONDS;
+    var response = servers.send("POST", runPath(run) + "/queries" + wait, ofString(body));
+    ObjectNode verdict = json(response);
+    while (isRunning(verdict)) {
+      // Posting it again would resume a query that someone has cancelled.
+      verdict = get(response.headers().firstValue("Location").orElseThrow() + wait);
     }
+    return verdict;
+  }
+
+  /** Stops what is unfinished of a run's check. Asking for the check again resumes it. */
+  public void cancelCheck(String run, String suite) throws IOException, InterruptedException {
+    json(servers.send("DELETE", runPath(run) + "/checks/" + escape(suite), noBody()));
+  }
+
+  /** The id is the last part of the query's {@code Location}. */
+  public void cancelQuery(String run, String id) throws IOException, InterruptedException {
+    json(servers.send("DELETE", runPath(run) + "/queries/" + escape(id), noBody()));
+  }
+
+  public void cancelBatchCheck(String batch, String suite)
+      throws IOException, InterruptedException {
+    json(servers.send("DELETE", batchPath(batch, suite), noBody()));
+  }
+
+  /** A run's size, batches, checks and unfinished ad-hoc queries. */
+  public ObjectNode describeRun(String run) throws IOException, InterruptedException {
+    return get(runPath(run));
   }
 
   /** Checks every run that is now in the batch against the suite. */

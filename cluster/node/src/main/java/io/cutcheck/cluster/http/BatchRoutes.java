@@ -2,20 +2,23 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
-import io.cutcheck.cluster.jobs.BatchSummary;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.jobs.JobSubmitter;
 import io.cutcheck.cluster.peer.HttpJson;
+import io.cutcheck.cluster.reports.BatchSummary;
 import io.cutcheck.query.Suite;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 
 /** {@code /v1/batches}. */
-public record BatchRoutes(ResourceLookup lookup, JobSubmitter orders) {
+public record BatchRoutes(ResourceLookup lookup, JobSubmitter submitter, JobCanceller canceller) {
   public void addTo(Routes routes) {
     routes.get("/v1/batches", this::list);
     routes.listing("/v1/batches/{batch}", this::describe);
     routes.put("/v1/batches/{batch}/checks/{suite}", this::check);
+    routes.delete("/v1/batches/{batch}/checks/{suite}", this::cancel);
     routes.listing("/v1/batches/{batch}/checks/{suite}", this::summary);
   }
 
@@ -41,10 +44,18 @@ public record BatchRoutes(ResourceLookup lookup, JobSubmitter orders) {
   private void check(HttpCall call) throws IOException {
     String suite = call.name("suite");
     String batch = lookup.batch(call).name();
-    lookup.suite(suite);
-    int runs = orders.check(batches().runs(batch), suite);
+    lookup.suiteToCheck(suite);
+    int runs = submitter.check(batches().runs(batch), suite);
     call.header("Location", "/v1/batches/" + batch + "/checks/" + suite)
         .reply(202, Map.of("batch", batch, "suite", suite, "runs", runs));
+  }
+
+  private void cancel(HttpCall call) throws IOException {
+    String suite = call.name("suite");
+    String batch = lookup.batch(call).name();
+    lookup.suite(suite);
+    canceller.cancel(batches().runs(batch).stream().map(run -> new CheckId(run, suite)).toList());
+    call.replyEmpty();
   }
 
   private void summary(HttpCall call) throws IOException {

@@ -7,8 +7,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.jobs.JobSubmitter;
-import io.cutcheck.cluster.jobs.ReportReader;
+import io.cutcheck.cluster.reports.ReportReader;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Queries;
@@ -21,30 +22,48 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** A run's checks against suites, and its ad-hoc queries. */
-public record CheckRoutes(ResourceLookup lookup, JobSubmitter orders, ReportReader reports) {
+public record CheckRoutes(
+    ResourceLookup lookup, JobSubmitter submitter, JobCanceller canceller, ReportReader reports) {
   private static final TomlMapper TOML = new TomlMapper();
 
   public void addTo(Routes routes) {
     routes.put("/v1/runs/{run}/checks/{suite}", this::check);
     routes.get("/v1/runs/{run}/checks/{suite}", this::report);
-    // Asking changes nothing that anyone has stored, so a read-only token may.
+    routes.delete(
+        "/v1/runs/{run}/checks/{suite}",
+        call -> cancel(call, new CheckId(call.name("run"), call.name("suite"))));
+    // Asking and cancelling change nothing that anyone has stored, so a read-only token may.
     routes.add("POST", "/v1/runs/{run}/queries", Role.READ, this::ask);
     routes.get("/v1/runs/{run}/queries/{query}", this::verdict);
+    routes.add(
+        "DELETE",
+        "/v1/runs/{run}/queries/{query}",
+        Role.READ,
+        call -> cancel(call, CheckId.adHoc(call.name("run"), call.name("query"))));
   }
 
   private void check(HttpCall call) throws IOException {
     String suite = call.name("suite");
     String run = lookup.run(call).name();
-    lookup.suite(suite);
-    if (orders.check(List.of(run), suite) == 0) {
+    lookup.suiteToCheck(suite);
+    if (submitter.check(List.of(run), suite) == 0) {
       throw HttpProblem.notFound("run " + run);
     }
     String location = "/v1/runs/" + run + "/checks/" + suite;
     call.header("Location", location).reply(202, Map.of("run", run, "report", location));
+  }
+
+  private void cancel(HttpCall call, CheckId id) throws IOException {
+    lookup.run(call);
+    if (canceller.cancel(List.of(id)) == 0) {
+      throw HttpProblem.notFound("such check of " + id.run());
+    }
+    call.replyEmpty();
   }
 
   private void report(HttpCall call) throws IOException, InterruptedException {
@@ -56,9 +75,10 @@ public record CheckRoutes(ResourceLookup lookup, JobSubmitter orders, ReportRead
 
   private void ask(HttpCall call) throws IOException, InterruptedException {
     Duration wait = call.waitTime();
-    String question = question(call.json(JsonNode.class, 4 * JobSubmitter.MAX_QUESTION_BYTES));
+    String question =
+        question(lookup, call.json(JsonNode.class, 4 * JobSubmitter.MAX_QUESTION_BYTES));
     String run = lookup.run(call).name();
-    CheckId id = orders.ask(run, question).orElseThrow(() -> HttpProblem.notFound("run " + run));
+    CheckId id = submitter.ask(run, question).orElseThrow(() -> HttpProblem.notFound("run " + run));
     call.header("Location", "/v1/runs/" + run + "/queries/" + id.key());
     send(call, await(call, id, wait, "run " + run).verdicts().getFirst());
   }
@@ -72,7 +92,11 @@ public record CheckRoutes(ResourceLookup lookup, JobSubmitter orders, ReportRead
 
   private Report await(HttpCall call, CheckId id, Duration wait, String what)
       throws IOException, InterruptedException {
-    return reports.await(id, wait, call.flag("proofs")).orElseThrow(() -> HttpProblem.notFound(what));
+    Optional<Report> report =
+        call.flag("proofs")
+            ? reports.awaitWithProofs(id, wait, call::clientHasGone)
+            : reports.await(id, wait);
+    return report.orElseThrow(() -> HttpProblem.notFound(what));
   }
 
   private static void send(HttpCall call, Json answer) throws IOException {
@@ -84,7 +108,7 @@ public record CheckRoutes(ResourceLookup lookup, JobSubmitter orders, ReportRead
   }
 
   /** The body has the keys of a suite's table, and is kept as a suite of that one table. */
-  static String question(JsonNode body) throws IOException {
+  static String question(ResourceLookup lookup, JsonNode body) throws IOException {
     if (!(body instanceof ObjectNode keys) || !keys.path("query").isTextual()) {
       throw new HttpProblem(400, "the body must be like {\"query\": \"possibly ...\"}");
     }
@@ -95,9 +119,10 @@ public record CheckRoutes(ResourceLookup lookup, JobSubmitter orders, ReportRead
       sorted.values().removeIf(JsonNode::isNull);
       String suite = TOML.writeValueAsString(Map.of("query", sorted));
       if (suite.getBytes(UTF_8).length > JobSubmitter.MAX_QUESTION_BYTES) {
-        throw new HttpProblem(413, "an ad-hoc query may have " + JobSubmitter.MAX_QUESTION_BYTES + " bytes");
+        throw new HttpProblem(
+            413, "an ad-hoc query may have " + JobSubmitter.MAX_QUESTION_BYTES + " bytes");
       }
-      return withoutDefaults(sorted, Suite.parse(suite).questions().getFirst());
+      return withoutDefaults(sorted, lookup.withinLimit(Suite.parse(suite)).questions().getFirst());
     } catch (QueryError e) {
       throw pointingAt(e);
     } catch (SuiteError e) {

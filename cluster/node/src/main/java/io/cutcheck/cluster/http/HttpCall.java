@@ -19,6 +19,7 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.Fields;
 
 /** One request and its answer. Whatever the client got wrong is thrown as a {@link HttpProblem}. */
@@ -135,6 +136,29 @@ public final class HttpCall implements PeerEndpoint.Request {
           .orElseThrow(() -> new HttpProblem(400, "the body is null"));
     } catch (JacksonException e) {
       throw new HttpProblem(400, "the body is not the JSON that this call takes: " + brief(e));
+    }
+  }
+
+  /**
+   * Whether the client has closed its connection. Jetty does not read while a request is being
+   * handled, so this does.
+   */
+  public boolean clientHasGone() {
+    finishReading();
+    try {
+      int read =
+          request
+              .getConnectionMetaData()
+              .getConnection()
+              .getEndPoint()
+              .fill(BufferUtil.allocate(1));
+      if (read > 0) {
+        // That was the start of a pipelined request, which the client must now send again.
+        header("Connection", "close");
+      }
+      return read < 0;
+    } catch (IOException reset) {
+      return true;
     }
   }
 

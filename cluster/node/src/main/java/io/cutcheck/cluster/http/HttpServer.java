@@ -6,6 +6,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import org.eclipse.jetty.http.HttpHeader;
@@ -34,10 +36,15 @@ public final class HttpServer implements AutoCloseable {
   /**
    * Binds the port and starts serving.
    *
+   * @param otherNames by which clients may reach a node without tokens, besides its own
    * @param readiness until this opens, only probes and peers are answered
    */
   public HttpServer(
-      CoordinationOptions place, Routes routes, Readiness readiness, MeterRegistry metrics)
+      CoordinationOptions place,
+      List<String> otherNames,
+      Routes routes,
+      Readiness readiness,
+      MeterRegistry metrics)
       throws IOException {
     var threads = new QueuedThreadPool(32, 4);
     threads.setName("http");
@@ -48,7 +55,11 @@ public final class HttpServer implements AutoCloseable {
     var limit = new NetworkConnectionLimit(MOST_CONNECTIONS, server);
     limit.setEndPointIdleTimeout(1000);
     server.addBean(limit);
-    server.setHandler(new RequestDispatcher(routes, place.credentials(), readiness, metrics));
+    var names = new HashSet<>(otherNames);
+    names.add(place.url().getHost());
+    server.setHandler(
+        new RequestDispatcher(
+            routes, place.credentials(), new HostGuard(names), readiness, metrics));
     server.setErrorHandler(HttpServer::refuse);
     try {
       server.start();

@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.coordination.Coordination;
-import io.cutcheck.cluster.jobs.Gate;
-import io.cutcheck.cluster.jobs.JobServices;
+import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.store.StoreStatus;
 import java.util.List;
@@ -37,19 +37,19 @@ public record NodeStatus(
   static final int MOST_NAMED = 100;
 
   public static NodeStatus of(
-      boolean ready, Coordination coordination, RunStore store, JobServices jobs) {
-    Gate.Load load = jobs.gate().load();
+      boolean ready, Coordination coordination, RunStore store, NodeServices jobs) {
+    Scheduler.Load load = jobs.scheduler().load();
     StoreStatus stored = store.status();
     List<String> lacking = stored.underReplicated();
     return new NodeStatus(
         ready,
         coordination.leadsEnsemble(),
-        jobs.gate().cores(),
+        jobs.scheduler().cores(),
         ProcessHandle.current().info().totalCpuDuration().map(t -> t.toMillis() / 1e3).orElse(0.0),
-        jobs.count(),
+        jobs.dispatcher().jobs(),
         load.running(),
         load.waiting(),
-        jobs.searches(),
+        jobs.executor().longJobs(),
         stored.runs(),
         stored.bytes(),
         stored.freeBytes(),

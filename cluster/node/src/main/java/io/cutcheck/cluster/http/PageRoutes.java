@@ -6,10 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.jobs.JobSubmitter;
-import io.cutcheck.cluster.jobs.DigestCache;
 import io.cutcheck.cluster.security.Role;
+import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
@@ -24,14 +23,10 @@ import java.time.Duration;
 import java.util.List;
 
 /** The web page, and the calls that exist for people rather than for tools. */
-public record PageRoutes(ResourceLookup lookup, JobServices jobs, DigestCache recent, URI self) {
+public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
   private static final int USUAL_NAMES = 10;
   private static final int MOST_NAMES = 500;
   private static final Duration LONGEST_GROUPING = Duration.ofSeconds(15);
-
-  public PageRoutes(ResourceLookup lookup, JobServices jobs, URI self) {
-    this(lookup, jobs, new DigestCache(jobs.digests()), self);
-  }
 
   public void addTo(Routes routes) {
     // The files are the same for everybody. All that they show is fetched with a token.
@@ -68,13 +63,11 @@ public record PageRoutes(ResourceLookup lookup, JobServices jobs, DigestCache re
       throw HttpProblem.notFound("query of that name in " + id.name());
     }
     Verdict verdict =
-        jobs.reports()
-            .await(id, Duration.ZERO, false)
-            .orElseThrow(() -> missing)
-            .verdicts()
-            .get(index);
+        jobs.reports().await(id, Duration.ZERO).orElseThrow(() -> missing).verdicts().get(index);
     try {
-      call.reply(200, jobs.views().window(run, questions.get(index), verdict, request));
+      call.reply(
+          200,
+          jobs.views().window(run, questions.get(index), verdict, request, call::clientHasGone));
     } catch (IllegalArgumentException lanes) {
       throw new HttpProblem(400, lanes.getMessage());
     }
@@ -93,10 +86,12 @@ public record PageRoutes(ResourceLookup lookup, JobServices jobs, DigestCache re
   }
 
   private void plan(HttpCall call) throws IOException, InterruptedException {
-    String suite = CheckRoutes.question(call.json(JsonNode.class, 4 * JobSubmitter.MAX_QUESTION_BYTES));
+    String suite =
+        CheckRoutes.question(
+            lookup, call.json(JsonNode.class, 4 * JobSubmitter.MAX_QUESTION_BYTES));
     try {
       Question question = Suite.parse(suite).questions().getFirst();
-      call.reply(200, jobs.views().plan(lookup.run(call), question));
+      call.reply(200, jobs.views().plan(lookup.run(call), question, call::clientHasGone));
     } catch (SuiteError e) {
       throw new HttpProblem(422, e.getMessage());
     } catch (QueryError e) {
@@ -117,7 +112,7 @@ public record PageRoutes(ResourceLookup lookup, JobServices jobs, DigestCache re
     Duration patience = hurried ? call.waitTime() : LONGEST_GROUPING;
     String batch = lookup.batch(call).name();
     return call.flag("recent")
-        ? recent.of(batch, suite, lookup.suite(suite), names)
+        ? jobs.recentDigests().of(batch, suite, lookup.suite(suite), names)
         : jobs.digests().of(batch, suite, lookup.suite(suite), names, patience);
   }
 }

@@ -1,10 +1,11 @@
 package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.jobs.JobServices;
-import io.cutcheck.cluster.jobs.UploadForwarder.Offer;
+import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.peer.PeerEndpoint;
+import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.upload.UploadForwarder.Offer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -12,16 +13,17 @@ import java.nio.file.Path;
 import java.util.Optional;
 
 /** The calls that nodes make to each other. They are no part of the public API. */
-public record PeerRoutes(RunStore store, JobServices jobs) {
+public record PeerRoutes(RunStore store, NodeServices jobs) {
   private static final int MOST_BYTES = 2 << 20;
   private static final int BUFFER_BYTES = 128 << 10;
 
   public void addTo(Routes routes) {
     store.endpoints().forEach(endpoint -> add(routes, endpoint));
-    routes.peer("GET", "/peer/backlog", call -> call.reply(200, jobs.intake().backlog()));
+    routes.peer("GET", "/peer/backlog", call -> call.reply(200, jobs.uploads().backlog()));
     routes.peer("POST", "/peer/uploads", this::upload);
     routes.peer("GET", "/peer/uploads/{ticket}", this::offered);
     routes.peer("POST", "/peer/progress", this::progress);
+    routes.peer("POST", JobCanceller.REVIEW_PATH, this::reviewJobs);
     routes.peer("POST", "/peer/knock", HttpCall::replyEmpty);
   }
 
@@ -39,7 +41,7 @@ public record PeerRoutes(RunStore store, JobServices jobs) {
   }
 
   private void offered(HttpCall call) throws IOException {
-    send(call, jobs.intake().handoff().offered(call.name("ticket")));
+    send(call, jobs.uploads().forwarder().offered(call.name("ticket")));
   }
 
   private static void send(HttpCall call, Optional<Path> found) throws IOException {
@@ -59,7 +61,12 @@ public record PeerRoutes(RunStore store, JobServices jobs) {
   }
 
   private void upload(HttpCall call) throws IOException, InterruptedException {
-    call.reply(200, jobs.intake().accept(call.json(Offer.class, MOST_BYTES)));
+    call.reply(200, jobs.uploads().accept(call.json(Offer.class, MOST_BYTES)));
+  }
+
+  private void reviewJobs(HttpCall call) throws IOException {
+    jobs.dispatcher().review();
+    call.replyEmpty();
   }
 
   private void progress(HttpCall call) throws IOException {

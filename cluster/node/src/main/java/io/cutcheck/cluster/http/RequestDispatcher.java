@@ -28,6 +28,7 @@ final class RequestDispatcher extends Handler.Abstract {
 
   private final List<Route> routes;
   private final Optional<Credentials> credentials;
+  private final HostGuard hosts;
   private final Readiness readiness;
   private final MeterRegistry metrics;
 
@@ -37,10 +38,12 @@ final class RequestDispatcher extends Handler.Abstract {
   RequestDispatcher(
       Routes routes,
       Optional<Credentials> credentials,
+      HostGuard hosts,
       Readiness readiness,
       MeterRegistry metrics) {
     this.routes = routes.all();
     this.credentials = credentials;
+    this.hosts = hosts;
     this.readiness = readiness;
     this.metrics = metrics;
   }
@@ -54,6 +57,9 @@ final class RequestDispatcher extends Handler.Abstract {
     String pattern = "none";
     try {
       try {
+        if (credentials.isEmpty()) {
+          hosts.check(request);
+        }
         Route route = route(request, call);
         pattern = route.method() + " " + route.pattern();
         authorize(route, call);

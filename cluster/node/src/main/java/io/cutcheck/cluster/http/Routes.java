@@ -71,6 +71,10 @@ public final class Routes {
     add("PUT", pattern, Role.WRITE, handler);
   }
 
+  public void delete(String pattern, Handler handler) {
+    add("DELETE", pattern, Role.WRITE, handler);
+  }
+
   /** A call between nodes. Its pattern starts with {@code /peer/}. */
   public void peer(String method, String pattern, Handler handler) {
     add(method, pattern, Role.PEER, handler);

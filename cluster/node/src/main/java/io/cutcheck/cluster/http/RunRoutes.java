@@ -1,21 +1,23 @@
 package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.jobs.UploadReceipt;
-import io.cutcheck.cluster.jobs.UploadRequest;
-import io.cutcheck.cluster.jobs.UploadRouter;
 import io.cutcheck.cluster.peer.HttpJson;
-import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.upload.UploadReceipt;
+import io.cutcheck.cluster.upload.UploadRequest;
+import io.cutcheck.cluster.upload.UploadRouter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -29,15 +31,15 @@ public final class RunRoutes {
   private final Catalog catalog;
   private final ResourceLookup lookup;
   private final RunStore store;
-  private final UploadRouter intake;
+  private final UploadRouter router;
   private final long mostTarBytes;
   private final Semaphore uploads = new Semaphore(MOST_UPLOADS);
 
-  public RunRoutes(ResourceLookup lookup, RunStore store, UploadRouter intake, long mostTarBytes) {
+  public RunRoutes(ResourceLookup lookup, RunStore store, UploadRouter router, long mostTarBytes) {
     this.catalog = lookup.catalog();
     this.lookup = lookup;
     this.store = store;
-    this.intake = intake;
+    this.router = router;
     this.mostTarBytes = mostTarBytes;
   }
 
@@ -45,7 +47,7 @@ public final class RunRoutes {
     routes.listing("/v1/runs", this::list);
     routes.put("/v1/runs/{run}", this::upload);
     routes.get("/v1/runs/{run}", this::describe);
-    routes.add("DELETE", "/v1/runs/{run}", Role.WRITE, this::delete);
+    routes.delete("/v1/runs/{run}", this::delete);
     routes.get("/v1/runs/{run}/logs", this::logs);
   }
 
@@ -55,7 +57,7 @@ public final class RunRoutes {
     String suite = call.nameParameter("suite").orElse(null);
     String batch = call.nameParameter("batch").orElse(null);
     if (suite != null) {
-      lookup.suite(suite);
+      lookup.suiteToCheck(suite);
     }
     if (call.length() > mostTarBytes) {
       throw tooLarge(run);
@@ -66,7 +68,7 @@ public final class RunRoutes {
     UploadReceipt receipt;
     try (ReceivedUpload arrival = store.scratch().upload(call.body(), mostTarBytes)) {
       long nonce = ThreadLocalRandom.current().nextLong();
-      receipt = intake.accept(new UploadRequest(run, suite, batch, nonce), arrival);
+      receipt = router.accept(new UploadRequest(run, suite, batch, nonce), arrival);
     } catch (TooLarge e) {
       call.drainUpTo(0);
       throw tooLarge(run);
@@ -102,8 +104,10 @@ public final class RunRoutes {
   private void list(HttpCall call) throws IOException {
     String after = call.parameter("after").orElse("");
     int limit = call.limit(PAGE);
+    Optional<String> batch = call.nameParameter("batch");
     catalog.catchUp();
-    List<String> names = catalog.runs().names();
+    List<String> names =
+        batch.isPresent() ? catalog.batches().runs(batch.get()) : catalog.runs().names();
     var page = names.stream().filter(name -> name.compareTo(after) > 0).limit(limit).toList();
     call.reply(200, Map.of("count", names.size(), "runs", page));
   }
@@ -124,16 +128,20 @@ public final class RunRoutes {
             .putPOJO("holders", record.replicas())
             .putPOJO("batches", record.batches());
     var checks = answer.putArray("checks");
-    catalog.checks().of(run.name()).stream()
-        .filter(check -> check.id().isSuite())
-        .forEach(
-            check -> {
-              var json = checks.addObject().put("suite", check.id().name());
-              json.put("finished", check.record().finished());
-              if (!check.record().finished()) {
-                json.put("owner", check.record().claim().owner());
-              }
-            });
+    var queries = answer.putArray("running_queries");
+    for (CheckEntry check : catalog.checks().of(run.name())) {
+      CheckRecord state = check.record();
+      if (check.id().isSuite()) {
+        var json = checks.addObject().put("suite", check.id().name());
+        json.put("finished", state.finished() && !state.hasCancelledVerdicts());
+        json.put("cancelled", state.hasCancelledVerdicts());
+        if (!state.finished()) {
+          json.put("owner", state.claim().owner());
+        }
+      } else if (!state.finished()) {
+        queries.add(check.id().key());
+      }
+    }
     call.reply(200, answer);
   }
 

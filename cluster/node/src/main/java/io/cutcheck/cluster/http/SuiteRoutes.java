@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.util.Map;
 
 /** {@code /v1/suites}. */
-public record SuiteRoutes(Catalog catalog) {
+public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
   public void addTo(Routes routes) {
     routes.get("/v1/suites", this::list);
     routes.put("/v1/suites/{suite}", this::put);
@@ -27,7 +27,7 @@ public record SuiteRoutes(Catalog catalog) {
     String text = call.text(SuiteTable.MAX_BYTES);
     Suite suite;
     try {
-      suite = Suite.parse(text);
+      suite = lookup.withinLimit(Suite.parse(text));
     } catch (SuiteError e) {
       throw new HttpProblem(422, e.getMessage());
     }
@@ -47,7 +47,8 @@ public record SuiteRoutes(Catalog catalog) {
   private void get(HttpCall call) throws IOException {
     String name = call.name("suite");
     catalog.catchUp();
-    String text = catalog.suites().read(name).orElseThrow(() -> HttpProblem.notFound("suite " + name));
+    String text =
+        catalog.suites().read(name).orElseThrow(() -> HttpProblem.notFound("suite " + name));
     call.reply(200, "application/toml", text.getBytes(UTF_8));
   }
 }

@@ -20,7 +20,7 @@ public final class CheckpointStore {
   private final Catalog catalog;
   private final RunStore store;
 
-  CheckpointStore(Catalog catalog, RunStore store) {
+  public CheckpointStore(Catalog catalog, RunStore store) {
     this.catalog = catalog;
     this.store = store;
   }

@@ -1,153 +1,192 @@
 package io.cutcheck.cluster.jobs;
 
+import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
 import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.scheduling.Permit;
+import io.cutcheck.cluster.scheduling.TimeLimits;
+import io.cutcheck.cluster.scheduling.WorkClass;
+import io.cutcheck.cluster.scheduling.WorkerThread;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt, on this node, at the open questions of one check. A question that fails, or turns
- * out to be a long search for which there is no place now, does not hold up the others.
+ * One attempt, on this node, at the open questions of one check. A question that fails does not
+ * hold up the others, and long questions take turns with them. The attempt ends when all are
+ * decided, or when its permit is cancelled or preempted.
  */
 final class JobAttempt {
   private static final Logger LOG = LoggerFactory.getLogger(JobAttempt.class);
-  private static final Duration SLOW_QUESTION = Duration.ofSeconds(2);
-  private static final long SLOW_NANOS_AN_EVENT = 2000;
 
-  private final CheckId id;
+  /** Questions that were never tried wait for a long one no more than so many short phases. */
+  private static final int PATIENCE_IN_SHORT_PHASES = 3;
+
+  private final QueuedJob job;
   private final RunEntry run;
   private final Suite suite;
-  private final Gate.Ticket ticket;
-  private final Worker worker = new Worker();
-  private final long startedAtNanos = System.nanoTime();
+  private final Permit permit;
+  private final Clock clock;
+  private final long startedAtNanos;
   private final List<Verdict> verdicts = new ArrayList<>();
-  private Priority priority;
-  private Report header;
-  private int current = -1;
-  private long askedAtNanos;
-  private volatile String progress = "loading the run";
-  private boolean interrupted;
-  private boolean deferred;
-  private boolean cancelled;
-  private boolean news;
-  private String failure;
+  private final List<Integer> open = new ArrayList<>();
 
-  JobAttempt(CheckId id, RunEntry run, Suite suite, Gate.Ticket ticket, Priority priority) {
-    this.id = id;
+  private Report header;
+  private boolean news;
+  private boolean wanted = true;
+  private String failure;
+  private volatile JobProgress progress = new JobProgress(-1, "loading the run");
+
+  JobAttempt(QueuedJob job, RunEntry run, Suite suite, Permit permit, Clock clock) {
+    this.job = job;
     this.run = run;
     this.suite = suite;
-    this.ticket = ticket;
-    this.priority = priority;
-    suite.questions().forEach(question -> verdicts.add(Verdict.running(question, "queued")));
-  }
-
-  /** Goes on from an earlier attempt's verdicts. */
-  synchronized void resume(Report stored) {
-    verdicts.clear();
-    verdicts.addAll(stored.verdicts());
-  }
-
-  /** Decides what it can, and gives back its core and memory. */
-  void work(TraceLoader.Work<RunEntry, Trace> source, Engine engine)
-      throws IOException, InterruptedException {
-    try (ticket) {
-      worker.call(priority, () -> decideAll(source.on(run), engine));
-    } catch (RuntimeException | Error e) {
-      fail("reading the run", e);
+    this.permit = permit;
+    this.clock = clock;
+    this.startedAtNanos = clock.nanoTime();
+    for (Question question : suite.questions()) {
+      open.add(verdicts.size());
+      verdicts.add(Verdict.running(question, "queued"));
     }
   }
 
-  private Void decideAll(Trace trace, Engine engine) {
+  /** Leaves out the questions that are cancelled, or that an earlier attempt has decided. */
+  synchronized void resume(String statuses, Optional<Report> stored) {
+    stored.ifPresent(report -> Collections.copy(verdicts, report.verdicts()));
+    open.removeIf(
+        at ->
+            verdicts.get(at).status().isFinal()
+                || StatusLetters.status(statuses, at) == Status.CANCELLED);
+  }
+
+  /** Decides what it can. */
+  void run(Callable<Trace> load, Function<QuestionContext, CheckOptions> options)
+      throws IOException, InterruptedException {
+    try {
+      WorkerThread.call(permit, () -> decideAll(load.call(), options));
+    } catch (RuntimeException | Error e) {
+      if (!isStopped()) {
+        fail("reading the run", e);
+      }
+    }
+    progress = new JobProgress(-1, isStopped() ? "queued" : "storing the report");
+  }
+
+  private Void decideAll(Trace trace, Function<QuestionContext, CheckOptions> options) {
     CrashPoint.JOB_STARTED.reach();
     synchronized (this) {
       header = Report.of(run.name(), trace, List.of());
     }
     var checker = new Checker(trace);
-    for (int i = 0; i < suite.questions().size(); i++) {
-      if (begin(i)) {
-        Question question = suite.questions().get(i);
-        var assignment = new QuestionContext(id, run, trace, question, text -> progress = text);
-        try {
-          end(engine.decide(checker, assignment), null);
-        } catch (RuntimeException | Error e) {
-          end(null, e);
-          checker = new Checker(trace);
-        }
+    for (int at; (at = next()) >= 0 && !isStopped(); ) {
+      if (!decide(at, checker, options)) {
+        // It was stopped at an arbitrary point, so what it has cached may be half made.
+        checker = new Checker(trace);
       }
     }
     return null;
   }
 
-  private synchronized boolean begin(int question) {
-    if (cancelled || verdicts.get(question).status() != Status.RUNNING) {
-      return false;
-    }
-    current = question;
-    askedAtNanos = System.nanoTime();
-    progress = "deciding";
-    return true;
+  /** The open question that has had the fewest turns, or -1. */
+  private synchronized int next() {
+    return open.stream().min(Comparator.comparingInt(job::turnsOf)).orElse(-1);
   }
 
-  private synchronized void end(Verdict verdict, Throwable problem) {
-    // An interrupt that we did not send means that the node is stopping.
-    cancelled |= (Thread.interrupted() || problem instanceof CancellationException) && !interrupted;
-    if (verdict != null) {
-      verdicts.set(current, verdict);
-      news = true;
-    } else if (interrupted) {
-      deferred = true;
-    } else if (!cancelled) {
-      fail(suite.questions().get(current).name(), problem);
+  private boolean decide(int at, Checker checker, Function<QuestionContext, CheckOptions> options) {
+    Question question = suite.questions().get(at);
+    var limits =
+        TimeLimits.forQuestion(
+            job.usualClass(), run.record().events(), Math.max(0, job.turnsOf(at)));
+    Optional<Duration> slice = timeBeforeSwitching(at, limits);
+    BooleanSupplier timeIsUp =
+        () -> slice.isPresent() && permit.questionTime().compareTo(slice.get()) >= 0;
+    SafePoint safePoint =
+        () -> {
+          WorkerThread.SAFE_POINT.reach();
+          if (timeIsUp.getAsBoolean()) {
+            throw new CancellationException("another question's turn");
+          }
+        };
+    Consumer<String> show = text -> progress = new JobProgress(at, text);
+    show.accept("deciding");
+    permit.beginQuestion(job.classOf(at), limits);
+    try {
+      permit.reach();
+      var context = new QuestionContext(job.id(), run, question, permit, safePoint, show);
+      decided(at, checker.check(question, options.apply(context).withSafePoint(safePoint)));
+      return true;
+    } catch (RuntimeException | Error e) {
+      if (!isStopped() && !(e instanceof CancellationException && timeIsUp.getAsBoolean())) {
+        close(at);
+        fail(question.name(), e);
+      } else if (isLong()) {
+        job.markLong(at, permit.hasHadItsTurn());
+      }
+      return false;
     }
-    interrupted = false;
-    current = -1;
+  }
+
+  /** Empty if no other question is open. */
+  private synchronized Optional<Duration> timeBeforeSwitching(int at, TimeLimits limits) {
+    boolean untried = open.stream().anyMatch(other -> other != at && job.turnsOf(other) < 0);
+    Duration time =
+        untried ? limits.shortPhase().multipliedBy(PATIENCE_IN_SHORT_PHASES) : limits.turn();
+    return open.size() > 1 ? Optional.of(time) : Optional.empty();
+  }
+
+  private synchronized void decided(int at, Verdict verdict) {
+    verdicts.set(at, verdict);
+    news = true;
+    close(at);
+  }
+
+  private synchronized void close(int at) {
+    open.remove((Integer) at);
   }
 
   private synchronized void fail(String what, Throwable problem) {
-    LOG.error("{} failed at {}", id, what, problem);
+    LOG.error("{} failed at {}", job.id(), what, problem);
     failure = "%.60s: %.200s".formatted(what, problem);
   }
 
-  /** Moves a slow question out of the way of ordinary work. Returns whether there is one. */
-  synchronized boolean makeWay() {
-    long patience = SLOW_QUESTION.toNanos() + SLOW_NANOS_AN_EVENT * run.record().events();
-    if (current < 0 || System.nanoTime() - askedAtNanos < patience) {
-      return false;
-    }
-    if (priority != Priority.LONG && !interrupted) {
-      if (ticket.tryBecomeLong(TraceLoader.memoryToCheck(run.record()))) {
-        priority = Priority.LONG;
-        worker.lower(priority);
-      } else {
-        interrupted = true;
-        worker.interrupt();
-      }
-    }
-    return true;
+  private boolean isStopped() {
+    return permit.isCancelled() || permit.isPreempted();
   }
 
-  synchronized void cancel() {
-    cancelled = true;
-    if (current >= 0) {
-      interrupted = true;
-      worker.interrupt();
+  /** Whether the record has cancelled a question that this attempt still means to decide. */
+  synchronized boolean isCancelledBy(CheckRecord record) {
+    return open.stream()
+        .anyMatch(at -> StatusLetters.status(record.statuses(), at) == Status.CANCELLED);
+  }
+
+  void cancel() {
+    synchronized (this) {
+      wanted = false;
     }
+    permit.cancel();
   }
 
   /** The verdicts so far, if there are new ones since this was last asked, or in any case. */
@@ -156,34 +195,38 @@ final class JobAttempt {
       return Optional.empty();
     }
     news = false;
-    long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedAtNanos);
-    return Optional.of(header.withVerdicts(verdicts).withStats(Map.of("millis", millis)));
+    return Optional.of(
+        header.withVerdicts(verdicts).withStats(Map.of("millis", elapsed().toMillis())));
   }
 
-  synchronized JobProgress progress() {
-    return new JobProgress(
-        current, current < 0 && header != null ? "storing the report" : progress);
-  }
-
-  synchronized boolean isLong() {
-    return priority == Priority.LONG;
-  }
-
-  /** Whether a search was put off, and is to be taken up as a long one. */
-  synchronized boolean deferred() {
-    return deferred && !cancelled;
+  /** If the attempt was preempted, the class of work in which the job is to go on. */
+  synchronized Optional<WorkClass> continuesAs() {
+    boolean preempted = permit.isPreempted() && wanted && failure == null && !open.isEmpty();
+    return preempted ? Optional.of(job.classOf(next())) : Optional.empty();
   }
 
   /** What went wrong, or null. */
   synchronized String failure() {
-    return cancelled ? null : failure;
+    return wanted ? failure : null;
+  }
+
+  Duration elapsed() {
+    return clock.since(startedAtNanos);
+  }
+
+  JobProgress progress() {
+    return progress;
+  }
+
+  boolean isLong() {
+    return permit.workClass() == WorkClass.LONG;
   }
 
   CheckId id() {
-    return id;
+    return job.id();
   }
 
-  RunEntry run() {
+  RunEntry runEntry() {
     return run;
   }
 }

@@ -5,98 +5,146 @@ import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.Lane;
-import io.cutcheck.cluster.catalog.QueueTable.Queued;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.scheduling.Permit;
+import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Trace;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 
-/** Starts the jobs in this node's queue, each when the gate has room for it. */
-final class JobDispatcher {
-  private static final int RELIST_SECONDS = 10;
+/** Starts the jobs in this node's queue, each when the scheduler admits it. */
+public final class JobDispatcher {
+  private static final Duration RELIST_EVERY = Duration.ofSeconds(10);
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final List<WorkClass> JOB_CLASSES =
+      List.of(WorkClass.UPLOAD, WorkClass.AD_HOC, WorkClass.RECHECK, WorkClass.LONG);
+
+  /**
+   * A job that is held by its caller, so that the dispatcher does not start it. Closing it
+   * publishes what was computed, and hands whatever is left of the job back to the dispatcher.
+   */
+  public final class Reservation implements AutoCloseable {
+    private final QueuedJob job;
+    private final WorkClass workClass;
+    private final Duration retryAfter;
+    private JobAttempt attempt;
+    private boolean computed;
+
+    private Reservation(QueuedJob job, WorkClass workClass, Duration retryAfter) {
+      this.job = job;
+      this.workClass = workClass;
+      this.retryAfter = retryAfter;
+    }
+
+    /** Runs the job that was recorded with this run, on the trace that its upload has just read. */
+    public void compute(RunEntry run, Trace trace, Permit permit)
+        throws IOException, InterruptedException {
+      Suite suite = suites.suite(job.id().name()).orElseThrow();
+      compute(new JobAttempt(job, run, suite, permit, clock), () -> trace);
+    }
+
+    private void compute(JobAttempt begun, Callable<Trace> load) throws InterruptedException {
+      attempt = begun;
+      computed = executor.compute(attempt, load);
+    }
+
+    @Override
+    public void close() {
+      if (attempt == null) {
+        requeue(job, workClass, retryAfter);
+        return;
+      }
+      try {
+        executor.conclude(attempt, computed);
+      } catch (InterruptedException stopping) {
+        Thread.currentThread().interrupt();
+      } finally {
+        attempt.continuesAs().ifPresentOrElse(next -> queue.enqueue(job, next), () -> release(job));
+      }
+    }
+  }
 
   private final Catalog catalog;
   private final Peers peers;
-  private final Gate gate;
+  private final Scheduler scheduler;
   private final TraceLoader loader;
-  private final SuiteCache questions;
-  private final JobExecutor attempts;
-  private final BackgroundTasks chores;
-  private final JobQueue line = new JobQueue();
-  private final Set<CheckId> pardoned = ConcurrentHashMap.newKeySet();
+  private final SuiteCache suites;
+  private final JobExecutor executor;
+  private final BackgroundTasks tasks;
+  private final Clock clock;
+  private final JobQueue queue = new JobQueue();
   private final Semaphore relist = new Semaphore(1);
 
-  JobDispatcher(
+  public JobDispatcher(
       Catalog catalog,
       Peers peers,
-      Gate gate,
+      Scheduler scheduler,
       TraceLoader loader,
-      SuiteCache questions,
-      JobExecutor attempts,
-      BackgroundTasks chores) {
+      SuiteCache suites,
+      JobExecutor executor,
+      BackgroundTasks tasks) {
     this.catalog = catalog;
     this.peers = peers;
-    this.gate = gate;
+    this.scheduler = scheduler;
     this.loader = loader;
-    this.questions = questions;
-    this.attempts = attempts;
-    this.chores = chores;
+    this.suites = suites;
+    this.executor = executor;
+    this.tasks = tasks;
+    this.clock = tasks.clock();
   }
 
-  Closeable start() {
-    for (Priority priority : Priority.values()) {
-      chores.repeat("jobs", Duration.ZERO, () -> dispatch(line.take(priority), priority));
+  /** Starts on this node's queue. Closing the result ends the watch on it. */
+  public Closeable start() {
+    for (WorkClass workClass : JOB_CLASSES) {
+      tasks.repeat("starting jobs", Duration.ZERO, () -> dispatchNext(workClass));
     }
-    chores.repeat(
-        "queue",
-        Duration.ofMillis(200),
+    tasks.repeat(
+        "listing jobs",
+        POLL,
         () -> {
-          relist.tryAcquire(RELIST_SECONDS, TimeUnit.SECONDS);
-          catalog.queues().of(peers.self().id()).forEach(this::offer);
+          clock.await(RELIST_EVERY, relist::tryAcquire);
+          catalog.queues().of(peers.self().id()).forEach(job -> offer(job.id(), job.lane()));
         });
-    return catalog.queues().watch(peers.self().id(), this::offer, this::relistSoon);
+    return catalog
+        .queues()
+        .watch(peers.self().id(), job -> offer(job.id(), job.lane()), this::relistSoon);
   }
 
-  int jobs() {
-    return line.size();
+  /** How many jobs this node has, waiting or running. */
+  public int jobs() {
+    return queue.size();
   }
 
-  /** Keeps the runner from starting a job that the caller is about to record and then adopt. */
-  boolean reserve(CheckId id) {
-    return line.hold(id);
+  /** Reserves the job that an upload is about to record. Empty if this node holds it already. */
+  public Optional<Reservation> reserve(CheckId id) {
+    var job = new QueuedJob(id, Lane.UPLOAD, clock.nanoTime());
+    return queue.hold(id)
+        ? Optional.of(new Reservation(job, WorkClass.UPLOAD, Duration.ZERO))
+        : Optional.empty();
   }
 
-  /** Ends a reservation. The job may have been recorded all the same. */
-  void unreserve(CheckId id) {
-    line.enqueue(id, Priority.ACKNOWLEDGED);
+  /** Drops the jobs that were cancelled, without waiting for the next periodic look at them. */
+  public void review() throws Unavailable {
+    catalog.catchUp();
+    executor.reviewAll();
+    queue.markAllChanged();
   }
 
-  /** Runs a reserved job on the trace that its upload has just read. Takes over the ticket. */
-  void adopt(CheckId id, RunEntry run, Suite suite, Trace trace, Gate.Ticket ticket) {
-    var job = new JobAttempt(id, run, suite, ticket, Priority.ACKNOWLEDGED);
-    var once = new AtomicReference<>(trace);
-    chores.once(
-        "job",
-        () -> {
-          ticket.awaitCore(Priority.ACKNOWLEDGED);
-          // The memory is given back before the report is stored, so nothing may keep the trace.
-          finish(job, _ -> once.getAndSet(null));
-        });
-  }
-
-  private void offer(Queued queued) {
-    if (line.hold(queued.id())) {
-      line.enqueue(queued.id(), priorityOf(queued.lane()));
+  private void offer(CheckId id, Lane lane) {
+    if (queue.hold(id)) {
+      var job = new QueuedJob(id, lane, clock.nanoTime());
+      queue.enqueue(job, job.usualClass());
     }
   }
 
@@ -105,87 +153,78 @@ final class JobDispatcher {
     relist.release();
   }
 
-  private void dispatch(CheckId id, Priority priority) throws IOException, InterruptedException {
+  private void dispatchNext(WorkClass workClass) throws IOException, InterruptedException {
+    QueuedJob job = queue.take(workClass);
     try {
-      RunEntry run = catalog.runs().read(id.run());
-      Optional<CheckEntry> check = mine(id);
-      if (check.isEmpty() || !run.exists()) {
-        pardoned.remove(id);
-        line.letGo(id);
-        // Whatever was announced while it was held is in the catalog by now.
-        chores.once("job", () -> offerIfMine(id));
-        return;
-      }
-      JobClaim claim = check.get().record().claim();
-      if (RetryPolicy.isSetAside(claim) && pardoned.add(id)) {
-        requeue(id, priority, RetryPolicy.pause(claim));
-        return;
-      }
-      Suite suite = questions.of(check.get());
-      boolean alone = RetryPolicy.runsAlone(claim) && priority != Priority.LONG;
-      long memory = alone ? Gate.ALONE : TraceLoader.memoryToCheck(run.record());
-      long cost = TraceLoader.cost(run.record().memoryBytes());
-      Gate.Ticket ticket = gate.enter(priority, memory, cost, Gate.FOREVER);
-      pardoned.remove(id);
-      chores.once("job", () -> begin(id, suite, ticket, priority));
+      dispatch(job, workClass, queue.changes(workClass));
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
-      requeue(id, priority, Duration.ofSeconds(e instanceof IOException ? 1 : 60));
+      requeue(job, workClass, Duration.ofSeconds(e instanceof IOException ? 1 : 60));
       throw e;
     }
   }
 
-  private void begin(CheckId id, Suite suite, Gate.Ticket ticket, Priority priority)
+  private void dispatch(QueuedJob job, WorkClass workClass, long changesSeen)
       throws IOException, InterruptedException {
-    Optional<JobAttempt> job = Optional.empty();
-    try {
-      job = attempts.begin(id, suite, ticket, priority);
-    } finally {
-      if (job.isEmpty()) {
-        ticket.close();
-        requeue(id, priority, Duration.ofSeconds(1));
+    RunEntry run = catalog.runs().read(job.id().run());
+    Optional<CheckEntry> check = executor.ownJob(job.id());
+    if (check.isEmpty() || !run.exists()) {
+      release(job);
+      return;
+    }
+    JobClaim claim = check.get().record().claim();
+    if (RetryPolicy.isSetAside(claim) && !job.hasBackedOff()) {
+      job.setBackedOff(true);
+      requeue(job, workClass, RetryPolicy.pause(claim));
+      return;
+    }
+    Suite suite = suites.of(check.get());
+    boolean alone = RetryPolicy.runsAlone(claim) && workClass != WorkClass.LONG;
+    long memory = alone ? Permit.ALL_MEMORY : TraceLoader.memoryToCheck(run.record());
+    Permit permit =
+        scheduler.request(
+            workClass, job.history(), memory, TraceLoader.cost(run.record().memoryBytes()));
+    while (!permit.awaitAdmission(POLL)) {
+      if (queue.changes(workClass) != changesSeen) {
+        permit.close();
+        queue.enqueue(job, workClass);
+        return;
       }
     }
-    if (job.isPresent()) {
-      finish(job.get(), run -> loader.load(run, id.isAdHoc()));
-    }
+    job.setBackedOff(false);
+    tasks.once("a job", () -> run(job, workClass, suite, permit));
   }
 
-  private void finish(JobAttempt job, TraceLoader.Work<RunEntry, Trace> source) throws InterruptedException {
-    try {
-      attempts.finish(job, source);
-    } finally {
-      if (job.deferred()) {
-        line.enqueue(job.id(), Priority.LONG);
-      } else {
-        line.letGo(job.id());
-        // It may have failed, or the run may have been deleted and uploaded again meanwhile.
-        chores.once("job", () -> offerIfMine(job.id()));
+  private void run(QueuedJob job, WorkClass workClass, Suite suite, Permit permit)
+      throws IOException, InterruptedException {
+    try (var reservation = new Reservation(job, workClass, Duration.ofSeconds(1));
+        permit) {
+      Optional<JobAttempt> attempt = executor.begin(job, suite, permit);
+      if (attempt.isPresent()) {
+        reservation.compute(
+            attempt.get(), () -> loader.load(attempt.get().runEntry(), job.id().isAdHoc()));
       }
     }
   }
 
-  private void offerIfMine(CheckId id) throws IOException {
-    mine(id).ifPresent(check -> offer(new Queued(id, check.record().claim().lane())));
+  /**
+   * Looks at the catalog afterwards, since what was announced while the job was held is ignored.
+   */
+  private void release(QueuedJob job) {
+    queue.release(job.id());
+    tasks.once(
+        "a job",
+        () ->
+            executor
+                .ownJob(job.id())
+                .ifPresent(check -> offer(job.id(), check.record().claim().lane())));
   }
 
-  private Optional<CheckEntry> mine(CheckId id) throws IOException {
-    return catalog.checks().read(id).filter(attempts::isMine);
-  }
-
-  private void requeue(CheckId id, Priority priority, Duration pause) {
-    chores.once(
-        "job",
+  private void requeue(QueuedJob job, WorkClass workClass, Duration pause) {
+    tasks.once(
+        "a job",
         () -> {
-          Thread.sleep(pause);
-          line.enqueue(id, priority);
+          clock.sleep(pause);
+          queue.enqueue(job, workClass);
         });
-  }
-
-  private static Priority priorityOf(Lane lane) {
-    return switch (lane) {
-      case AD_HOC -> Priority.INTERACTIVE;
-      case UPLOAD -> Priority.ACKNOWLEDGED;
-      case BACKGROUND -> Priority.ORDINARY;
-    };
   }
 }

@@ -1,13 +1,18 @@
 package io.cutcheck.cluster.jobs;
 
+import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Trace;
@@ -17,167 +22,213 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The jobs that are running here, and what the catalog is told as each begins, goes on and ends.
- */
-final class JobExecutor {
+/** Runs attempts at jobs, and tells the catalog as each begins, makes progress and ends. */
+public final class JobExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(JobExecutor.class);
   private static final Duration KEEP_RESULT = Duration.ofSeconds(30);
   private static final Duration PAUSE = Duration.ofMillis(500);
   private static final Duration SAVE_EVERY = Duration.ofSeconds(10);
+  private static final Duration REVIEW_EVERY = Duration.ofSeconds(2);
 
   private final Catalog catalog;
   private final Peers peers;
   private final VerdictPublisher publisher;
-  private final Engine engine;
+  private final Function<QuestionContext, CheckOptions> options;
   private final OwnerSelector owners;
   private final MeterRegistry metrics;
-  private final BackgroundTasks chores;
+  private final BackgroundTasks tasks;
+  private final Clock clock;
   private final Map<CheckId, JobAttempt> running = new ConcurrentHashMap<>();
 
-  JobExecutor(
+  /**
+   * @param options how to check a question. They may change where its search runs and how soon the
+   *     verdict comes, and nothing in it
+   */
+  public JobExecutor(
       Catalog catalog,
       Peers peers,
       VerdictPublisher publisher,
-      Engine engine,
+      Function<QuestionContext, CheckOptions> options,
+      OwnerSelector owners,
       MeterRegistry metrics,
-      BackgroundTasks chores) {
+      BackgroundTasks tasks) {
     this.catalog = catalog;
     this.peers = peers;
     this.publisher = publisher;
-    this.engine = engine;
-    this.owners = new OwnerSelector(peers);
+    this.options = options;
+    this.owners = owners;
     this.metrics = metrics;
-    this.chores = chores;
+    this.tasks = tasks;
+    this.clock = tasks.clock();
   }
 
-  boolean isMine(CheckEntry check) {
-    return !check.record().finished() && peers.isSelf(check.record().claim().owner());
-  }
-
-  Optional<JobProgress> progress(CheckId id) {
+  /** What this node is doing about the check, if it is running it. */
+  public Optional<JobProgress> progress(CheckId id) {
     return Optional.ofNullable(running.get(id)).map(JobAttempt::progress);
   }
 
-  List<String> searches() {
+  /** The checks that are at a long question here. */
+  public List<String> longJobs() {
     return running.values().stream()
         .filter(JobAttempt::isLong)
         .map(j -> j.id().toString())
         .toList();
   }
 
-  /** Records the strike first: a job that takes the node down has no chance to do so after. */
-  Optional<JobAttempt> begin(CheckId id, Suite suite, Gate.Ticket ticket, Priority priority)
-      throws IOException {
-    RunEntry run = catalog.runs().read(id.run());
-    CheckEntry check = catalog.checks().read(id).filter(this::isMine).orElse(null);
+  /** The check's record, if it is an open job of this node's. */
+  Optional<CheckEntry> ownJob(CheckId id) throws Unavailable {
+    return catalog
+        .checks()
+        .read(id)
+        .filter(
+            check -> !check.record().finished() && peers.isSelf(check.record().claim().owner()));
+  }
+
+  /** Counts the attempt first: a job that takes the node down has no chance to do so after. */
+  Optional<JobAttempt> begin(QueuedJob job, Suite suite, Permit permit) throws IOException {
+    RunEntry run = catalog.runs().read(job.id().run());
+    CheckEntry check = ownJob(job.id()).orElse(null);
     if (check == null || !run.exists()) {
       return Optional.empty();
     }
-    var job = new JobAttempt(id, run, suite, ticket, priority);
-    publisher.stored(run, check).ifPresent(job::resume);
-    JobClaim claim = check.record().claim();
-    var struck = check.record().with(claim.withStrikes(claim.strikes() + 1, claim.failure()));
-    return catalog.change(run).update(check, struck).commit() ? Optional.of(job) : Optional.empty();
-  }
-
-  void finish(JobAttempt job, TraceLoader.Work<RunEntry, Trace> source)
-      throws InterruptedException {
-    long start = System.nanoTime();
-    running.put(job.id(), job);
-    chores.once("watch", () -> watch(job));
-    try {
-      job.work(source, engine);
-      CrashPoint.VERDICT_DECIDED.reach();
-      Optional<Report> report = job.report(false);
-      if (report.isPresent()) {
-        persist(() -> publisher.publish(job.id(), job.run().record().trace(), report.get()));
-      }
-      if (job.failure() != null) {
-        metrics.counter("cutcheck.job.failures").increment();
-        amend(job, true, claim -> claim.withStrikes(claim.strikes(), job.failure()));
-      } else if (job.deferred()) {
-        amend(job, false, RetryPolicy::excused);
-      } else if (report.filter(Report::isFinal).isPresent()) {
-        Duration time = Duration.ofNanos(System.nanoTime() - start);
-        metrics.timer("cutcheck.jobs").record(time);
-        LOG.info("checked {} in {} ms", job.id(), time.toMillis());
-      }
-    } catch (IOException e) {
-      LOG.warn("{} can't be finished here now: {}", job.id(), e.getMessage());
-      Thread.sleep(PAUSE.multipliedBy(4));
-      amend(job, true, RetryPolicy::excused);
-    } finally {
-      running.remove(job.id());
-    }
-  }
-
-  /** While a job is slow: makes way for others, saves what it has, stops if it is not wanted. */
-  private void watch(JobAttempt job) throws InterruptedException {
-    long savedAt = System.nanoTime();
-    for (int tick = 1; running.get(job.id()) == job; tick++) {
-      Thread.sleep(PAUSE);
-      if (job.makeWay() || System.nanoTime() - savedAt > SAVE_EVERY.toNanos()) {
-        savedAt = System.nanoTime();
-        Optional<Report> news = job.report(true).filter(report -> !report.isFinal());
-        boolean ask = tick % 10 == 0;
-        if (news.isPresent() || ask) {
-          chores.once("save", () -> save(job, news, ask));
-        }
-      }
-    }
-  }
-
-  private void save(JobAttempt job, Optional<Report> news, boolean askIfWanted)
-      throws IOException, InterruptedException {
-    if (news.isPresent()) {
-      persist(() -> publisher.publish(job.id(), job.run().record().trace(), news.get()));
-    }
-    if (askIfWanted && ownRecord(job, catalog.runs().read(job.id().run())).isEmpty()) {
-      job.cancel();
-    }
-  }
-
-  private Optional<CheckEntry> ownRecord(JobAttempt job, RunEntry run) throws IOException {
-    return run.exists() && run.record().trace().equals(job.run().record().trace())
-        ? catalog.checks().read(job.id()).filter(this::isMine)
+    var attempt = new JobAttempt(job, run, suite, permit, clock);
+    attempt.resume(check.record().statuses(), publisher.stored(run, check));
+    CheckRecord counted = check.record().with(RetryPolicy.started(check.record().claim()));
+    return catalog.change(run).update(check, counted).commit()
+        ? Optional.of(attempt)
         : Optional.empty();
   }
 
-  /** If this is lost, the strike stands and the job stays here, which costs only time. */
-  private void amend(JobAttempt job, boolean move, UnaryOperator<JobClaim> amendment) {
+  /** Computes verdicts under the attempt's permit. False if this node can't read the run now. */
+  boolean compute(JobAttempt attempt, Callable<Trace> load) throws InterruptedException {
+    running.put(attempt.id(), attempt);
+    tasks.once("watching a job", () -> watch(attempt));
     try {
-      RunEntry run = catalog.runs().read(job.id().run());
-      Optional<CheckEntry> check = ownRecord(job, run);
+      attempt.run(load, options);
+      CrashPoint.VERDICT_DECIDED.reach();
+      return true;
+    } catch (IOException e) {
+      LOG.warn("{} can't be run here now: {}", attempt.id(), e.getMessage());
+      return false;
+    }
+  }
+
+  /** Publishes what {@link #compute} found, which needs no permit, or else passes the job on. */
+  void conclude(JobAttempt attempt, boolean computed) throws InterruptedException {
+    try {
+      if (!computed || !publishResult(attempt)) {
+        clock.sleep(PAUSE.multipliedBy(4));
+        amendClaim(attempt, true, RetryPolicy::excused);
+      }
+    } finally {
+      running.remove(attempt.id());
+    }
+  }
+
+  private boolean publishResult(JobAttempt attempt) throws InterruptedException {
+    Optional<Report> report = attempt.report(false);
+    try {
+      if (report.isPresent()) {
+        publish(attempt, report.get());
+      }
+    } catch (IOException e) {
+      LOG.warn("{} can't be finished here now: {}", attempt.id(), e.getMessage());
+      return false;
+    }
+    if (attempt.failure() != null) {
+      metrics.counter("cutcheck.job.failures").increment();
+      amendClaim(attempt, true, claim -> claim.withStrikes(claim.strikes(), attempt.failure()));
+    } else if (attempt.continuesAs().isPresent()) {
+      metrics.counter("cutcheck.job.preemptions").increment();
+      amendClaim(attempt, false, RetryPolicy::excused);
+    } else if (report.filter(Report::isFinal).isPresent()) {
+      metrics.timer("cutcheck.jobs").record(attempt.elapsed());
+      LOG.info("checked {} in {} ms", attempt.id(), attempt.elapsed().toMillis());
+    }
+    return true;
+  }
+
+  /** Stops the attempts whose jobs were cancelled, deleted or moved to another node. */
+  void reviewAll() throws Unavailable {
+    for (JobAttempt attempt : running.values()) {
+      review(attempt);
+    }
+  }
+
+  private void review(JobAttempt attempt) throws Unavailable {
+    Optional<CheckEntry> check = recordOf(attempt, catalog.runs().read(attempt.id().run()));
+    if (check.isEmpty() || attempt.isCancelledBy(check.get().record())) {
+      attempt.cancel();
+    }
+  }
+
+  /**
+   * While an attempt is slow: publishes the verdicts that it has, and asks if it is still wanted.
+   */
+  private void watch(JobAttempt attempt) throws InterruptedException {
+    long savedAt = clock.nanoTime();
+    long reviewedAt = savedAt;
+    for (clock.sleep(PAUSE); running.get(attempt.id()) == attempt; clock.sleep(PAUSE)) {
+      if (attempt.isLong() || clock.hasElapsed(SAVE_EVERY, savedAt)) {
+        savedAt = clock.nanoTime();
+        attempt
+            .report(true)
+            .filter(report -> !report.isFinal())
+            .ifPresent(news -> tasks.once("saving verdicts", () -> publish(attempt, news)));
+      }
+      if (clock.hasElapsed(REVIEW_EVERY, reviewedAt)) {
+        reviewedAt = clock.nanoTime();
+        tasks.once("reviewing a job", () -> review(attempt));
+      }
+    }
+  }
+
+  private Optional<CheckEntry> recordOf(JobAttempt attempt, RunEntry run) throws Unavailable {
+    boolean sameRun =
+        run.exists() && run.record().trace().equals(attempt.runEntry().record().trace());
+    return sameRun ? ownJob(attempt.id()) : Optional.empty();
+  }
+
+  /**
+   * If this is lost, the attempt counts as failed and the job stays here, which costs only time.
+   */
+  private void amendClaim(JobAttempt attempt, boolean move, UnaryOperator<JobClaim> amendment) {
+    try {
+      RunEntry run = catalog.runs().read(attempt.id().run());
+      Optional<CheckEntry> check = recordOf(attempt, run);
       if (check.isPresent()) {
         JobClaim claim = amendment.apply(check.get().record().claim());
         String owner =
             move ? owners.other(run, claim.owner()).orElse(claim.owner()) : claim.owner();
-        var record = check.get().record().with(claim.movedTo(owner));
-        catalog.change(run).update(check.get(), record).commit();
+        catalog
+            .change(run)
+            .update(check.get(), check.get().record().with(claim.movedTo(owner)))
+            .commit();
       }
     } catch (IOException e) {
-      LOG.debug("can't amend the claim of {}", job.id(), e);
+      LOG.debug("can't amend the claim of {}", attempt.id(), e);
     }
   }
 
-  /** A result is worth keeping through an election. */
-  private static void persist(BackgroundTasks.Task step) throws IOException, InterruptedException {
-    long deadline = System.nanoTime() + KEEP_RESULT.toNanos();
+  /** Keeps trying for a while, since a result is worth keeping through a ZooKeeper election. */
+  private void publish(JobAttempt attempt, Report report) throws IOException, InterruptedException {
+    long start = clock.nanoTime();
     while (true) {
       try {
-        step.run();
+        publisher.publish(attempt.id(), attempt.runEntry().record().trace(), report);
         return;
       } catch (IOException e) {
-        if (System.nanoTime() - deadline > 0) {
+        if (clock.hasElapsed(KEEP_RESULT, start)) {
           throw e;
         }
-        Thread.sleep(PAUSE);
+        clock.sleep(PAUSE);
       }
     }
   }

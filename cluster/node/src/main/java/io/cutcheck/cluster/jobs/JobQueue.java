@@ -1,24 +1,44 @@
 package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.cluster.catalog.CheckId;
-import java.util.ArrayDeque;
+import io.cutcheck.cluster.scheduling.ServiceHistory;
+import io.cutcheck.cluster.scheduling.WorkClass;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Queue;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
 
 /**
- * This node's jobs in memory: a mirror of its queue in the catalog, and no larger. A job is
- * <em>held</em> from when it is first heard of until it is let go, so it is never in hand twice.
+ * This node's jobs in memory, with a line for each class of work. It mirrors the node's queue in
+ * the catalog. A job is <em>held</em> from when it is first heard of until it is released, so it
+ * never runs twice at once on this node.
  */
 final class JobQueue {
+  /** The same jobs in two orders. A job's history does not change while it waits. */
+  private static final class WaitingLine {
+    final NavigableSet<QueuedJob> preferred;
+    final NavigableSet<QueuedJob> longestWaiting = sortedBy(ServiceHistory.LONGEST_WAITING);
+    long taken;
+    long changes;
+
+    WaitingLine(WorkClass workClass) {
+      preferred =
+          sortedBy(workClass == WorkClass.UPLOAD ? ServiceHistory.OLDEST : ServiceHistory.FAVOURED);
+    }
+  }
+
   private final Set<CheckId> held = new HashSet<>();
-  private final Map<Priority, Queue<CheckId>> waiting = new EnumMap<>(Priority.class);
+  private final Map<WorkClass, WaitingLine> lines = new EnumMap<>(WorkClass.class);
+  private final Map<WorkClass, Semaphore> lengths = new EnumMap<>(WorkClass.class);
 
   JobQueue() {
-    for (Priority priority : Priority.values()) {
-      waiting.put(priority, new ArrayDeque<>());
+    for (WorkClass workClass : WorkClass.values()) {
+      lines.put(workClass, new WaitingLine(workClass));
+      lengths.put(workClass, new Semaphore(0));
     }
   }
 
@@ -27,24 +47,49 @@ final class JobQueue {
     return held.add(id);
   }
 
-  synchronized void letGo(CheckId id) {
+  synchronized void release(CheckId id) {
     held.remove(id);
-  }
-
-  /** Puts a held job at the back. */
-  synchronized void enqueue(CheckId id, Priority priority) {
-    waiting.get(priority).add(id);
-    notifyAll();
-  }
-
-  synchronized CheckId take(Priority priority) throws InterruptedException {
-    while (waiting.get(priority).isEmpty()) {
-      wait();
-    }
-    return waiting.get(priority).remove();
   }
 
   synchronized int size() {
     return held.size();
+  }
+
+  /** Puts a held job in line. */
+  synchronized void enqueue(QueuedJob job, WorkClass workClass) {
+    WaitingLine line = lines.get(workClass);
+    line.preferred.add(job);
+    line.longestWaiting.add(job);
+    line.changes++;
+    lengths.get(workClass).release();
+  }
+
+  QueuedJob take(WorkClass workClass) throws InterruptedException {
+    lengths.get(workClass).acquire();
+    synchronized (this) {
+      WaitingLine line = lines.get(workClass);
+      QueuedJob job =
+          (ServiceHistory.isRoundRobin(line.taken++) ? line.longestWaiting : line.preferred)
+              .getFirst();
+      line.preferred.remove(job);
+      line.longestWaiting.remove(job);
+      return job;
+    }
+  }
+
+  /** Rises whenever the job that was last taken may no longer be the right one to start. */
+  synchronized long changes(WorkClass workClass) {
+    return lines.get(workClass).changes;
+  }
+
+  synchronized void markAllChanged() {
+    lines.values().forEach(line -> line.changes++);
+  }
+
+  private static NavigableSet<QueuedJob> sortedBy(Comparator<ServiceHistory> order) {
+    return new TreeSet<>(
+        Comparator.comparing(QueuedJob::history, order)
+            .thenComparing(job -> job.id().run())
+            .thenComparing(job -> job.id().name()));
   }
 }

@@ -10,9 +10,10 @@ import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.Lane;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunTransaction;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.peer.Peers;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,17 +21,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
-/** Records new jobs on stored runs. Asking for one that exists changes nothing. */
+/**
+ * Records new jobs on stored runs. Asking for one that exists only resumes it, if it was cancelled.
+ */
 public final class JobSubmitter {
   public static final int MAX_QUESTION_BYTES = 64 << 10;
 
   private static final int RUNS_AT_ONCE = 200;
   private static final int MOST_CHECKS_A_RUN = 10_000;
-  private static final int WAIT_SECONDS = 6;
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(6);
   private static final int MOST_JOBS_A_NODE = 100_000;
   private static final int MOST_AD_HOC_JOBS_A_NODE = 256;
 
@@ -42,6 +44,7 @@ public final class JobSubmitter {
   private final Catalog catalog;
   private final OwnerSelector owners;
   private final long querySpaceBytes;
+  private final Clock clock;
 
   /** Questions that this node is adding, and that the owner's queue may not show yet. */
   private final Map<String, Integer> underWayByOwner = new ConcurrentHashMap<>();
@@ -49,10 +52,11 @@ public final class JobSubmitter {
   /** The limits are read before a question is added, so only a few may be between the two. */
   private final Semaphore longQuestions = new Semaphore(4, true);
 
-  JobSubmitter(Catalog catalog, Peers peers, long querySpaceBytes) {
+  public JobSubmitter(Catalog catalog, OwnerSelector owners, long querySpaceBytes, Clock clock) {
+    this.clock = clock;
     this.querySpaceBytes = querySpaceBytes;
     this.catalog = catalog;
-    this.owners = new OwnerSelector(peers);
+    this.owners = owners;
   }
 
   /** Has each of these runs checked against the suite. Returns how many of them exist. */
@@ -74,10 +78,10 @@ public final class JobSubmitter {
       var changes = new ArrayList<RunTransaction>();
       String owner = null;
       for (int i = 0; i < names.size(); i++) {
-        if (runs.get(i).exists() && checks.get(i).isEmpty()) {
+        if (runs.get(i).exists() && needsJob(checks.get(i))) {
           owner = owners.leastUsed(runs.get(i), counts);
-          var record = CheckRecord.pending(null, new JobClaim(owner, Lane.BACKGROUND, 0, null));
-          changes.add(catalog.change(runs.get(i)).add(ids.get(i), record));
+          var claim = new JobClaim(owner, Lane.BACKGROUND, 0, null);
+          changes.add(withJob(catalog.change(runs.get(i)), ids.get(i), checks.get(i), null, claim));
         }
       }
       if (owner != null && catalog.queues().length(owner) >= MOST_JOBS_A_NODE) {
@@ -91,6 +95,41 @@ public final class JobSubmitter {
   }
 
   /**
+   * Adds the check of a stored run to a transaction on that run, unless it is under way or done.
+   */
+  public void addCheck(RunTransaction change, RunEntry run, String suite) throws Unavailable {
+    var id = new CheckId(run.name(), suite);
+    Optional<CheckEntry> check = catalog.checks().read(id);
+    if (needsJob(check)) {
+      withJob(
+          change,
+          id,
+          check,
+          null,
+          new JobClaim(owners.leastUsed(run, new HashMap<>()), Lane.BACKGROUND, 0, null));
+    }
+  }
+
+  private static boolean needsJob(Optional<CheckEntry> check) {
+    return check.isEmpty() || check.get().record().hasCancelledVerdicts();
+  }
+
+  private static RunTransaction withJob(
+      RunTransaction change,
+      CheckId id,
+      Optional<CheckEntry> check,
+      String question,
+      JobClaim claim) {
+    if (check.isEmpty()) {
+      return change.add(id, CheckRecord.pending(question, claim));
+    }
+    CheckRecord old = check.get().record();
+    return change.update(
+        check.get(),
+        old.withStatuses(StatusLetters.withCancelledOnesOpen(old.statuses())).with(claim));
+  }
+
+  /**
    * Asks one question of a run, ahead of batch work. The same question has the same id.
    *
    * @param question a valid suite of one query
@@ -101,7 +140,7 @@ public final class JobSubmitter {
     if (!isLong(question)) {
       return add(name, question);
     }
-    if (!longQuestions.tryAcquire(WAIT_SECONDS, TimeUnit.SECONDS)) {
+    if (!clock.await(LONGEST_WAIT, longQuestions::tryAcquire)) {
       throw new Unavailable("this node is being asked too many long questions at once");
     }
     try {
@@ -118,34 +157,41 @@ public final class JobSubmitter {
       if (!run.exists()) {
         return Optional.empty();
       }
-      if (catalog.checks().read(id).isPresent()) {
+      Optional<CheckEntry> check = catalog.checks().read(id);
+      if (!needsJob(check)) {
         return Optional.of(id);
       }
-      String owner = owners.usual(run);
-      if (catalog.checks().count(name) >= MOST_CHECKS_A_RUN) {
-        throw new Unavailable(name + " has been asked " + MOST_CHECKS_A_RUN + " questions");
+      if (check.isEmpty()) {
+        requireRoom(name, question);
       }
-      if (isLong(question)
-          && inLongQuestions(name) + question.length() > MOST_IN_LONG_QUESTIONS_A_RUN) {
-        throw new Unavailable(name + " has been asked too many long questions; use a suite");
-      }
-      requireSpace(question);
-      if (enqueue(run, id, question, owner)) {
+      if (enqueue(run, id, check, question)) {
         return Optional.of(id);
       }
     }
     throw Catalog.contended(name);
   }
 
-  private boolean enqueue(RunEntry run, CheckId id, String question, String owner)
+  private void requireRoom(String run, String question) throws Unavailable {
+    if (catalog.checks().count(run) >= MOST_CHECKS_A_RUN) {
+      throw new Unavailable(run + " has been asked " + MOST_CHECKS_A_RUN + " questions");
+    }
+    if (isLong(question)
+        && inLongQuestions(run) + question.length() > MOST_IN_LONG_QUESTIONS_A_RUN) {
+      throw new Unavailable(run + " has been asked too many long questions; use a suite");
+    }
+    requireSpace(question);
+  }
+
+  private boolean enqueue(RunEntry run, CheckId id, Optional<CheckEntry> check, String question)
       throws Unavailable {
+    String owner = owners.usual(run);
     int underWay = underWayByOwner.merge(owner, 1, Integer::sum);
     try {
       if (catalog.queues().length(owner, Lane.AD_HOC) + underWay > MOST_AD_HOC_JOBS_A_NODE) {
         throw new Unavailable("too many ad-hoc queries are waiting already");
       }
-      var record = CheckRecord.pending(question, new JobClaim(owner, Lane.AD_HOC, 0, null));
-      return catalog.change(run).add(id, record).commit();
+      var claim = new JobClaim(owner, Lane.AD_HOC, 0, null);
+      return withJob(catalog.change(run), id, check, question, claim).commit();
     } finally {
       underWayByOwner.merge(owner, -1, Integer::sum);
     }

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * claim guards nothing, so there is no need to wait until the session has timed out. Refusals that
  * outlast a session are the fault of this node's link, and are no longer believed.
  */
-final class JobTakeover {
+public final class JobTakeover {
   private static final Logger LOG = LoggerFactory.getLogger(JobTakeover.class);
   private static final int MOVES_AT_ONCE = 50;
 
@@ -45,17 +45,17 @@ final class JobTakeover {
   private final Set<String> closed = ConcurrentHashMap.newKeySet();
   private final Map<String, Streak> refusals = new ConcurrentHashMap<>();
 
-  JobTakeover(Catalog catalog, Peers peers, MeterRegistry metrics) {
+  public JobTakeover(Catalog catalog, Peers peers, OwnerSelector owners, MeterRegistry metrics) {
     this.catalog = catalog;
     this.peers = peers;
-    this.owners = new OwnerSelector(peers);
+    this.owners = owners;
     this.metrics = metrics;
   }
 
-  void start(BackgroundTasks chores) {
-    peers.onRefusal(node -> refused(node, System.nanoTime()));
-    chores.repeat("takeover", Duration.ofMillis(200), this::rescueFromClosed);
-    chores.repeat("takeover", Duration.ofMillis(500), this::rescueFromDeparted);
+  public void start(BackgroundTasks tasks) {
+    peers.onRefusal(node -> refused(node, tasks.clock().nanoTime()));
+    tasks.repeat("takeover", Duration.ofMillis(200), this::rescueFromClosed);
+    tasks.repeat("takeover", Duration.ofMillis(500), this::rescueFromDeparted);
   }
 
   void refused(String node, long atNanos) {

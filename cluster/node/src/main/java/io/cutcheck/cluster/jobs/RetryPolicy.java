@@ -8,7 +8,7 @@ import java.time.Duration;
  * operator's {@code kill}, so none is ever dropped: it only waits longer and longer for its next
  * try.
  */
-final class RetryPolicy {
+public final class RetryPolicy {
   private static final int AFTER_FAILURES = 3;
   private static final int AFTER_CRASHES = 5;
   private static final Duration FIRST_PAUSE = Duration.ofSeconds(15);
@@ -16,13 +16,17 @@ final class RetryPolicy {
 
   private RetryPolicy() {}
 
-  static boolean isSetAside(JobClaim claim) {
+  public static boolean isSetAside(JobClaim claim) {
     return claim != null && excess(claim) >= 0;
   }
 
   /** Whether to give it the whole heap, so that it neither lacks memory nor harms other work. */
   static boolean runsAlone(JobClaim claim) {
     return claim.failure() != null || claim.strikes() >= AFTER_FAILURES;
+  }
+
+  static JobClaim started(JobClaim claim) {
+    return claim.withStrikes(claim.strikes() + 1, claim.failure());
   }
 
   /** Only the attempt that is under way still counts. */
@@ -39,7 +43,7 @@ final class RetryPolicy {
     return FIRST_PAUSE.multipliedBy(1L << Math.min(excess(claim), MOST_DOUBLINGS));
   }
 
-  static String describe(JobClaim claim) {
+  public static String describe(JobClaim claim) {
     return "set aside after %d failed attempts (%s); tried again after %d s"
         .formatted(
             claim.strikes(),

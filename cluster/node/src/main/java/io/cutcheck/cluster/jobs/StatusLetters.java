@@ -1,35 +1,60 @@
 package io.cutcheck.cluster.jobs;
 
+import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
+import java.util.stream.IntStream;
 
 /** A report's statuses as the catalog keeps them: a letter each, a capital if it has warnings. */
-final class StatusLetters {
+public final class StatusLetters {
+  private static final char RUNNING = 'r';
+
   private StatusLetters() {}
 
-  static String of(Report report) {
+  /** The report's letters. A verdict that it leaves open stays cancelled if it was before. */
+  static String of(Report report, String before) {
     var letters = new StringBuilder();
     for (Verdict verdict : report.verdicts()) {
-      char letter = letter(verdict.status());
+      boolean cancelled =
+          !verdict.status().isFinal() && status(before, letters.length()) == Status.CANCELLED;
+      char letter = cancelled ? CheckRecord.CANCELLED : letter(verdict.status());
       letters.append(verdict.warnings().isEmpty() ? letter : Character.toUpperCase(letter));
     }
     return letters.toString();
   }
 
-  static Status status(String letters, int question) {
-    char letter = question < letters.length() ? letters.charAt(question) : 'r';
+  static String withOpenOnesCancelled(String letters, int questions) {
+    return (letters + String.valueOf(RUNNING).repeat(questions - letters.length()))
+        .replace(RUNNING, CheckRecord.CANCELLED);
+  }
+
+  static String withCancelledOnesOpen(String letters) {
+    return letters.replace(CheckRecord.CANCELLED, RUNNING);
+  }
+
+  static boolean anyRunning(String letters) {
+    return letters.indexOf(RUNNING) >= 0;
+  }
+
+  public static boolean anyFinal(String letters) {
+    return IntStream.range(0, letters.length()).anyMatch(at -> status(letters, at).isFinal());
+  }
+
+  public static Status status(String letters, int question) {
+    char letter = question < letters.length() ? letters.charAt(question) : RUNNING;
     return switch (Character.toLowerCase(letter)) {
       case 'h' -> Status.HELD;
       case 'n' -> Status.NEVER_HELD;
       case 'a' -> Status.AVOIDABLE;
       case 'i' -> Status.INCOMPLETE;
       case 'x' -> Status.INVALID;
+      case CheckRecord.CANCELLED -> Status.CANCELLED;
       default -> Status.RUNNING;
     };
   }
 
-  static boolean warned(String letters, int question) {
+  public static boolean warned(String letters, int question) {
     return question < letters.length() && Character.isUpperCase(letters.charAt(question));
   }
 

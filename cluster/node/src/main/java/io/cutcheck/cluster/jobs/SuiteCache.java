@@ -22,7 +22,7 @@ public final class SuiteCache {
           .<String, Parsed>weigher((_, parsed) -> parsed.characters())
           .build();
 
-  SuiteCache(Catalog catalog) {
+  public SuiteCache(Catalog catalog) {
     this.catalog = catalog;
   }
 

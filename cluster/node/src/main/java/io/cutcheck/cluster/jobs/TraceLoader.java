@@ -5,7 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.scheduling.WorkerThread;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RejectedRun;
@@ -13,9 +13,8 @@ import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.Callable;
-import java.util.concurrent.FutureTask;
 
 /** Brings stored runs back into memory, and keeps those that people are asking about. */
 public final class TraceLoader {
@@ -23,23 +22,19 @@ public final class TraceLoader {
   public static final Limits ADMITTED =
       new Limits(1 << 30, Character.MAX_VALUE, 1 << 30, Long.MAX_VALUE, 32L << 30);
 
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(60);
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
-  private static final int MOST_WAITING = 256;
   private static final long BASE_BYTES = 24 << 20;
   private static final long CHECKING_BYTES_AN_EVENT = 200;
 
-  /** Work on a run's trace or logs. */
-  public interface Work<S, T> {
-    T on(S subject) throws IOException, InterruptedException, RejectedRun;
+  /** Makes something of a run's logs. */
+  public interface LogsReader<T> {
+    T read(RunSource logs) throws IOException, RejectedRun;
   }
 
-  private final Gate gate;
   private final RunStore store;
   private final Cache<Blob, Trace> cache;
 
-  TraceLoader(Gate gate, RunStore store, long cacheBytes) {
-    this.gate = gate;
+  public TraceLoader(RunStore store, long cacheBytes) {
+
     this.store = store;
     this.cache =
         Caffeine.newBuilder()
@@ -52,7 +47,7 @@ public final class TraceLoader {
   }
 
   /** The heap that it takes to hold and check a trace of this size. */
-  static long memoryToCheck(long traceBytes, long events) {
+  public static long memoryToCheck(long traceBytes, long events) {
     return BASE_BYTES + traceBytes + CHECKING_BYTES_AN_EVENT * events;
   }
 
@@ -60,39 +55,9 @@ public final class TraceLoader {
     return memoryToCheck(run.memoryBytes(), run.events());
   }
 
-  static long cost(long traceBytes) {
+  /** The size of the work on a trace, as the scheduler's backlog counts it. */
+  public static long cost(long traceBytes) {
     return 1 + (traceBytes >> 20);
-  }
-
-  /** Does heavy work on a run's trace for someone who is waiting, ahead of batch work. */
-  public <T> T withTrace(RunEntry run, Work<Trace, T> work)
-      throws IOException, InterruptedException {
-    return admitted(memoryToCheck(run.record()), PATIENCE, () -> work.on(load(run, true)));
-  }
-
-  /** Work that outlasts the patience, such as a long search's proof, makes way for new queries. */
-  <T> T admitted(long memory, Duration patience, Callable<T> work)
-      throws IOException, InterruptedException {
-    if (gate.load().waiting() >= MOST_WAITING * gate.cores()) {
-      throw new Unavailable("this node has too much to do");
-    }
-    Gate.Ticket ticket = gate.enter(Priority.INTERACTIVE, memory, 0, LONGEST_WAIT);
-    var worker = new Worker();
-    var makingWay =
-        new FutureTask<>(
-            () -> {
-              do {
-                Thread.sleep(patience);
-              } while (!ticket.tryBecomeLong(memory));
-              worker.lower(Priority.LONG);
-              return null;
-            });
-    try (ticket) {
-      Thread.startVirtualThread(makingWay);
-      return worker.call(Priority.INTERACTIVE, work);
-    } finally {
-      makingWay.cancel(true);
-    }
   }
 
   /**
@@ -109,18 +74,20 @@ public final class TraceLoader {
     return trace;
   }
 
-  <T> T read(RunEntry run, Work<RunSource, T> work) throws IOException {
+  /** The logs in this file. Reading them passes the safe point of the worker that does it. */
+  public static RunSource logs(String run, Path tar) {
+    return RunSource.of(run, tar).withProgressHook(WorkerThread.SAFE_POINT::reach);
+  }
+
+  public <T> T read(RunEntry run, LogsReader<T> reader) throws IOException {
     return store.read(
         run,
         run.record().trace(),
         file -> {
           try {
-            return work.on(RunSource.of(run.name(), file));
+            return reader.read(logs(run.name(), file));
           } catch (RejectedRun e) {
             throw new IOException("the stored run " + run.name() + " can't be read", e);
-          } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new Unavailable("the reading of " + run.name() + " was cancelled", e);
           }
         });
   }

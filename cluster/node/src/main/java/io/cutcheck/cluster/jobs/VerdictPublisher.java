@@ -23,14 +23,14 @@ import org.slf4j.LoggerFactory;
  * Makes verdicts final. Nobody sees one before it is replicated and in the catalog, and nothing
  * replaces it after: a second result is only compared with it.
  */
-final class VerdictPublisher {
+public final class VerdictPublisher {
   private static final Logger LOG = LoggerFactory.getLogger(VerdictPublisher.class);
 
   private final Catalog catalog;
   private final RunStore store;
   private final MeterRegistry metrics;
 
-  VerdictPublisher(Catalog catalog, RunStore store, MeterRegistry metrics) {
+  public VerdictPublisher(Catalog catalog, RunStore store, MeterRegistry metrics) {
     this.catalog = catalog;
     this.store = store;
     this.metrics = metrics;
@@ -38,7 +38,7 @@ final class VerdictPublisher {
   }
 
   /** The verdicts that are final so far, with {@code running} ones between them. */
-  Optional<Report> stored(RunEntry run, CheckEntry check) throws IOException {
+  public Optional<Report> stored(RunEntry run, CheckEntry check) throws IOException {
     Blob file = check.record().file();
     return file == null ? Optional.empty() : Optional.of(Report.parse(store.bytes(run, file)));
   }
@@ -53,15 +53,19 @@ final class VerdictPublisher {
       }
       Optional<Report> stored = stored(run, check);
       Report report = stored.isEmpty() ? result : merge(id, stored.get(), result);
-      String statuses = StatusLetters.of(report);
       String before = check.record().statuses();
-      boolean nothingNew = stored.isPresent() ? statuses.equals(before) : statuses.matches("r*");
-      if (nothingNew || !upholds(id, before, report)) {
+      String statuses = StatusLetters.of(report, before);
+      boolean nothingNew =
+          stored.isPresent() ? statuses.equals(before) : !StatusLetters.anyFinal(statuses);
+      if (nothingNew || !upholds(id, before, report) || check.record().finished()) {
         return;
       }
       Blob file = store.save(run, report.toBytes());
       CrashPoint.VERDICT_REPLICATED.reach();
-      JobClaim claim = report.isFinal() ? null : RetryPolicy.afterProgress(check.record().claim());
+      JobClaim claim =
+          StatusLetters.anyRunning(statuses)
+              ? RetryPolicy.afterProgress(check.record().claim())
+              : null;
       boolean warned = !report.warnings().isEmpty();
       var record = new CheckRecord(check.record().question(), claim, file, statuses, warned);
       if (catalog.change(run).update(check, record).commit()) {
@@ -78,7 +82,7 @@ final class VerdictPublisher {
     for (int i = 0; i < report.verdicts().size(); i++) {
       Status first = StatusLetters.status(before, i);
       Verdict second = report.verdicts().get(i);
-      if (first != Status.RUNNING && first != second.status()) {
+      if (first.isFinal() && first != second.status()) {
         if (second.status() != Status.RUNNING) {
           alarm(id, first, second);
         }
@@ -104,7 +108,7 @@ final class VerdictPublisher {
     return stored.withVerdicts(verdicts).withStats(result.stats());
   }
 
-  void alarm(CheckId id, Status first, Verdict second) throws IOException {
+  public void alarm(CheckId id, Status first, Verdict second) throws IOException {
     String message =
         "%s: a second result (%s) differs from the verdict of \"%.80s\" (%s), which stands"
             .formatted(id, second.status().word(), second.name(), first.word());
@@ -116,7 +120,7 @@ final class VerdictPublisher {
   private void count(String before, Report report) {
     for (int i = 0; i < report.verdicts().size(); i++) {
       Status status = report.verdicts().get(i).status();
-      if (status != StatusLetters.status(before, i)) {
+      if (status.isFinal() && status != StatusLetters.status(before, i)) {
         metrics.counter("cutcheck.verdicts", "status", status.word()).increment();
       }
     }

@@ -1,6 +1,6 @@
 /**
- * From an upload to its verdicts, with no master. The node that validates a run has the trace in
- * memory, so it claims the job and checks it; if it dies, another holder of the run takes over.
- * Results are pure functions of their inputs, so a job may safely run twice.
+ * Checks stored runs, with no master. A job is the open questions of one check, and is recorded in
+ * the queue of one node, which runs it. If that node dies, another takes the job over. Verdicts are
+ * pure functions of their inputs, so a job may safely run twice.
  */
 package io.cutcheck.cluster.jobs;

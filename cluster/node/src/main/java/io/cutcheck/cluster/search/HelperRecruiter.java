@@ -29,21 +29,22 @@ final class HelperRecruiter {
   private static final Duration SILENCE = Duration.ofSeconds(30);
 
   private final Peers peers;
-  private final BackgroundTasks chores;
-  private final PendingUnits board;
+  private final BackgroundTasks tasks;
+  private final PendingUnits pending;
   private final SearchInvitation invitation;
   private final String path;
   private final Set<String> approached = ConcurrentHashMap.newKeySet();
   private final Map<String, Member> accepted = new ConcurrentHashMap<>();
   private final AtomicInteger working = new AtomicInteger();
-  private final long startedAtNanos = System.nanoTime();
+  private final long startedAtNanos;
   private volatile boolean dismissed;
 
   HelperRecruiter(
-      Peers peers, BackgroundTasks chores, PendingUnits board, SearchInvitation invitation) {
+      Peers peers, BackgroundTasks tasks, PendingUnits pending, SearchInvitation invitation) {
     this.peers = peers;
-    this.chores = chores;
-    this.board = board;
+    this.tasks = tasks;
+    this.startedAtNanos = tasks.clock().nanoTime();
+    this.pending = pending;
     this.invitation = invitation;
     this.path = "/peer/searches/" + invitation.key();
   }
@@ -63,7 +64,7 @@ final class HelperRecruiter {
         .forEach(
             peer -> {
               approached.add(peer.id());
-              chores.once("a search's helper", () -> employ(peer));
+              tasks.once("a search's helper", () -> employ(peer));
             });
   }
 
@@ -81,7 +82,7 @@ final class HelperRecruiter {
       }
     } finally {
       release(peer);
-      Thread.sleep(restAfterRefusal());
+      tasks.clock().sleep(restAfterRefusal());
       approached.remove(peer.id());
     }
   }
@@ -95,7 +96,7 @@ final class HelperRecruiter {
 
   /** Short while the search is young: the peer may just be leaving the one before. */
   private Duration restAfterRefusal() {
-    long age = System.nanoTime() - startedAtNanos;
+    long age = tasks.clock().nanoTime() - startedAtNanos;
     return Duration.ofNanos(Math.min(age / 2, LONGEST_REST.toNanos()));
   }
 
@@ -111,7 +112,7 @@ final class HelperRecruiter {
       if (answer.cores() > 0) {
         return answer.cores();
       }
-      Thread.sleep(ASK_AGAIN);
+      tasks.clock().sleep(ASK_AGAIN);
     }
     return 0;
   }
@@ -122,7 +123,7 @@ final class HelperRecruiter {
     working.incrementAndGet();
     try {
       for (int unit = 0; unit < units; unit++) {
-        chores.once(
+        tasks.once(
             "a search's unit",
             () -> {
               try {
@@ -141,7 +142,7 @@ final class HelperRecruiter {
   }
 
   private boolean sendOne(Member peer) throws IOException, InterruptedException {
-    Optional<PendingUnits.Entry> taken = board.take();
+    Optional<PendingUnits.Entry> taken = pending.take();
     if (taken.isEmpty()) {
       return false;
     }
@@ -149,10 +150,10 @@ final class HelperRecruiter {
       byte[] unit = ChecksummedUnit.wrap(taken.get().unit());
       byte[] outcome =
           peers.call(peer, path, unit, SILENCE, in -> in.readNBytes(ChecksummedUnit.MOST_BYTES));
-      board.finish(taken.get(), ChecksummedUnit.unwrap(outcome));
+      pending.finish(taken.get(), ChecksummedUnit.unwrap(outcome));
       return true;
     } catch (IOException e) {
-      board.giveBack(taken.get());
+      pending.giveBack(taken.get());
       throw e;
     }
   }

@@ -2,11 +2,9 @@ package io.cutcheck.cluster.search;
 
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
-import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.jobs.Gate;
-import io.cutcheck.cluster.jobs.Priority;
-import io.cutcheck.cluster.jobs.Worker;
+import io.cutcheck.cluster.scheduling.WorkerThread;
 import io.cutcheck.detect.search.WorkerSession;
 import io.cutcheck.detect.search.Workers.Task;
 import io.cutcheck.trace.Trace;
@@ -25,30 +23,32 @@ import org.slf4j.LoggerFactory;
 /**
  * This node's help with another's search. It asks the question itself, up to the point where the
  * search would hire its crew, and then runs the owner's units on threads of the lowest priority. It
- * ends when the owner falls silent, and as soon as any other work has to wait for room on this
- * node.
+ * ends when the owner falls silent, and as soon as other work on this node needs its memory.
  */
 final class HelperSession {
   private static final Logger LOG = LoggerFactory.getLogger(HelperSession.class);
   private static final int MOST_QUEUED = 128;
-  private static final long LOOK_AGAIN_MILLIS = 50;
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(50);
   private static final Duration OWNER_SILENCE = Duration.ofSeconds(5);
 
   private final SearchInvitation invitation;
   private final String key;
-  private final Gate gate;
-  private final BackgroundTasks chores;
+  private final SpareThreads threads;
+  private final Clock clock;
   private final UnitFailpoints traps;
   private final BlockingQueue<FutureTask<byte[]>> queue = new ArrayBlockingQueue<>(MOST_QUEUED);
   private volatile Task task;
-  private volatile long heardAtNanos = System.nanoTime();
+  private volatile long heardAtNanos;
   private volatile boolean over;
+  private volatile boolean foreign;
 
-  HelperSession(SearchInvitation invitation, Gate gate, BackgroundTasks chores, UnitFailpoints traps) {
+  HelperSession(
+      SearchInvitation invitation, SpareThreads threads, UnitFailpoints traps, Clock clock) {
     this.invitation = invitation;
     this.key = invitation.key();
-    this.gate = gate;
-    this.chores = chores;
+    this.threads = threads;
+    this.clock = clock;
+    this.heardAtNanos = clock.nanoTime();
     this.traps = traps;
   }
 
@@ -57,27 +57,37 @@ final class HelperSession {
   }
 
   SearchInvitation.Answer answer() {
-    heardAtNanos = System.nanoTime();
-    return new SearchInvitation.Answer(!over, task == null || over ? 0 : gate.cores());
+    heardAtNanos = clock.nanoTime();
+    return new SearchInvitation.Answer(!over, task == null || over ? 0 : threads.cores());
   }
 
   void end() {
     over = true;
+    threads.close();
   }
 
-  /** Returns when the shift is over: false if this node can't rebuild the owner's search. */
-  boolean work(Trace trace) {
+  boolean isOver() {
+    return over;
+  }
+
+  /** Returns when the session is over: false if this node can't rebuild the owner's search. */
+  boolean work(Trace trace, CheckOptions options) {
     try {
       new Checker(trace)
-          .check(invitation.question(), CheckOptions.DEFAULT.withWorkers(this::serve));
+          .check(
+              invitation.question(),
+              options
+                  .withCertify(false)
+                  .withWorkers(this::serve)
+                  .withSafePoint(WorkerThread.SAFE_POINT));
       return false;
-    } catch (CancellationException served) {
-      return task != null;
+    } catch (CancellationException stopped) {
+      return !foreign;
     }
   }
 
   byte[] run(byte[] unit) throws IOException, InterruptedException {
-    heardAtNanos = System.nanoTime();
+    heardAtNanos = clock.nanoTime();
     var outcome =
         new FutureTask<>(
             () -> {
@@ -87,9 +97,9 @@ final class HelperSession {
     boolean queued = task != null && queue.offer(outcome);
     while (queued && !over) {
       try {
-        return outcome.get(LOOK_AGAIN_MILLIS, TimeUnit.MILLISECONDS);
+        return outcome.get(LOOK_AGAIN.toMillis(), TimeUnit.MILLISECONDS);
       } catch (TimeoutException slow) {
-        heardAtNanos = System.nanoTime();
+        heardAtNanos = clock.nanoTime();
       } catch (ExecutionException e) {
         throw new Unavailable("a unit failed here: " + e.getCause(), e.getCause());
       }
@@ -99,10 +109,11 @@ final class HelperSession {
 
   /** Never gives the search a crew: the search itself is the owner's. */
   private WorkerSession serve(Task rebuilt) {
-    if (rebuilt.fingerprint() == invitation.fingerprint()) {
+    foreign = rebuilt.fingerprint() != invitation.fingerprint();
+    if (!foreign) {
       task = rebuilt;
-      for (int core = 1; core < gate.cores(); core++) {
-        chores.once("a helper's thread", () -> new Worker().call(Priority.LONG, this::runUnits));
+      for (int core = 1; core < threads.cores(); core++) {
+        threads.start(this::runUnits);
       }
       runUnits();
     }
@@ -111,12 +122,13 @@ final class HelperSession {
 
   private Void runUnits() {
     try {
-      while (!over && gate.load().waiting() == 0) {
-        if (System.nanoTime() - heardAtNanos > OWNER_SILENCE.toNanos()) {
+      while (!over) {
+        WorkerThread.SAFE_POINT.reach();
+        if (clock.hasElapsed(OWNER_SILENCE, heardAtNanos)) {
           LOG.info("the owner of a search of {} has fallen silent", invitation.run());
           break;
         }
-        FutureTask<byte[]> unit = queue.poll(LOOK_AGAIN_MILLIS, TimeUnit.MILLISECONDS);
+        FutureTask<byte[]> unit = clock.await(LOOK_AGAIN, queue::poll);
         if (unit != null) {
           unit.run();
         }

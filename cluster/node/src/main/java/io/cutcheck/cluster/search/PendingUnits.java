@@ -1,10 +1,10 @@
 package io.cutcheck.cluster.search;
 
+import io.cutcheck.cluster.common.Clock;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -16,9 +16,10 @@ import java.util.concurrent.locks.ReentrantLock;
  */
 final class PendingUnits {
   private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(300).toNanos();
-  private static final long LOOK_AGAIN_MILLIS = 50;
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(50);
   private static final int PATIENCE_IN_USUAL_TIMES = 4;
 
+  private final Clock clock;
   private final Lock lock = new ReentrantLock();
   private final Condition posted = lock.newCondition();
   private final Condition finished = lock.newCondition();
@@ -48,6 +49,10 @@ final class PendingUnits {
     }
   }
 
+  PendingUnits(Clock clock) {
+    this.clock = clock;
+  }
+
   Entry post(byte[] unit) {
     Entry entry = new Entry(unit);
     locked(
@@ -64,7 +69,7 @@ final class PendingUnits {
     try {
       Optional<Entry> due = poll();
       while (due.isEmpty() && !closed) {
-        posted.await(LOOK_AGAIN_MILLIS, TimeUnit.MILLISECONDS);
+        clock.await(LOOK_AGAIN, posted::await);
         due = poll();
       }
       return due;
@@ -76,7 +81,7 @@ final class PendingUnits {
   Optional<Entry> poll() {
     lock.lock();
     try {
-      long now = System.nanoTime();
+      long now = clock.nanoTime();
       long patience = Math.max(LEAST_PATIENCE_NANOS, PATIENCE_IN_USUAL_TIMES * usualNanos);
       for (Entry entry : open) {
         if (entry.takers == 0 || now - entry.takenAtNanos > patience * entry.takers) {
@@ -96,7 +101,7 @@ final class PendingUnits {
     lock.lock();
     try {
       if (wanted.outcome == null) {
-        finished.await(LOOK_AGAIN_MILLIS, TimeUnit.MILLISECONDS);
+        clock.await(LOOK_AGAIN, finished::await);
       }
     } finally {
       lock.unlock();
@@ -108,7 +113,7 @@ final class PendingUnits {
         () -> {
           if (open.remove(entry)) {
             entry.outcome = outcome;
-            long took = System.nanoTime() - entry.takenAtNanos;
+            long took = clock.nanoTime() - entry.takenAtNanos;
             usualNanos += (took - usualNanos) / (took > usualNanos ? 4 : 32);
             finished.signal();
           }

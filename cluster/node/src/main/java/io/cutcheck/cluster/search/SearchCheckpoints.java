@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.search;
 
-import io.cutcheck.cluster.jobs.QuestionContext;
 import io.cutcheck.cluster.jobs.CheckpointStore;
+import io.cutcheck.cluster.jobs.QuestionContext;
 import io.cutcheck.detect.search.WorkerSession.Checkpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,13 +19,13 @@ final class SearchCheckpoints {
   private static final Logger LOG = LoggerFactory.getLogger(SearchCheckpoints.class);
 
   private final CheckpointStore checkpoints;
-  private final QuestionContext assignment;
+  private final QuestionContext context;
   private String key;
   private long savedSteps;
 
-  SearchCheckpoints(CheckpointStore checkpoints, QuestionContext assignment, String key) {
+  SearchCheckpoints(CheckpointStore checkpoints, QuestionContext context, String key) {
     this.checkpoints = checkpoints;
-    this.assignment = assignment;
+    this.context = context;
     this.key = key;
   }
 
@@ -38,7 +38,7 @@ final class SearchCheckpoints {
     found.ifPresent(
         checkpoint -> {
           savedSteps = checkpoint.steps();
-          LOG.info("{} resumes a search at {} steps", assignment.job(), savedSteps);
+          LOG.info("{} resumes a search at {} steps", context.job(), savedSteps);
         });
     return found.map(Checkpoint::state);
   }
@@ -50,25 +50,25 @@ final class SearchCheckpoints {
     ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + checkpoint.state().length);
     bytes.putLong(checkpoint.steps()).put(checkpoint.state());
     try {
-      checkpoints.save(assignment.job(), assignment.run().record().trace(), key, bytes.array());
+      checkpoints.save(context.job(), context.run().record().trace(), key, bytes.array());
       savedSteps = checkpoint.steps();
-      LOG.info("{} has saved a search at {} steps", assignment.job(), savedSteps);
+      LOG.info("{} has saved a search at {} steps", context.job(), savedSteps);
     } catch (IOException e) {
-      LOG.warn("{} can't save its search: {}", assignment.job(), e.getMessage());
+      LOG.warn("{} can't save its search: {}", context.job(), e.getMessage());
     }
   }
 
   private Optional<Checkpoint> read() {
     try {
       return checkpoints
-          .load(assignment.run(), key)
+          .load(context.run(), key)
           .map(
               bytes ->
                   new Checkpoint(
                       ByteBuffer.wrap(bytes).getLong(),
                       Arrays.copyOfRange(bytes, Long.BYTES, bytes.length)));
     } catch (IOException e) {
-      LOG.warn("{} searches afresh: {}", assignment.job(), e.getMessage());
+      LOG.warn("{} searches afresh: {}", context.job(), e.getMessage());
       return Optional.empty();
     }
   }

@@ -1,13 +1,13 @@
 package io.cutcheck.cluster.search;
 
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.jobs.CheckpointStore;
 import io.cutcheck.cluster.jobs.QuestionContext;
-import io.cutcheck.cluster.jobs.JobServices;
-import io.cutcheck.cluster.jobs.Priority;
-import io.cutcheck.cluster.jobs.Worker;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.detect.search.WorkerSession;
+import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.detect.search.SearchProgress;
+import io.cutcheck.detect.search.WorkerSession;
 import io.cutcheck.detect.search.Workers.Task;
 import java.time.Duration;
 import java.util.Locale;
@@ -27,61 +27,73 @@ final class SearchCoordinator implements WorkerSession {
   private static final long NANOS_ALONE_AN_EVENT = 1000;
 
   private final Task task;
-  private final QuestionContext assignment;
+  private final QuestionContext context;
   private final SearchSettings settings;
-  private final UnitFailpoints traps;
+  private final UnitFailpoints failpoints;
   private final int cores;
-  private final BackgroundTasks chores;
-  private final PendingUnits board = new PendingUnits();
+  private final BackgroundTasks tasks;
+  private final Clock clock;
+  private final SpareThreads spareThreads;
+  private final PendingUnits units;
   private final HelperRecruiter helpers;
-  private final SearchCheckpoints saves;
+  private final SearchCheckpoints checkpoints;
   private final AtomicBoolean saving = new AtomicBoolean();
-  private final long startedAtNanos = System.nanoTime();
-  private long savedAtNanos = startedAtNanos;
-  private long roundAtNanos = startedAtNanos;
-  private long shownAtNanos = startedAtNanos;
+  private final long startedAtNanos;
+  private long savedAtNanos;
+  private long roundAtNanos;
+  private long shownAtNanos;
   private boolean submitted;
   private int threads;
   private volatile Throwable failure;
 
   SearchCoordinator(
       Task task,
-      QuestionContext assignment,
+      QuestionContext context,
       SearchSettings settings,
-      JobServices jobs,
+      Scheduler scheduler,
+      CheckpointStore checkpoints,
       Peers peers,
-      BackgroundTasks chores) {
+      BackgroundTasks tasks) {
     this.task = task;
-    this.assignment = assignment;
+    this.context = context;
     this.settings = settings;
-    this.traps = new UnitFailpoints(settings.traps());
-    this.cores = jobs.gate().cores();
-    this.chores = chores;
-    SearchInvitation invitation = SearchInvitation.to(assignment, task.fingerprint());
-    this.helpers = new HelperRecruiter(peers, chores, board, invitation);
-    this.saves = new SearchCheckpoints(jobs.checkpoints(), assignment, invitation.key());
-    assignment.progress().accept("searching");
+    this.failpoints = new UnitFailpoints(settings.traps());
+    this.cores = scheduler.cores();
+    this.clock = tasks.clock();
+    this.spareThreads = new SpareThreads(scheduler, tasks);
+    this.units = new PendingUnits(clock);
+    this.startedAtNanos = clock.nanoTime();
+    this.savedAtNanos = startedAtNanos;
+    this.roundAtNanos = startedAtNanos;
+    this.shownAtNanos = startedAtNanos;
+    this.tasks = tasks;
+    SearchInvitation invitation = SearchInvitation.to(context, task.fingerprint());
+    this.helpers = new HelperRecruiter(peers, tasks, units, invitation);
+    this.checkpoints = new SearchCheckpoints(checkpoints, context, invitation.key());
+    context.progress().accept("searching");
   }
 
   @Override
   public Supplier<byte[]> submit(byte[] unit) {
     submitted = true;
-    PendingUnits.Entry entry = board.post(unit);
+    PendingUnits.Entry entry = units.post(unit);
     return () -> {
       try {
-        while (entry.outcome().isEmpty() && !Thread.currentThread().isInterrupted()) {
-          Optional<PendingUnits.Entry> other = threads < cores ? board.poll() : Optional.empty();
+        context.safePoint().reach();
+        while (entry.outcome().isEmpty()) {
+          context.safePoint().reach();
+          Optional<PendingUnits.Entry> other = threads < cores ? units.poll() : Optional.empty();
           if (other.isPresent()) {
             run(other.get());
           } else {
-            board.awaitBriefly(entry);
+            units.awaitBriefly(entry);
           }
           spreadWhenDue();
           if (failure != null) {
             throw new IllegalStateException("a unit of a search failed: " + failure, failure);
           }
         }
-        return entry.outcome().orElseThrow(SearchCoordinator::cancelled);
+        return entry.outcome().orElseThrow();
       } catch (InterruptedException e) {
         throw cancelled();
       }
@@ -90,29 +102,29 @@ final class SearchCoordinator implements WorkerSession {
 
   @Override
   public Optional<byte[]> checkpoint(long budget) {
-    return saves.load(budget);
+    return checkpoints.load(budget);
   }
 
   @Override
   public void passed(Supplier<SearchProgress> progress, Supplier<Optional<Checkpoint>> checkpoint) {
     spreadWhenDue();
-    long now = System.nanoTime();
+    long now = clock.nanoTime();
     if (now - shownAtNanos >= ROUND_NANOS) {
       shownAtNanos = now;
-      assignment.progress().accept(inWords(progress.get()));
+      context.progress().accept(inWords(progress.get()));
     }
     if (now - savedAtNanos >= settings.checkpointEvery().toNanos() && !saving.getAndSet(true)) {
       savedAtNanos = now;
       Optional<Checkpoint> state = checkpoint.get();
-      chores.once("a search's checkpoint", () -> save(state));
+      tasks.once("a search's checkpoint", () -> save(state));
     }
   }
 
   /** Before the verdict, so that whoever reads it and asks again finds the checkpoint. */
   @Override
   public void suspend(Supplier<Optional<Checkpoint>> checkpoint) {
-    board.close();
-    if (System.nanoTime() - startedAtNanos >= LEAST_NANOS_ALONE) {
+    units.close();
+    if (clock.nanoTime() - startedAtNanos >= LEAST_NANOS_ALONE) {
       try {
         save(checkpoint.get());
       } catch (InterruptedException e) {
@@ -123,14 +135,15 @@ final class SearchCoordinator implements WorkerSession {
 
   @Override
   public void close() {
-    board.close();
+    units.close();
+    spareThreads.close();
     helpers.dismiss();
   }
 
   private void save(Optional<Checkpoint> state) throws InterruptedException {
     try {
       if (state.isPresent()) {
-        saves.save(state.get());
+        checkpoints.save(state.get());
       }
     } finally {
       saving.set(false);
@@ -138,16 +151,20 @@ final class SearchCoordinator implements WorkerSession {
   }
 
   private void spreadWhenDue() {
-    long now = System.nanoTime();
+    long now = clock.nanoTime();
     if (now - roundAtNanos < ROUND_NANOS) {
       return;
     }
     roundAtNanos = now;
     // With helpers to keep busy, the job's thread must be free to book outcomes at once.
     for (; submitted && threads < cores - (helpers.working() > 0 ? 0 : 1); threads++) {
-      chores.once("a search's thread", () -> new Worker().call(Priority.LONG, this::runAll));
+      if (threads < cores - 1) {
+        spareThreads.start(this::runAll);
+      } else {
+        spareThreads.startOnBehalfOf(context.permit(), this::runAll);
+      }
     }
-    long alone = LEAST_NANOS_ALONE + NANOS_ALONE_AN_EVENT * assignment.run().record().events();
+    long alone = LEAST_NANOS_ALONE + NANOS_ALONE_AN_EVENT * context.run().record().events();
     if (submitted && now - startedAtNanos >= alone) {
       helpers.invite();
     }
@@ -155,9 +172,12 @@ final class SearchCoordinator implements WorkerSession {
 
   private Void runAll() throws InterruptedException {
     try {
-      for (Optional<PendingUnits.Entry> entry; (entry = board.take()).isPresent(); ) {
+      for (Optional<PendingUnits.Entry> entry; (entry = units.take()).isPresent(); ) {
+        context.safePoint().reach();
         run(entry.get());
       }
+    } catch (CancellationException e) {
+      throw e;
     } catch (RuntimeException | Error e) {
       failure = e;
     }
@@ -165,8 +185,8 @@ final class SearchCoordinator implements WorkerSession {
   }
 
   private void run(PendingUnits.Entry entry) throws InterruptedException {
-    traps.pass(entry.unit());
-    board.finish(entry, task.run(entry.unit()));
+    failpoints.pass(entry.unit());
+    units.finish(entry, task.run(entry.unit()));
   }
 
   private String inWords(SearchProgress progress) {

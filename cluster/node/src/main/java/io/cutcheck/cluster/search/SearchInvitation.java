@@ -38,12 +38,12 @@ public record SearchInvitation(
    */
   public record Answer(boolean accepted, int cores) {}
 
-  static SearchInvitation to(QuestionContext assignment, long fingerprint) {
-    Question question = assignment.question();
+  static SearchInvitation to(QuestionContext context, long fingerprint) {
+    Question question = context.question();
     return new SearchInvitation(
         Report.ENGINE,
-        assignment.run().name(),
-        assignment.run().record().trace(),
+        context.run().name(),
+        context.run().record().trace(),
         question.query().text(),
         question.unset(),
         question.skew().toString(),

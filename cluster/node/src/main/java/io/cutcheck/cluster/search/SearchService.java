@@ -1,21 +1,25 @@
 package io.cutcheck.cluster.search;
 
+import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.DiskSpill;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.jobs.Gate;
-import io.cutcheck.cluster.jobs.JobServices;
+import io.cutcheck.cluster.jobs.CheckpointStore;
+import io.cutcheck.cluster.jobs.QuestionContext;
 import io.cutcheck.cluster.jobs.TraceLoader;
-import io.cutcheck.cluster.jobs.Priority;
-import io.cutcheck.cluster.jobs.Worker;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.store.ScratchFolder;
+import io.cutcheck.cluster.scheduling.Permit;
+import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.scheduling.WorkClass;
+import io.cutcheck.cluster.scheduling.WorkerThread;
+import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.query.Report;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,84 +34,105 @@ public final class SearchService {
   private static final Logger LOG = LoggerFactory.getLogger(SearchService.class);
   private static final SearchInvitation.Answer DECLINED = new SearchInvitation.Answer(false, 0);
 
+  private final SearchSettings settings;
+  private final CheckOptions options;
   private final Catalog catalog;
-  private final JobServices jobs;
-  private final BackgroundTasks chores;
-  private final UnitFailpoints traps;
-  private final AtomicReference<HelperSession> shift = new AtomicReference<>();
+  private final Peers peers;
+  private final CheckpointStore checkpoints;
+  private final Scheduler scheduler;
+  private final TraceLoader loader;
+  private final BackgroundTasks tasks;
+  private final AtomicReference<HelperSession> session = new AtomicReference<>();
 
   /** The last search that could not be rebuilt here, so that it is not tried over and over. */
   private volatile String foreignKey = "";
 
   public SearchService(
       SearchSettings settings,
+      CheckOptions usual,
       Catalog catalog,
       Peers peers,
-      ScratchFolder scratch,
-      JobServices jobs,
-      BackgroundTasks chores) {
+      RunStore store,
+      Scheduler scheduler,
+      TraceLoader loader,
+      BackgroundTasks tasks) {
+    this.settings = settings;
+    this.options =
+        usual.withSpill(
+            DiskSpill.in(store.scratch().folder()).leaving(store.scratch().reserveBytes()));
     this.catalog = catalog;
-    this.jobs = jobs;
-    this.chores = chores;
-    this.traps = new UnitFailpoints(settings.traps());
-    DiskSpill spill = DiskSpill.in(scratch.folder()).leaving(scratch.reserveBytes());
-    jobs.engine()
-        .tailorWith(
-            (assignment, usual) ->
-                usual
-                    .withWorkers(task -> new SearchCoordinator(task, assignment, settings, jobs, peers, chores))
-                    .withSpill(spill));
+    this.peers = peers;
+    this.checkpoints = new CheckpointStore(catalog, store);
+    this.scheduler = scheduler;
+    this.loader = loader;
+    this.tasks = tasks;
+  }
+
+  /** The options under which a question's search is checkpointed, and spread over idle nodes. */
+  public CheckOptions optionsFor(QuestionContext question) {
+    return options.withWorkers(
+        task ->
+            new SearchCoordinator(task, question, settings, scheduler, checkpoints, peers, tasks));
   }
 
   /** Accepts if a core has nothing to do. The owner asks again until this node is ready. */
   public SearchInvitation.Answer invite(SearchInvitation invitation) {
     String key = invitation.key();
-    Gate.Load load = jobs.gate().load();
+    Scheduler.Load load = scheduler.load();
     if (load.idleCores() > 0
         && load.waiting() == 0
         && invitation.engine().equals(Report.ENGINE)
         && !key.equals(foreignKey)) {
-      HelperSession fresh = new HelperSession(invitation, jobs.gate(), chores, traps);
-      if (shift.compareAndSet(null, fresh)) {
-        chores.once("helping with a search", () -> help(invitation, fresh));
+      HelperSession fresh =
+          new HelperSession(
+              invitation,
+              new SpareThreads(scheduler, tasks),
+              new UnitFailpoints(settings.traps()),
+              tasks.clock());
+      if (session.compareAndSet(null, fresh)) {
+        tasks.once("helping with a search", () -> help(invitation, fresh));
       }
     }
-    return shiftFor(key).map(HelperSession::answer).orElse(DECLINED);
+    return sessionFor(key).map(HelperSession::answer).orElse(DECLINED);
   }
 
   public byte[] run(String key, byte[] unit) throws IOException, InterruptedException {
     HelperSession present =
-        shiftFor(key).orElseThrow(() -> new Unavailable("this node is not helping with " + key));
+        sessionFor(key).orElseThrow(() -> new Unavailable("this node is not helping with " + key));
     return ChecksummedUnit.wrap(present.run(ChecksummedUnit.unwrap(unit)));
   }
 
   public void end(String key) {
-    shiftFor(key).ifPresent(HelperSession::end);
+    sessionFor(key).ifPresent(HelperSession::end);
   }
 
-  private Optional<HelperSession> shiftFor(String key) {
-    return Optional.ofNullable(shift.get()).filter(present -> present.key().equals(key));
+  private Optional<HelperSession> sessionFor(String key) {
+    return Optional.ofNullable(session.get()).filter(present -> present.key().equals(key));
   }
 
-  private void help(SearchInvitation invitation, HelperSession mine) throws IOException, InterruptedException {
+  private void help(SearchInvitation invitation, HelperSession mine)
+      throws IOException, InterruptedException {
     try {
       RunEntry run = catalog.runs().read(invitation.run());
       if (run.exists() && run.record().trace().equals(invitation.trace())) {
         long memory = TraceLoader.memoryToCheck(run.record());
-        Gate.Ticket ticket = jobs.gate().enter(Priority.LONG, memory, 0, Duration.ZERO);
-        try (ticket) {
-          new Worker().call(Priority.LONG, () -> work(run, mine));
+        try (Permit permit = scheduler.request(WorkClass.SPARE, memory, 0)) {
+          if (permit.awaitAdmission(Duration.ZERO)) {
+            WorkerThread.call(permit, mine::isOver, () -> work(run, mine));
+          }
+        } catch (CancellationException e) {
+          LOG.debug("help with a search of {} has ended early", run.name());
         }
       }
     } finally {
       mine.end();
-      shift.set(null);
+      session.set(null);
     }
   }
 
   private Void work(RunEntry run, HelperSession mine) throws IOException {
     LOG.info("helping with a search of {}", run.name());
-    if (!mine.work(jobs.loader().load(run, true))) {
+    if (!mine.work(loader.load(run, true), options)) {
       foreignKey = mine.key();
       LOG.warn("a search of {} is not the same here as on its owner", run.name());
     }

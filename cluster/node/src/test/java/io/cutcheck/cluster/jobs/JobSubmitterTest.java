@@ -3,8 +3,10 @@ package io.cutcheck.cluster.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.LoneStore;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import java.nio.file.Path;
+import java.util.Random;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -16,7 +18,12 @@ class JobSubmitterTest {
     try (var node = LoneStore.start(folder)) {
       node.record(node.catalog().runs().read("run"), node.keep("run", "logs"));
       var peers = LoneStore.peers(node.coordination());
-      var orders = new JobSubmitter(node.catalog(), peers, Long.MAX_VALUE);
+      var orders =
+          new JobSubmitter(
+              node.catalog(),
+              new OwnerSelector(peers, node.store(), new Random()),
+              Long.MAX_VALUE,
+              Clock.SYSTEM);
       for (int atOnce : new int[] {100, 1}) {
         IntStream.range(0, 400)
             .boxed()

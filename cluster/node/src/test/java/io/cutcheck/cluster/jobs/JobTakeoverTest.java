@@ -13,6 +13,7 @@ import io.cutcheck.cluster.catalog.RunRecord;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +35,12 @@ class JobTakeoverTest {
       assertThat(catalog.change(catalog.runs().read("run")).put(run).add(id, job).commit())
           .isTrue();
 
-      var takeover = new JobTakeover(catalog, cutOff.peers(), new SimpleMeterRegistry());
+      var takeover =
+          new JobTakeover(
+              catalog,
+              cutOff.peers(),
+              new OwnerSelector(cutOff.peers(), cutOff.store(), new Random()),
+              new SimpleMeterRegistry());
       var owners = new StringBuilder();
       for (int second : List.of(0, 1, 8, 9, 16, 24, 60, 61)) {
         String owner = catalog.checks().read(id).orElseThrow().record().claim().owner();

@@ -1,0 +1,35 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.client.ClusterException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command that makes a few calls to a cluster. A call that is refused is a usage error. */
+abstract class ClientCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  @Spec private CommandSpec spec;
+  @Mixin private ServerOptions servers;
+
+  abstract void run(ClusterClient cluster, PrintWriter out)
+      throws IOException, InterruptedException;
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    try (ClusterClient cluster = servers.connect(servers.urls(), PATIENCE)) {
+      run(cluster, spec.commandLine().getOut());
+      return ExitCode.OK.number();
+    } catch (ClusterException e) {
+      if (e.isRefusal()) {
+        throw new UsageError("cutcheck: " + e.getMessage());
+      }
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.cutcheck.cluster.reports;
+
+import io.cutcheck.cluster.catalog.BatchTable.Rejected;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.RetryPolicy;
+import io.cutcheck.cluster.jobs.StatusLetters;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Status;
+import io.cutcheck.query.Suite;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+
+/**
+ * A batch against a suite. It is made from the catalog alone, and opens no report.
+ *
+ * @param runs how many the batch has
+ * @param finished how many of them have only final verdicts
+ * @param unchecked the runs that were not asked this suite
+ * @param setAside the runs whose job keeps failing; their verdicts count as running
+ * @param warned the runs that have warnings of their own, such as being unsealed
+ */
+public record BatchSummary(
+    String batch,
+    String suite,
+    int runs,
+    int finished,
+    List<Tally> queries,
+    List<String> unchecked,
+    List<String> setAside,
+    List<String> warned,
+    List<Rejected> rejected) {
+
+  /** One query: by status, how many runs have it and which. Statuses that none has are left out. */
+  public record Tally(
+      String name,
+      String query,
+      String expect,
+      Map<String, Integer> counts,
+      Map<String, List<String>> runs,
+      int warnings,
+      List<String> warned) {}
+
+  /** Names at most {@code limit} runs for each query and status. The counts are always whole. */
+  public static BatchSummary of(Catalog catalog, String batch, String name, Suite suite, int limit)
+      throws Unavailable {
+    List<String> runs = catalog.batches().runs(batch);
+    List<Optional<CheckEntry>> checks =
+        catalog.checks().readAll(runs.stream().map(run -> new CheckId(run, name)).toList());
+    SequencedMap<String, CheckRecord> checked = new LinkedHashMap<>();
+    var unchecked = new ArrayList<String>();
+    var setAside = new ArrayList<String>();
+    var warned = new ArrayList<String>();
+    int finished = 0;
+    for (int i = 0; i < runs.size(); i++) {
+      String run = runs.get(i);
+      CheckRecord record = checks.get(i).map(CheckEntry::record).orElse(null);
+      if (record == null) {
+        unchecked.add(run);
+        continue;
+      }
+      checked.put(run, record);
+      finished += record.finished() && !record.hasCancelledVerdicts() ? 1 : 0;
+      if (RetryPolicy.isSetAside(record.claim())) {
+        setAside.add(run);
+      }
+      if (record.warned()) {
+        warned.add(run);
+      }
+    }
+    var queries = new ArrayList<Tally>();
+    for (Question question : suite.questions()) {
+      queries.add(tally(question, queries.size(), checked, limit));
+    }
+    List<Rejected> rejected = catalog.batches().rejected(batch, runs);
+    return new BatchSummary(
+        batch, name, runs.size(), finished, queries, unchecked, setAside, warned, rejected);
+  }
+
+  private static Tally tally(
+      Question question, int index, Map<String, CheckRecord> checked, int limit) {
+    var byStatus = new EnumMap<Status, List<String>>(Status.class);
+    var warned = new ArrayList<String>();
+    checked.forEach(
+        (run, record) -> {
+          Status status = StatusLetters.status(record.statuses(), index);
+          byStatus.computeIfAbsent(status, _ -> new ArrayList<>()).add(run);
+          if (StatusLetters.warned(record.statuses(), index)) {
+            warned.add(run);
+          }
+        });
+    var counts = new LinkedHashMap<String, Integer>();
+    var runs = new LinkedHashMap<String, List<String>>();
+    byStatus.forEach(
+        (status, names) -> {
+          counts.put(status.word(), names.size());
+          runs.put(status.word(), names.stream().limit(limit).toList());
+        });
+    return new Tally(
+        question.name(),
+        question.query().text(),
+        question.expect().word(),
+        counts,
+        runs,
+        warned.size(),
+        warned.stream().limit(limit).toList());
+  }
+}

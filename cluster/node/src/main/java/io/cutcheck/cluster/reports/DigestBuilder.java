@@ -1,0 +1,165 @@
+package io.cutcheck.cluster.reports;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.cutcheck.cluster.catalog.BatchTable.Rejected;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.RetryPolicy;
+import io.cutcheck.cluster.jobs.StatusLetters;
+import io.cutcheck.cluster.jobs.VerdictPublisher;
+import io.cutcheck.query.Report;
+import io.cutcheck.query.Status;
+import io.cutcheck.query.Suite;
+import io.cutcheck.view.Digest;
+import io.cutcheck.view.Digest.Kind;
+import io.cutcheck.view.Tally;
+import io.cutcheck.view.Tally.Note;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a batch's {@link Digest}. Its counts come from the catalog alone. Only the grouping needs
+ * reports, so those of troubled runs are opened while there is time, and remembered for next time.
+ */
+public final class DigestBuilder {
+  private static final int MOST_AT_ONCE = 2;
+  private static final int OPENED_AT_ONCE = 4;
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
+  private static final long CACHED_BYTES = 24 << 20;
+
+  /** What a report's verdicts are grouped by, where they have anything, and its first warning. */
+  private record Keys(Map<Integer, String> verdicts, String warning) {
+    static final Keys UNREAD = new Keys(Map.of(), "see the report");
+
+    int bytes() {
+      return 400 + verdicts.values().stream().mapToInt(key -> 64 + key.length()).sum();
+    }
+  }
+
+  private record Run(String name, CheckRecord record, Keys keys) {}
+
+  private final Catalog catalog;
+  private final Clock clock;
+  private final VerdictPublisher publisher;
+  private final Semaphore making = new Semaphore(MOST_AT_ONCE, true);
+  private final Cache<Blob, Keys> cache =
+      Caffeine.newBuilder()
+          .maximumWeight(CACHED_BYTES)
+          .<Blob, Keys>weigher((_, keys) -> keys.bytes())
+          .expireAfterAccess(Duration.ofHours(1))
+          .executor(Runnable::run)
+          .build();
+
+  public DigestBuilder(Catalog catalog, VerdictPublisher publisher, Clock clock) {
+    this.clock = clock;
+    this.catalog = catalog;
+    this.publisher = publisher;
+  }
+
+  /** Opens reports for at most {@code patience}, and names {@code limit} runs in each group. */
+  public Digest of(String batch, String name, Suite suite, int limit, Duration patience)
+      throws Unavailable, InterruptedException {
+    if (!clock.await(LONGEST_WAIT, making::tryAcquire)) {
+      throw new Unavailable("this node is making too many digests");
+    }
+    try {
+      List<String> runs = catalog.batches().runs(batch);
+      List<Optional<CheckEntry>> checks =
+          catalog.checks().readAll(runs.stream().map(run -> new CheckId(run, name)).toList());
+      long deadline = clock.nanoTime() + patience.toNanos();
+      Tally tally = new Tally(suite, limit);
+      checks.stream()
+          .flatMap(Optional::stream)
+          .gather(Gatherers.mapConcurrent(OPENED_AT_ONCE, check -> read(check, suite, deadline)))
+          .forEachOrdered(run -> count(run, suite, tally));
+      IntStream.range(0, runs.size())
+          .filter(at -> checks.get(at).isEmpty())
+          .forEach(at -> tally.addWithout(Kind.UNCHECKED, "not asked this suite", runs.get(at)));
+      for (Rejected rejected : catalog.batches().rejected(batch, runs)) {
+        tally.addWithout(Kind.REJECTED, inWords(rejected), rejected.run());
+      }
+      return tally.digest(batch, name);
+    } finally {
+      making.release();
+    }
+  }
+
+  private static String inWords(Rejected rejected) {
+    var problem = rejected.problem();
+    String line = problem.has("line") ? ":" + problem.get("line").asText() : "";
+    String place = problem.has("file") ? problem.get("file").asText() + line + ": " : "";
+    return place + problem.path("message").asText() + " (" + problem.path("code").asText() + ")";
+  }
+
+  private static void count(Run run, Suite suite, Tally tally) {
+    String warning = run.record().warned() ? run.keys().warning() : null;
+    tally.add(run.name(), notes(run.record(), suite, run.keys()), warning);
+    if (RetryPolicy.isSetAside(run.record().claim())) {
+      tally.notice(Kind.UNCHECKED, "set aside, because its job keeps failing", run.name());
+    }
+  }
+
+  private static List<Note> notes(CheckRecord record, Suite suite, Keys keys) {
+    String letters = record.statuses();
+    return IntStream.range(0, suite.questions().size())
+        .mapToObj(
+            at ->
+                new Note(
+                    StatusLetters.status(letters, at),
+                    StatusLetters.warned(letters, at),
+                    StatusLetters.status(letters, at) == Status.CANCELLED
+                        ? "cancelled"
+                        : keys.verdicts().get(at)))
+        .toList();
+  }
+
+  private Run read(CheckEntry check, Suite suite, long deadline) {
+    CheckRecord record = check.record();
+    List<Note> notes = notes(record, suite, Keys.UNREAD);
+    boolean troubled =
+        record.warned()
+            || IntStream.range(0, notes.size())
+                .anyMatch(at -> notes.get(at).trouble(suite.questions().get(at).expect()) != null);
+    Keys keys = troubled && record.file() != null ? cache.getIfPresent(record.file()) : Keys.UNREAD;
+    if (keys == null) {
+      keys = deadline - clock.nanoTime() > 0 ? open(check) : Keys.UNREAD;
+    }
+    return new Run(check.id().run(), record, keys);
+  }
+
+  private Keys open(CheckEntry check) {
+    try {
+      RunEntry run = catalog.runs().read(check.id().run());
+      if (!run.exists()) {
+        return Keys.UNREAD;
+      }
+      Report report = publisher.stored(run, check).orElseThrow();
+      Map<Integer, String> verdicts = new HashMap<>();
+      for (int at = 0; at < report.verdicts().size(); at++) {
+        verdicts.put(at, Note.of(report.verdicts().get(at)).key());
+      }
+      verdicts.values().removeIf(String::isEmpty);
+      Keys keys = new Keys(Map.copyOf(verdicts), report.warnings().stream().findFirst().orElse(""));
+      cache.put(check.record().file(), keys);
+      return keys;
+    } catch (IOException e) {
+      LoggerFactory.getLogger(DigestBuilder.class).debug("{} stays ungrouped", check.id(), e);
+      return Keys.UNREAD;
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.cutcheck.cluster.reports;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.check.Checker;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.jobs.TraceLoader;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Status;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.view.Diagram;
+import io.cutcheck.view.Window;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+
+/** Diagrams and plans of stored runs. */
+public final class OnDemandViews {
+  private static final int MOST_DIAGRAMS = 8;
+
+  private record Key(Blob trace, Verdict verdict) {}
+
+  private final OnDemandWork work;
+
+  /** Softly held, as traces are, so that they give way to checks. */
+  private final Cache<Key, Diagram> diagrams =
+      Caffeine.newBuilder()
+          .softValues()
+          .maximumSize(MOST_DIAGRAMS)
+          .expireAfterAccess(Duration.ofMinutes(5))
+          .executor(Runnable::run)
+          .build();
+
+  public OnDemandViews(OnDemandWork work) {
+    this.work = work;
+  }
+
+  /** See {@link Diagram#window}. */
+  public Window window(
+      RunEntry run,
+      Question question,
+      Verdict verdict,
+      Window.Request request,
+      BooleanSupplier clientGone)
+      throws IOException, InterruptedException {
+    Key key = new Key(run.record().trace(), verdict.withoutStats());
+    return work.call(
+        run,
+        clientGone,
+        trace -> {
+          Diagram cached = diagrams.getIfPresent(key);
+          Diagram diagram = cached == null ? draw(trace, question, verdict) : cached;
+          diagrams.put(key, diagram);
+          return work.loader()
+              .read(run, logs -> diagram.window(request, logs, TraceLoader.ADMITTED));
+        });
+  }
+
+  /**
+   * A schedule is large and is not stored, so it is found again. Merely opening a page must not
+   * start a long search ahead of everything else, so past the usual budget the run is drawn plain.
+   */
+  private Diagram draw(Trace trace, Question question, Verdict verdict) {
+    if (verdict.status() != Status.AVOIDABLE) {
+      return new Diagram(trace, verdict);
+    }
+    long budget = Math.min(question.budget().orElse(Long.MAX_VALUE), CheckOptions.DEFAULT_BUDGET);
+    return new Diagram(
+        trace,
+        new Checker(trace).check(question.withBudget(budget), work.options().withProofs(true)));
+  }
+
+  /** See {@link Checker#explain}. */
+  public Checker.Explanation plan(RunEntry run, Question question, BooleanSupplier clientGone)
+      throws IOException, InterruptedException {
+    return work.call(run, clientGone, trace -> new Checker(trace).explain(question));
+  }
+}

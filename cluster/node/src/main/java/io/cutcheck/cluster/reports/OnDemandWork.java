@@ -1,0 +1,86 @@
+package io.cutcheck.cluster.reports;
+
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.TraceLoader;
+import io.cutcheck.cluster.scheduling.Permit;
+import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.scheduling.ServiceHistory;
+import io.cutcheck.cluster.scheduling.TimeLimits;
+import io.cutcheck.cluster.scheduling.WorkClass;
+import io.cutcheck.cluster.scheduling.WorkerThread;
+import io.cutcheck.trace.Trace;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Runs the computing that a read needs, such as a proof or a diagram, in the scheduler's class for
+ * reads. The work stops when its client has gone, and starts again if it is preempted.
+ */
+public record OnDemandWork(
+    Scheduler scheduler, TraceLoader loader, CheckOptions usualOptions, Clock clock) {
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(60);
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final int MOST_WAITING_A_CORE = 256;
+
+  /** Makes something of a run's trace. It may be called again after it was stopped. */
+  interface TraceReader<T> {
+    T read(Trace trace) throws IOException;
+  }
+
+  /** The options for checking within {@link #call}. */
+  CheckOptions options() {
+    return usualOptions.withSafePoint(WorkerThread.SAFE_POINT);
+  }
+
+  <T> T call(RunEntry run, BooleanSupplier clientGone, TraceReader<T> reader)
+      throws IOException, InterruptedException {
+    if (scheduler.load().waiting() >= MOST_WAITING_A_CORE * scheduler.cores()) {
+      throw new Unavailable("this node has too much to do");
+    }
+    var history = new ServiceHistory(clock.nanoTime());
+    long memory = TraceLoader.memoryToCheck(run.record());
+    WorkClass workClass = WorkClass.READ;
+    int turns = 0;
+    while (true) {
+      Permit permit = scheduler.request(workClass, history, memory, 0);
+      try (permit) {
+        awaitAdmission(permit, clientGone);
+        return WorkerThread.call(permit, clientGone, attempt(run, permit, turns, reader));
+      } catch (CancellationException e) {
+        if (!permit.isPreempted()) {
+          throw new Unavailable("the client has gone", e);
+        }
+        workClass = WorkClass.LONG;
+        turns += permit.hasHadItsTurn() ? 1 : 0;
+      }
+    }
+  }
+
+  private <T> Callable<T> attempt(RunEntry run, Permit permit, int turns, TraceReader<T> reader) {
+    return () -> {
+      Trace trace = loader.load(run, true);
+      permit.beginQuestion(
+          permit.workClass(), TimeLimits.forQuestion(WorkClass.READ, run.record().events(), turns));
+      return reader.read(trace);
+    };
+  }
+
+  private void awaitAdmission(Permit permit, BooleanSupplier clientGone)
+      throws Unavailable, InterruptedException {
+    long start = clock.nanoTime();
+    while (!permit.awaitAdmission(POLL)) {
+      if (clientGone.getAsBoolean()) {
+        throw new CancellationException();
+      }
+      if (permit.workClass() == WorkClass.READ && clock.hasElapsed(LONGEST_WAIT, start)) {
+        throw new Unavailable("this node has been too busy for " + LONGEST_WAIT.toSeconds() + " s");
+      }
+    }
+  }
+}

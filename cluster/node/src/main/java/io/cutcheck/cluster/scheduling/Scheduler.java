@@ -1,0 +1,143 @@
+package io.cutcheck.cluster.scheduling;
+
+import io.cutcheck.cluster.common.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Hands out this node's {@link Permit}s. At every change, and at least once a time slice, it
+ * charges running work for its time, and has the {@link AdmissionController} and the {@link
+ * CoreAllocator} decide again.
+ *
+ * <p>Work that is granted a core starts at once, and work that has lost one pauses at its next safe
+ * point. So work that is slow to reach a safe point holds up nobody. It is charged for the overrun.
+ */
+public final class Scheduler {
+  static final long SLICE_NANOS = Duration.ofMillis(50).toNanos();
+
+  /**
+   * How busy the node is.
+   *
+   * @param backlog the uploads ahead of a new one, for each core, in MiB of trace; 0 while a core
+   *     has none
+   * @param waiting work that has not been admitted yet
+   * @param running work that has been, whether or not it has a core at this moment
+   * @param idleCores cores with nothing at all to do, not even a search
+   */
+  public record Load(long backlog, int waiting, int running, int idleCores, long memoryFree) {}
+
+  private final int cores;
+  private final long memoryBytes;
+  private final Clock clock;
+  private final List<Permit> permits = new ArrayList<>();
+  private final InteractiveBoost boost;
+  private final AdmissionController admission;
+  private final CoreAllocator allocator;
+  private volatile long decidedAtNanos;
+
+  public Scheduler(int cores, long memoryBytes, Clock clock) {
+    this.cores = cores;
+    this.memoryBytes = memoryBytes;
+    this.clock = clock;
+    this.boost = new InteractiveBoost(cores);
+    this.admission = new AdmissionController(cores, memoryBytes, permits, boost);
+    this.allocator = new CoreAllocator(cores, permits, boost);
+    this.decidedAtNanos = clock.nanoTime();
+  }
+
+  public int cores() {
+    return cores;
+  }
+
+  public long memoryBytes() {
+    return memoryBytes;
+  }
+
+  /**
+   * Puts work in line, and returns at once.
+   *
+   * @param memory more than the node has means all that it has
+   * @param cost the size of the work, in MiB of trace
+   */
+  public Permit request(WorkClass workClass, ServiceHistory history, long memory, long cost) {
+    long wanted = memory == Permit.ALL_MEMORY ? memory : Math.min(memory, memoryBytes);
+    var permit = new Permit(this, clock, workClass, history, wanted, cost);
+    update(() -> permits.add(permit));
+    return permit;
+  }
+
+  /** The same, for work that has just been asked for. */
+  public Permit request(WorkClass workClass, long memory, long cost) {
+    return request(workClass, new ServiceHistory(clock.nanoTime()), memory, cost);
+  }
+
+  public synchronized Load load() {
+    List<Permit> uploads = permits.stream().filter(p -> p.workClass == WorkClass.UPLOAD).toList();
+    boolean free = uploads.size() < cores && uploads.stream().allMatch(p -> p.admitted);
+    long backlog = free ? 0 : Math.ceilDiv(uploads.stream().mapToLong(p -> p.cost).sum(), cores);
+    int waiting = (int) permits.stream().filter(p -> !p.admitted).count();
+    return new Load(
+        backlog,
+        waiting,
+        permits.size() - waiting,
+        Math.max(0, cores - permits.size()),
+        Math.max(0, admission.freeMemory()));
+  }
+
+  /** The core time that a class of work has had since the node started. */
+  public synchronized Duration timeUsedBy(WorkClass workClass) {
+    return Duration.ofNanos(allocator.usedNanos(workClass));
+  }
+
+  boolean isDecisionDue() {
+    return clock.nanoTime() - decidedAtNanos >= SLICE_NANOS;
+  }
+
+  /** Asks for a core, and returns whether the work may compute now. */
+  synchronized boolean tryRun(Permit permit) {
+    update(
+        () -> {
+          permit.wantsCore = true;
+          permit.waitsForIo = false;
+        });
+    permit.running = permit.granted && permit.stop == null;
+    return permit.running;
+  }
+
+  void remove(Permit permit) {
+    update(
+        () -> {
+          permits.remove(permit);
+          if (permit.stop == null) {
+            permit.requestStop(Permit.Stop.CLOSED);
+          }
+        });
+  }
+
+  synchronized void update(Runnable change) {
+    long now = clock.nanoTime();
+    charge(now - decidedAtNanos, now);
+    decidedAtNanos = now;
+    change.run();
+
+    admission.decide();
+    allocator.decide();
+  }
+
+  private void charge(long nanos, long now) {
+    boost.refill(nanos);
+    for (Permit permit : permits) {
+      if (permit.running) {
+        allocator.charge(permit.workClass, nanos);
+        boost.charge(permit.workClass, nanos);
+        permit.history.charge(nanos, now);
+        permit.questionNanos = permit.questionNanos + nanos;
+        if (permit.questionNanos >= permit.limits.shortPhase().toNanos()) {
+          boost.penalize(permit.workClass);
+          permit.workClass = WorkClass.LONG;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.cutcheck.cluster.scheduling;
+
+import java.time.Duration;
+import java.util.Comparator;
+
+/**
+ * When a piece of work was requested, and how much core time it has had. It outlives a permit, so
+ * work keeps its rank when it is preempted and comes back.
+ */
+public final class ServiceHistory {
+  private static final long YOUNG_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /**
+   * Of so many turns, one goes to whoever has waited longest, and the rest by {@link #FAVOURED}.
+   */
+  private static final int ROUND = 8;
+
+  /** First come, first served. */
+  public static final Comparator<ServiceHistory> OLDEST =
+      Comparator.comparingLong(h -> h.requestedAtNanos);
+
+  /**
+   * The newest request first, until it has had a minute. With plain round robin, a search of
+   * seconds would take an hour behind a few hundred that never end.
+   */
+  public static final Comparator<ServiceHistory> FAVOURED =
+      Comparator.<ServiceHistory, Boolean>comparing(h -> !h.isYoung())
+          .thenComparingLong(h -> h.isYoung() ? -h.requestedAtNanos : h.servedAtNanos);
+
+  /** Round robin, which starves nobody. */
+  public static final Comparator<ServiceHistory> LONGEST_WAITING =
+      Comparator.comparingLong(h -> h.servedAtNanos);
+
+  private final long requestedAtNanos;
+  private volatile long servedAtNanos;
+  private volatile long usedNanos;
+
+  public ServiceHistory(long requestedAtNanos) {
+    this.requestedAtNanos = requestedAtNanos;
+    this.servedAtNanos = requestedAtNanos;
+  }
+
+  /** Whether this turn, counted from 0, goes by {@link #LONGEST_WAITING}. */
+  public static boolean isRoundRobin(long turn) {
+    return turn % ROUND == ROUND - 1;
+  }
+
+  long requestedAtNanos() {
+    return requestedAtNanos;
+  }
+
+  void charge(long nanos, long now) {
+    usedNanos = usedNanos + nanos;
+    servedAtNanos = now;
+  }
+
+  private boolean isYoung() {
+    return usedNanos < YOUNG_NANOS;
+  }
+}

@@ -1,0 +1,98 @@
+package io.cutcheck.cluster.services;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.jobs.JobCanceller;
+import io.cutcheck.cluster.jobs.JobDispatcher;
+import io.cutcheck.cluster.jobs.JobExecutor;
+import io.cutcheck.cluster.jobs.JobSubmitter;
+import io.cutcheck.cluster.jobs.JobTakeover;
+import io.cutcheck.cluster.jobs.OwnerSelector;
+import io.cutcheck.cluster.jobs.SuiteCache;
+import io.cutcheck.cluster.jobs.TraceLoader;
+import io.cutcheck.cluster.jobs.VerdictPublisher;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.reports.DigestBuilder;
+import io.cutcheck.cluster.reports.DigestCache;
+import io.cutcheck.cluster.reports.OnDemandViews;
+import io.cutcheck.cluster.reports.OnDemandWork;
+import io.cutcheck.cluster.reports.ProofService;
+import io.cutcheck.cluster.reports.ReportReader;
+import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.search.SearchService;
+import io.cutcheck.cluster.search.SearchSettings;
+import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.upload.UploadPipeline;
+import io.cutcheck.cluster.upload.UploadRecorder;
+import io.cutcheck.cluster.upload.UploadRouter;
+import io.cutcheck.cluster.upload.UploadValidator;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.Closeable;
+
+/** The parts of a node that take uploads, check runs and answer reads. */
+public record NodeServices(
+    Scheduler scheduler,
+    SuiteCache suites,
+    UploadRouter uploads,
+    JobSubmitter submitter,
+    JobCanceller canceller,
+    JobDispatcher dispatcher,
+    JobExecutor executor,
+    JobTakeover takeover,
+    SearchService searches,
+    ReportReader reports,
+    OnDemandViews views,
+    DigestBuilder digests,
+    DigestCache recentDigests) {
+
+  public static NodeServices create(
+      CheckingSettings settings,
+      SearchSettings search,
+      Catalog catalog,
+      Peers peers,
+      RunStore store,
+      MeterRegistry metrics,
+      BackgroundTasks tasks) {
+    Clock clock = tasks.clock();
+    var scheduler = new Scheduler(settings.cores(), settings.memoryBytes(), clock);
+    // Cached traces are softly held: they give way to checks, so they need no share of their own.
+    var loader = new TraceLoader(store, settings.memoryBytes() / 7);
+    var suites = new SuiteCache(catalog);
+    var owners = new OwnerSelector(peers, store, tasks.random());
+    var publisher = new VerdictPublisher(catalog, store, metrics);
+    var searches =
+        new SearchService(
+            search, settings.options(), catalog, peers, store, scheduler, loader, tasks);
+    var executor =
+        new JobExecutor(catalog, peers, publisher, searches::optionsFor, owners, metrics, tasks);
+    var dispatcher = new JobDispatcher(catalog, peers, scheduler, loader, suites, executor, tasks);
+    var submitter = new JobSubmitter(catalog, owners, settings.querySpaceBytes(), clock);
+    var validator = new UploadValidator(scheduler, loader, settings.limits());
+    var recorder = new UploadRecorder(catalog, peers, store, validator, submitter, clock);
+    var pipeline = new UploadPipeline(validator, recorder, dispatcher, tasks);
+    var onDemand = new OnDemandWork(scheduler, loader, settings.options(), clock);
+    var proofs = new ProofService(suites, publisher, onDemand);
+    var digests = new DigestBuilder(catalog, publisher, clock);
+    return new NodeServices(
+        scheduler,
+        suites,
+        new UploadRouter(catalog, peers, store, scheduler, pipeline, metrics, tasks),
+        submitter,
+        new JobCanceller(catalog, peers, suites),
+        dispatcher,
+        executor,
+        new JobTakeover(catalog, peers, owners, metrics),
+        searches,
+        new ReportReader(catalog, peers, publisher, suites, executor, proofs, clock),
+        new OnDemandViews(onDemand),
+        digests,
+        new DigestCache(digests, clock));
+  }
+
+  /** Starts on this node's queue. Closing the result ends the watch on it. */
+  public Closeable start(BackgroundTasks tasks) {
+    takeover.start(tasks);
+    return dispatcher.start();
+  }
+}

@@ -1,0 +1,157 @@
+package io.cutcheck.cluster.upload;
+
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.TraceLoader;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.HashedFile;
+import io.cutcheck.cluster.store.ReceivedUpload;
+import io.cutcheck.cluster.store.ScratchFolder;
+import io.cutcheck.cluster.upload.PeerSelector.Bid;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes an upload on, neither parsed nor hashed, to the least busy of a few peers picked at random
+ * (Mitzenmacher's power of choices). No node knows everyone's load, and the cost is the same at any
+ * size.
+ */
+public final class UploadForwarder {
+  private static final Logger LOG = LoggerFactory.getLogger(UploadForwarder.class);
+
+  /** The backlog of a node that takes no runs, with room to add to it. */
+  static final long FULL = Long.MAX_VALUE / 2;
+
+  static final long PASS_ON_FROM = 16;
+
+  private static final int CHOICES = 4;
+  private static final int ROUNDS = 2;
+  private static final Duration ASK_LIMIT = Duration.ofMillis(300);
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration LONGEST_UPLOAD = Duration.ofMinutes(5);
+
+  /**
+   * Asks a peer to take an upload, if its own backlog is still smaller than the sender's.
+   *
+   * @param strained whether the sender passes on so much that it had better hold no new copies
+   */
+  public record Offer(
+      UploadRequest upload,
+      String from,
+      long bytes,
+      long checksum,
+      long backlog,
+      long estimate,
+      boolean strained) {}
+
+  private final Peers peers;
+  private final BackgroundTasks tasks;
+  private final ForwardingLoad forwardingLoad;
+  private final Map<String, Path> offered = new ConcurrentHashMap<>();
+  private final PeerSelector selector = new PeerSelector();
+
+  UploadForwarder(Peers peers, ForwardingLoad forwardingLoad, BackgroundTasks tasks) {
+    this.tasks = tasks;
+    this.forwardingLoad = forwardingLoad;
+    this.peers = peers;
+  }
+
+  /** The tar of an upload that is on offer. */
+  public Optional<Path> offered(String ticket) {
+    return Optional.ofNullable(offered.get(ticket));
+  }
+
+  /**
+   * Empty if nobody took it, or if the one that did was not heard of again.
+   *
+   * @param backlog this node's, which in a burst changes while the peers are being asked
+   */
+  Optional<UploadReceipt> pass(
+      UploadRequest upload, ReceivedUpload arrival, long estimate, LongSupplier backlog)
+      throws InterruptedException {
+    offered.put(ticket(upload), arrival.file());
+    try {
+      for (int round = 0; round < ROUNDS && backlog.getAsLong() >= PASS_ON_FROM; round++) {
+        List<Bid> bids = bids();
+        long own = backlog.getAsLong();
+        Optional<Member> peer = selector.pick(bids, own, TraceLoader.cost(estimate));
+        if (peer.isEmpty()) {
+          break;
+        }
+        forwardingLoad.passingOn(TraceLoader.cost(estimate));
+        var offer =
+            new Offer(
+                upload,
+                peers.self().id(),
+                arrival.bytes(),
+                arrival.checksum(),
+                own,
+                estimate,
+                forwardingLoad.isFelt());
+        try {
+          return Optional.of(
+              peers.post(peer.get(), "/peer/uploads", offer, UploadReceipt.class, LONGEST_UPLOAD));
+        } catch (IOException e) {
+          LOG.debug("{} was not taken: {}", upload.run(), e.getMessage());
+        }
+      }
+      return Optional.empty();
+    } finally {
+      offered.remove(ticket(upload));
+    }
+  }
+
+  /** Gets the tar of a peer's offer. */
+  HashedFile fetch(Offer offer, ScratchFolder scratch) throws IOException {
+    return peers.download(
+        peers.find(offer.from()).orElseThrow(() -> new Unavailable(offer.from() + " has left")),
+        "/peer/uploads/" + ticket(offer.upload()),
+        in -> scratch.passedOn(in, offer.bytes(), offer.checksum()));
+  }
+
+  private static String ticket(UploadRequest upload) {
+    return Long.toHexString(upload.nonce());
+  }
+
+  private List<Bid> bids() throws InterruptedException {
+    List<Member> asked = peers.sample(CHOICES);
+    var answers = new LinkedBlockingQueue<Bid>();
+    asked.forEach(peer -> tasks.once("asking for a backlog", () -> answers.add(bid(peer))));
+    Clock clock = tasks.clock();
+    long deadline = clock.nanoTime() + ASK_TIMEOUT.toNanos();
+    var bids = new ArrayList<Bid>();
+    while (bids.size() < asked.size()) {
+      Bid bid = clock.await(Duration.ofNanos(deadline - clock.nanoTime()), answers::poll);
+      if (bid == null) {
+        break;
+      }
+      if (bids.isEmpty()) {
+        // Silence from all of them says that this node is the slow one, so time counts from here.
+        deadline = clock.nanoTime() + ASK_LIMIT.toNanos();
+      }
+      bids.add(bid);
+    }
+    return bids;
+  }
+
+  private Bid bid(Member peer) {
+    long sentBefore = selector.sentTo(peer);
+    try {
+      return new Bid(peer, peers.get(peer, "/peer/backlog", Long.class, ASK_TIMEOUT), sentBefore);
+    } catch (IOException e) {
+      return new Bid(peer, FULL, sentBefore);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.cutcheck.cluster.upload;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.JobClaim;
+import io.cutcheck.cluster.catalog.Lane;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.RunTransaction;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.JobSubmitter;
+import io.cutcheck.cluster.jobs.TraceLoader;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.HashedFile;
+import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.upload.UploadReceipt.Kind;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.Trace;
+import java.io.IOException;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Makes uploads durable. A first upload and a repeated one keep the same order: read the run's
+ * entry, have the store confirm the trace, then commit run, batch and job at once.
+ */
+public record UploadRecorder(
+    Catalog catalog,
+    Peers peers,
+    RunStore store,
+    UploadValidator validator,
+    JobSubmitter submitter,
+    Clock clock) {
+  private static final int MOST_BATCHES_A_RUN = 100;
+
+  /** Records a new run, with its job claimed by this node. Empty if another upload has the name. */
+  Optional<RunEntry> create(UploadRequest upload, HashedFile tar, Trace trace)
+      throws IOException, InterruptedException {
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      RunEntry run = catalog.runs().read(upload.run());
+      if (run.exists()) {
+        // The commit of an earlier attempt may have succeeded, and only its reply been lost.
+        return attempt > 0 && run.record().nonce() == upload.nonce()
+            ? Optional.of(run)
+            : Optional.empty();
+      }
+      List<String> replicas = store.storeTrace(upload.run(), tar);
+      CrashPoint.UPLOAD_REPLICATED.reach();
+      RunRecord record = recordOf(upload, tar, replicas, trace);
+      RunTransaction change = catalog.change(run).put(record);
+      var claim = new JobClaim(peers.self().id(), Lane.UPLOAD, 1, null);
+      upload.check().ifPresent(check -> change.add(check, CheckRecord.pending(null, claim)));
+      if (change.commit()) {
+        return Optional.of(
+            new RunEntry(run.name(), record, 0, run.fence(), upload.check().isEmpty() ? 0 : 1));
+      }
+    }
+    throw Catalog.contended(upload.run());
+  }
+
+  private RunRecord recordOf(
+      UploadRequest upload, HashedFile tar, List<String> replicas, Trace trace) throws Unavailable {
+    return new RunRecord(
+        tar.blob(),
+        replicas,
+        upload.batch() == null ? List.of() : List.of(upload.batch()),
+        trace.processNames().size(),
+        trace.events().count(),
+        trace.memoryBytes(),
+        trace.sealed(),
+        clock.now().truncatedTo(ChronoUnit.SECONDS).toString(),
+        catalog.clock().now(),
+        upload.nonce());
+  }
+
+  /**
+   * Answers an upload whose name is taken. If it has the same logs, adds its batch and its check.
+   */
+  UploadReceipt repeat(UploadRequest upload, HashedFile tar)
+      throws RejectedRun, IOException, InterruptedException {
+    Blob sameLogs = tar.blob();
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      catalog.catchUp();
+      RunEntry run = catalog.runs().read(upload.run());
+      if (!run.exists()) {
+        throw new Unavailable(upload.run() + " was deleted during the upload");
+      }
+      if (!run.record().trace().equals(sameLogs)) {
+        if (!validator.sameLogs(TraceLoader.logs(upload.run(), tar.file()), run)) {
+          return UploadReceipt.of(Kind.CONFLICT);
+        }
+        sameLogs = run.record().trace();
+      }
+      store.confirmTrace(run, tar);
+      if (renew(run, upload)) {
+        return UploadReceipt.of(run.record().nonce() == upload.nonce() ? Kind.CREATED : Kind.SAME);
+      }
+    }
+    throw Catalog.contended(upload.run());
+  }
+
+  private boolean renew(RunEntry run, UploadRequest upload) throws IOException {
+    RunRecord record = run.record().renewed(catalog.clock().now(), upload.batch());
+    if (record.batches().size() > MOST_BATCHES_A_RUN) {
+      throw new Unavailable(run.name() + " is in " + MOST_BATCHES_A_RUN + " batches already");
+    }
+    RunTransaction change = catalog.change(run).put(record);
+    if (upload.suite() != null) {
+      submitter.addCheck(change, run, upload.suite());
+    }
+    return change.commit();
+  }
+}

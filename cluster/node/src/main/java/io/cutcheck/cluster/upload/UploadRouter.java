@@ -1,0 +1,182 @@
+package io.cutcheck.cluster.upload;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.catalog.BatchTable.Rejected;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.TraceLoader;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.store.HashedFile;
+import io.cutcheck.cluster.store.ReceivedUpload;
+import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.upload.UploadForwarder.Offer;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides where an upload that has arrived is validated: here, on a less busy peer, or not now. */
+public final class UploadRouter {
+  private static final Logger LOG = LoggerFactory.getLogger(UploadRouter.class);
+
+  /** Backlogs are in MiB of trace for each core. A full-size run is about 200, and takes 2 s. */
+  private static final long REFUSE_FROM = 2000;
+
+  private static final int MOST_WAITING_A_CORE = 128;
+
+  private interface TarSupplier {
+    HashedFile get() throws IOException;
+  }
+
+  private final Catalog catalog;
+  private final Peers peers;
+  private final RunStore store;
+  private final Scheduler scheduler;
+  private final UploadPipeline pipeline;
+  private final UploadForwarder forwarder;
+  private final ForwardingLoad forwardingLoad;
+  private final MeterRegistry metrics;
+
+  /** Work that was taken on and the scheduler does not know of yet. */
+  private final AtomicLong promised = new AtomicLong();
+
+  public UploadRouter(
+      Catalog catalog,
+      Peers peers,
+      RunStore store,
+      Scheduler scheduler,
+      UploadPipeline pipeline,
+      MeterRegistry metrics,
+      BackgroundTasks tasks) {
+    this.catalog = catalog;
+    this.peers = peers;
+    this.store = store;
+    this.scheduler = scheduler;
+    this.pipeline = pipeline;
+    this.forwardingLoad = new ForwardingLoad(scheduler.cores(), tasks.clock()::nanoTime);
+    this.forwarder = new UploadForwarder(peers, forwardingLoad, tasks);
+    this.metrics = metrics;
+  }
+
+  public UploadForwarder forwarder() {
+    return forwarder;
+  }
+
+  /** What a new upload would wait behind here. */
+  public long backlog() {
+    return takesRuns() ? forwardingLoad.stretch(queued()) : UploadForwarder.FULL;
+  }
+
+  private boolean takesRuns() {
+    return peers.isWorker() && store.scratch().freeBytes() > 0;
+  }
+
+  private long queued() {
+    // In this order, an upload that is just reaching the scheduler is counted twice, and never
+    // missed.
+    long notYetQueued = promised.get() / scheduler.cores();
+    return notYetQueued + scheduler.load().backlog();
+  }
+
+  /** Takes an upload from a client. */
+  public UploadReceipt accept(UploadRequest upload, ReceivedUpload arrival)
+      throws IOException, InterruptedException {
+    CrashPoint.UPLOAD_RECEIVED.reach();
+    UploadReceipt receipt;
+    try {
+      receipt = route(upload, arrival);
+    } catch (RejectedRun e) {
+      receipt = UploadReceipt.rejected(upload.run(), e);
+    }
+    String outcome = receipt.kind().name().toLowerCase(Locale.ROOT);
+    metrics.counter("cutcheck.uploads", "outcome", outcome).increment();
+    LOG.info("upload of {}, {} bytes: {}", upload.run(), arrival.bytes(), outcome);
+    if (receipt.kind() == UploadReceipt.Kind.REJECTED && upload.batch() != null) {
+      ObjectNode first = receipt.problems().get(0).deepCopy();
+      first.remove("cycle");
+      first.put("message", "%.300s".formatted(first.path("message").asText()));
+      var rejected = new Rejected(upload.run(), first, catalog.clock().now());
+      catalog.batches().reject(upload.batch(), rejected);
+    }
+    return receipt;
+  }
+
+  private UploadReceipt route(UploadRequest upload, ReceivedUpload arrival)
+      throws RejectedRun, IOException, InterruptedException {
+    RunEntry run = catalog.runs().read(upload.run());
+    if (run.exists()) {
+      return pipeline.recorder().repeat(upload, arrival.hashed());
+    }
+    long estimate = pipeline.validator().estimate(RunSource.of(upload.run(), arrival.file()));
+    if (!promise(estimate, backlog -> backlog < UploadForwarder.PASS_ON_FROM)) {
+      Optional<UploadReceipt> receipt = forwarder.pass(upload, arrival, estimate, this::backlog);
+      if (receipt.isPresent()) {
+        metrics.counter("cutcheck.uploads.passed.on").increment();
+        return receipt.get();
+      }
+      promise(estimate, _ -> true);
+    }
+    return validateHere(upload, estimate, arrival::hashed);
+  }
+
+  /** Takes an upload from a busier peer. It is not passed on again. */
+  public UploadReceipt accept(Offer offer) throws IOException, InterruptedException {
+    if (offer.strained()) {
+      store.avoid(offer.from());
+    }
+    if (!promise(offer.estimate(), backlog -> PeerSelector.isWorthIt(offer.backlog(), backlog))) {
+      throw new Unavailable("this node has become as busy");
+    }
+    try {
+      return validateHere(
+          offer.upload(), offer.estimate(), () -> forwarder.fetch(offer, store.scratch()));
+    } catch (RejectedRun e) {
+      return UploadReceipt.rejected(offer.upload().run(), e);
+    }
+  }
+
+  /** Looks at the backlog and adds to it in one step, so that the next of a burst sees more. */
+  private synchronized boolean promise(long estimate, LongPredicate atBacklog) throws Unavailable {
+    if (!atBacklog.test(backlog())) {
+      return false;
+    }
+    requireRoom();
+    promised.addAndGet(TraceLoader.cost(estimate));
+    return true;
+  }
+
+  /** The upload counts as promised until the scheduler knows of it. */
+  private UploadReceipt validateHere(UploadRequest upload, long estimate, TarSupplier tar)
+      throws RejectedRun, IOException, InterruptedException {
+    var owed = new AtomicLong(TraceLoader.cost(estimate));
+    Runnable settle = () -> promised.addAndGet(-owed.getAndSet(0));
+    try (HashedFile file = tar.get()) {
+      return pipeline.create(upload, file, estimate, settle)
+          ? UploadReceipt.of(UploadReceipt.Kind.CREATED)
+          : pipeline.recorder().repeat(upload, file);
+    } finally {
+      settle.run();
+    }
+  }
+
+  private void requireRoom() throws Unavailable {
+    if (store.scratch().freeBytes() == 0) {
+      throw new Unavailable("this node's disk is full, and no peer could take the upload");
+    }
+    if (!takesRuns()
+        || queued() >= REFUSE_FROM
+        || scheduler.load().waiting() >= MOST_WAITING_A_CORE * scheduler.cores()) {
+      throw new Unavailable("the cluster has more uploads than it can take now");
+    }
+  }
+}

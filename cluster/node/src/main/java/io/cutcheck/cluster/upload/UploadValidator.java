@@ -1,0 +1,124 @@
+package io.cutcheck.cluster.upload;
+
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.TraceLoader;
+import io.cutcheck.cluster.scheduling.Permit;
+import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.scheduling.WorkClass;
+import io.cutcheck.cluster.scheduling.WorkerThread;
+import io.cutcheck.trace.Limits;
+import io.cutcheck.trace.Problem;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Traces;
+import java.io.IOException;
+import java.time.Duration;
+
+/** Parses uploaded logs, which may be hostile, within the memory that the scheduler has granted. */
+public final class UploadValidator {
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(90);
+  private static final long SLACK_BYTES = 32 << 20;
+
+  /** A valid run in memory. Closing it gives the memory back. */
+  record ValidatedRun(Trace trace, Permit permit) implements AutoCloseable {
+    @Override
+    public void close() {
+      permit.close();
+    }
+  }
+
+  private record Result<T>(T value, RejectedRun rejected) {}
+
+  private final Scheduler scheduler;
+  private final TraceLoader loader;
+  private final Limits limits;
+
+  public UploadValidator(Scheduler scheduler, TraceLoader loader, Limits limits) {
+    this.scheduler = scheduler;
+    this.loader = loader;
+    this.limits = limits.withMemoryBytes(Math.min(limits.memoryBytes(), scheduler.memoryBytes()));
+  }
+
+  /** A quick guess at the memory that the trace will take. */
+  long estimate(RunSource logs) throws RejectedRun, IOException {
+    return Traces.estimateMemory(logs, limits);
+  }
+
+  /**
+   * @param queued is called once the scheduler's backlog counts this upload
+   */
+  ValidatedRun validate(RunSource logs, long estimate, Runnable queued)
+      throws RejectedRun, IOException, InterruptedException {
+    long memory = SLACK_BYTES + 2 * estimate;
+    if (memory < limits.memoryBytes()) {
+      try {
+        return validate(logs, memory, TraceLoader.cost(estimate), queued);
+      } catch (RejectedRun e) {
+        // The estimate may have been too low. Only the full limit can reject a run as too large.
+        if (e.problems().stream().noneMatch(this::mayBeForMemory)) {
+          throw e;
+        }
+      }
+    }
+    return validate(logs, limits.memoryBytes(), TraceLoader.cost(estimate), queued);
+  }
+
+  /** A compression bomb takes seconds to reach the limit on bytes, and need not do so twice. */
+  private boolean mayBeForMemory(Problem problem) {
+    return problem.code() == Problem.Code.TOO_LARGE
+        && !problem.message().contains("decompressed bytes");
+  }
+
+  private ValidatedRun validate(RunSource logs, long memory, long cost, Runnable queued)
+      throws RejectedRun, IOException, InterruptedException {
+    Permit permit = scheduler.request(WorkClass.UPLOAD, memory, cost);
+    queued.run();
+    Trace trace = null;
+    try {
+      trace = read(permit, logs, source -> Traces.read(source, limits.withMemoryBytes(memory)));
+      permit.resize(TraceLoader.memoryToCheck(trace.memoryBytes(), trace.events().count()));
+      return new ValidatedRun(trace, permit);
+    } finally {
+      if (trace == null) {
+        permit.close();
+      }
+    }
+  }
+
+  /** Digests cost a tenth of a whole check, so they are made only here, when two tars differ. */
+  boolean sameLogs(RunSource logs, RunEntry stored)
+      throws RejectedRun, IOException, InterruptedException {
+    long cost = TraceLoader.cost(stored.record().memoryBytes() / 2);
+    try (Permit permit = scheduler.request(WorkClass.UPLOAD, SLACK_BYTES, cost)) {
+      return read(
+          permit,
+          logs,
+          source ->
+              Traces.digest(source, limits)
+                  .equals(loader.read(stored, old -> Traces.digest(old, TraceLoader.ADMITTED))));
+    }
+  }
+
+  private static <T> T read(Permit permit, RunSource logs, TraceLoader.LogsReader<T> reader)
+      throws RejectedRun, IOException, InterruptedException {
+    permit.requireAdmission(LONGEST_WAIT);
+    Result<T> result =
+        WorkerThread.call(
+            permit,
+            () -> {
+              try {
+                return new Result<>(reader.read(logs), null);
+              } catch (RejectedRun e) {
+                return new Result<T>(null, e);
+              } catch (OutOfMemoryError e) {
+                throw new Unavailable("this node ran out of memory while reading the run");
+              }
+            });
+    if (result.rejected() != null) {
+      throw result.rejected();
+    }
+    return result.value();
+  }
+}

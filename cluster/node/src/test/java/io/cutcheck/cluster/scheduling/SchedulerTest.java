@@ -1,0 +1,198 @@
+package io.cutcheck.cluster.scheduling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The rules of admission and of sharing cores, in virtual time. A full-size run takes 30 of 100.
+ */
+class SchedulerTest {
+  private static final long MEMORY = 100;
+  private static final long FULL_SIZE = 30;
+  private static final Duration AN_UPLOAD = Duration.ofSeconds(2);
+
+  /** One node, and the work that it was given. */
+  private record TestNode(SimulatedCluster cluster, Scheduler scheduler, List<SimulatedWork> all) {
+    TestNode(SimulatedCluster cluster, int cores) {
+      this(cluster, new Scheduler(cores, MEMORY, cluster.clock()), new ArrayList<>());
+    }
+
+    SimulatedWork start(WorkClass workClass, long memory, Duration needed) {
+      all.add(new SimulatedWork(cluster, scheduler, workClass, memory, needed, true));
+      return all.getLast();
+    }
+
+    /** Uploads that need this part of one core. Returns the longest wait. */
+    Duration uploadFor(Duration time, double load) throws InterruptedException {
+      var uploads = new ArrayList<SimulatedWork>();
+      for (long start = cluster.clock().nanoTime(); !cluster.clock().hasElapsed(time, start); ) {
+        uploads.add(start(WorkClass.UPLOAD, FULL_SIZE, AN_UPLOAD));
+        cluster.clock().sleep(Duration.ofMillis((long) (AN_UPLOAD.toMillis() / load)));
+      }
+      return Collections.max(uploads.stream().map(SimulatedWork::await).toList());
+    }
+
+    void sleep(long millis) throws InterruptedException {
+      cluster.clock().sleep(Duration.ofMillis(millis));
+    }
+  }
+
+  @Test
+  void anyMixOfWorkStaysWithinTheNodeAndEndsAndCancelledWorkEndsAtOnce() {
+    SimulatedCluster.playMany(
+        2000,
+        cluster -> {
+          RandomGenerator random = cluster.random();
+          int cores = 1 + random.nextInt(3);
+          var node = new TestNode(cluster, cores);
+          for (int i = 0; i < 10; i++) {
+            WorkClass workClass = WorkClass.values()[random.nextInt(WorkClass.values().length)];
+            long memory =
+                random.nextInt(8) == 0
+                    ? Permit.ALL_MEMORY
+                    : random.nextLong(1, 1 + (random.nextBoolean() ? 20 : 120));
+            node.start(
+                workClass,
+                memory,
+                Duration.ofMillis(random.nextLong(random.nextInt(8) == 0 ? 6000 : 600)));
+            node.sleep(random.nextLong(400));
+            assertThat(node.all().stream().mapToLong(SimulatedWork::memoryHeld).sum())
+                .isLessThanOrEqualTo(MEMORY);
+            if (random.nextInt(5) == 0) {
+              SimulatedWork victim = node.all().get(random.nextInt(node.all().size()));
+              long before = cluster.clock().nanoTime();
+              victim.cancel();
+              victim.await();
+              assertThat(cluster.clock().since(before)).isLessThan(Duration.ofMillis(50));
+            }
+          }
+          node.all().forEach(SimulatedWork::await);
+          assertThat(node.scheduler().load()).isEqualTo(new Scheduler.Load(0, 0, 0, cores, MEMORY));
+        });
+  }
+
+  @Test
+  void noFloodTakesTheUploadsShareAndALaterSearchStillEnds() {
+    SimulatedCluster.playMany(
+        24,
+        cluster -> {
+          var node = new TestNode(cluster, 1);
+          WorkClass flood =
+              List.of(WorkClass.AD_HOC, WorkClass.RECHECK, WorkClass.READ)
+                  .get(cluster.random().nextInt(3));
+          long memory = cluster.random().nextBoolean() ? FULL_SIZE : 1;
+          for (int i = 0; i < 12; i++) {
+            node.start(flood, memory, SimulatedWork.ENDLESS);
+            node.sleep(10);
+          }
+          Duration longest =
+              node.uploadFor(Duration.ofSeconds(1 + cluster.random().nextInt(30)), 0.7);
+          SimulatedWork search = node.start(WorkClass.UPLOAD, 1, Duration.ofSeconds(17));
+          node.uploadFor(Duration.ofMinutes(3), 0.7);
+
+          assertThat(longest).isLessThan(AN_UPLOAD.multipliedBy(3));
+          assertThat(search.done()).hasSeconds(17);
+          assertThat(node.uploadFor(Duration.ofMinutes(1), 0.7))
+              .isLessThan(AN_UPLOAD.multipliedBy(2));
+        });
+  }
+
+  @Test
+  void everyClassGetsItsShareOfAnOverloadedNode() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var node = new TestNode(cluster, 1);
+          for (int i = 0; i < 30; i++) {
+            node.start(WorkClass.RECHECK, 1, AN_UPLOAD);
+          }
+          SimulatedWork search = node.start(WorkClass.LONG, 1, SimulatedWork.ENDLESS);
+          SimulatedWork spare = node.start(WorkClass.SPARE, 0, SimulatedWork.ENDLESS);
+          node.uploadFor(Duration.ofMinutes(4), 1);
+
+          double uploads = node.scheduler().timeUsedBy(WorkClass.UPLOAD).toMillis();
+          assertThat(search.done().toMillis() / uploads).isBetween(0.12, 0.16);
+          assertThat(node.scheduler().timeUsedBy(WorkClass.RECHECK).toMillis() / uploads)
+              .isBetween(0.04, 0.055);
+          assertThat(spare.done()).isZero();
+        });
+  }
+
+  @Test
+  void aPersonsQueryIsAnsweredAtOnceOnAnOverloadedNode() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var node = new TestNode(cluster, 1);
+          for (int i = 0; i < 50; i++) {
+            node.start(WorkClass.UPLOAD, FULL_SIZE, AN_UPLOAD);
+          }
+          for (int i = 0; i < 5; i++) {
+            node.sleep(3000);
+            assertThat(node.start(WorkClass.AD_HOC, FULL_SIZE, Duration.ofSeconds(1)).await())
+                .isLessThan(Duration.ofSeconds(2));
+          }
+        });
+  }
+
+  @Test
+  void longWorkThatFitsOnlyAloneTakesTurnsAndEndsEvenWithoutCheckpoints() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var node = new TestNode(cluster, 1);
+          var forgetful =
+              new SimulatedWork(
+                  cluster, node.scheduler(), WorkClass.AD_HOC, 60, Duration.ofSeconds(100), false);
+          node.sleep(10);
+          SimulatedWork endless = node.start(WorkClass.AD_HOC, 60, SimulatedWork.ENDLESS);
+
+          assertThat(forgetful.await()).isLessThan(Duration.ofMinutes(10));
+          assertThat(endless.done()).isGreaterThan(Duration.ofSeconds(30));
+        });
+  }
+
+  @Test
+  void aLargeUploadIsNotOvertakenBySmallOnesAndPreemptsLongWorkForItsMemory() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var node = new TestNode(cluster, 4);
+          node.start(WorkClass.LONG, FULL_SIZE, SimulatedWork.ENDLESS);
+          node.start(WorkClass.UPLOAD, 50, AN_UPLOAD);
+          node.sleep(100);
+          SimulatedWork large = node.start(WorkClass.UPLOAD, 500, AN_UPLOAD);
+          node.sleep(100);
+          SimulatedWork small = node.start(WorkClass.UPLOAD, 1, AN_UPLOAD);
+
+          assertThat(large.await()).isLessThan(Duration.ofSeconds(5));
+          assertThat(small.done()).isZero();
+        });
+  }
+
+  @Test
+  void workThatHasItsMemoryIsNeverBlockedByWorkThatWantsIt() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var node = new TestNode(cluster, 1);
+          SimulatedWork query;
+          try (Permit validated = node.scheduler().request(WorkClass.UPLOAD, 80, 1)) {
+            validated.reach();
+            validated.releaseCore();
+            query = node.start(WorkClass.AD_HOC, 80, AN_UPLOAD);
+            node.sleep(1000);
+            validated.reach();
+            assertThat(query.isComputing()).isFalse();
+          }
+          query.await();
+        });
+  }
+}

@@ -1,0 +1,18 @@
+// Buttons that stop a check or an ad-hoc query, and that resume a check.
+import { request, saved } from './api.js';
+import { button, complaint } from './dom.js';
+
+const callButton = (label, method, url, done) => !saved && button(label, async ({ currentTarget }) => {
+  currentTarget.disabled = true;
+  try {
+    await request(method, url);
+    done();
+  } catch (error) {
+    currentTarget.replaceWith(complaint(error));
+  }
+});
+
+/** The screen that shows running work follows it, so it will show that the work has stopped. */
+export const cancelButton = (url) => callButton('Cancel', 'DELETE', url, () => {});
+
+export const resumeButton = (url) => callButton('Resume', 'PUT', url, () => location.reload());
