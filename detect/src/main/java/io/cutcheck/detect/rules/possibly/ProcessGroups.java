@@ -17,21 +17,22 @@ import java.util.stream.IntStream;
 
 /** Sorts the disjuncts of a formula into groups that share no process, by union-find. */
 final class ProcessGroups {
-  /** A group is worth its own order if it has at most this share of the events. */
+  /** A group is worth its own order if it has at most this share of the processes. */
   private static final int SMALL_SHARE = 8;
 
-  /** So few events cost nothing, and short runs, which can be enumerated, then test the rule. */
-  private static final int FEW_EVENTS = 64;
+  /** So many are always few enough, as long as there are twice as many. */
+  private static final int FEW_PROCESSES = 8;
 
   /** The processes ascend. */
   record Group(int[] processes, List<Formula> disjuncts) {}
 
   private final int[] parents;
-  private final int[] eventsOfRoot;
+  private final int[] sizeOfRoot;
 
   private ProcessGroups(Events events) {
     parents = IntStream.range(0, events.processCount()).toArray();
-    eventsOfRoot = events.fullCut();
+    sizeOfRoot = new int[parents.length];
+    Arrays.fill(sizeOfRoot, 1);
   }
 
   /** Empty unless all groups are small and read no messages, and one has several processes. */
@@ -41,7 +42,8 @@ final class ProcessGroups {
       return List.of();
     }
     Events events = goal.order().events();
-    int most = Math.max(events.count() / SMALL_SHARE, Math.min(events.count() / 2, FEW_EVENTS));
+    int all = events.processCount();
+    int most = Math.max(all / SMALL_SHARE, Math.min(all / 2, FEW_PROCESSES));
     ProcessGroups sets = new ProcessGroups(events);
     IntArrayList firstProcesses = new IntArrayList();
     BitSet mentioned = new BitSet();
@@ -66,17 +68,17 @@ final class ProcessGroups {
     return List.copyOf(groups.values());
   }
 
-  /** Puts the processes into one group, and returns how many events that has. */
+  /** Puts the processes into one group, and returns how many it has. */
   private int join(int[] processes) {
     int root = root(processes[0]);
     for (int process : processes) {
       int other = root(process);
       if (other != root) {
         parents[other] = root;
-        eventsOfRoot[root] += eventsOfRoot[other];
+        sizeOfRoot[root] += sizeOfRoot[other];
       }
     }
-    return eventsOfRoot[root];
+    return sizeOfRoot[root];
   }
 
   private int root(int process) {
