@@ -47,7 +47,7 @@ public record Batch(Suite suite, CheckOptions options, Limits limits, int thread
   public void check(List<RunSource> runs, Listener listener)
       throws IOException, InterruptedException {
     boolean shared = threads > 1 && runs.size() > 1;
-    int readers = Math.max(1, threads / Math.max(1, runs.size()));
+    int ownThreads = Math.max(1, threads / Math.max(1, runs.size()));
     long heap = Runtime.getRuntime().maxMemory();
     Deque<Job> started = new ArrayDeque<>();
     ExecutorService pool =
@@ -62,7 +62,7 @@ public record Batch(Suite suite, CheckOptions options, Limits limits, int thread
         if (started.isEmpty()) {
           collectGarbage();
         }
-        started.add(new Job(run, bytes, pool.submit(() -> checkOne(run, readers, listener))));
+        started.add(new Job(run, bytes, pool.submit(() -> checkOne(run, ownThreads, listener))));
       }
       while (!started.isEmpty()) {
         deliverFirst(started, shared, pool, listener);
@@ -132,18 +132,18 @@ public record Batch(Suite suite, CheckOptions options, Limits limits, int thread
     return result;
   }
 
-  private RunResult checkOne(RunSource run, int readers, Listener listener) throws IOException {
+  private RunResult checkOne(RunSource run, int ownThreads, Listener listener) throws IOException {
     long start = System.nanoTime();
     listener.working("reading " + run.name());
     Trace trace;
     try {
-      trace = Traces.read(run, limits, readers);
+      trace = Traces.read(run, limits, ownThreads);
     } catch (RejectedRun rejected) {
       return new Rejection(run.name(), rejected.problems());
     }
     long readMillis = Checker.millisSince(start);
     Consumer<Question> starting = question -> listener.working(run.name() + ": " + question.name());
-    Report report = new Checker(trace).report(run.name(), suite, options, starting);
+    Report report = new Checker(trace).report(run.name(), suite, options, ownThreads, starting);
     return report.withStats(
         Map.of("read_millis", readMillis, "millis", Checker.millisSince(start)));
   }

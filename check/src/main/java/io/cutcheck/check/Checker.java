@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 /**
  * Answers questions about one run: fits each to the run, has it decided, and has the independent
  * checker confirm the evidence. Keep one for all of a run's questions, which then share their work;
- * no verdict depends on what was asked before it. For one thread at a time.
+ * no verdict depends on what was asked before it. Safe to share between threads.
  */
 public final class Checker {
   private final Trace trace;
@@ -43,15 +43,19 @@ public final class Checker {
 
   /** Answers the whole suite, in its order. */
   public Report report(String run, Suite suite, CheckOptions options) {
-    return report(run, suite, options, _ -> {});
+    return report(run, suite, options, 1, _ -> {});
   }
 
-  Report report(String run, Suite suite, CheckOptions options, Consumer<Question> starting) {
-    List<Verdict> verdicts = new ArrayList<>();
-    for (Question question : suite.questions()) {
-      starting.accept(question);
-      verdicts.add(check(question, options));
-    }
+  Report report(
+      String run, Suite suite, CheckOptions options, int threads, Consumer<Question> starting) {
+    List<Verdict> verdicts =
+        ParallelQuestions.answer(
+            suite.questions(),
+            threads,
+            question -> {
+              starting.accept(question);
+              return check(question, options);
+            });
     return Report.of(run, trace, verdicts).withProofs(options.proofs());
   }
 
