@@ -1,12 +1,13 @@
 package io.cutcheck.detect.formula;
 
 import io.cutcheck.detect.formula.Term.Addend;
+import io.cutcheck.detect.order.RadixSort;
 import io.cutcheck.query.Relation;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -98,7 +99,7 @@ public final class Linearizer {
     formulas.meter().charge(size);
     List<StepFunction> parts = sum instanceof InFlightSum flight ? flight.parts : new ArrayList<>();
     if (parts.isEmpty()) {
-      List<StepFunction> all = size > trace.events().count() / 64 ? dense(sum) : sparse(sum);
+      List<StepFunction> all = size > trace.events().count() / 16 ? dense(sum) : sparse(sum);
       parts.addAll(all.stream().filter(part -> part.size() > 1).toList());
     }
     parts.forEach(part -> formulas.memory().keep(12 + part.size()));
@@ -143,21 +144,29 @@ public final class Linearizer {
 
   private List<StepFunction> sparse(Term sum) {
     Events events = trace.events();
-    Int2LongMap weights = new Int2LongOpenHashMap();
-    forEachChange(sum, (event, amount) -> weights.put(event, weights.get(event) + amount));
-    int[] changing = weights.keySet().toIntArray();
-    Arrays.sort(changing);
+    IntArrayList changing = new IntArrayList();
+    LongArrayList amounts = new LongArrayList();
+    forEachChange(
+        sum,
+        (event, amount) -> {
+          changing.add(event);
+          amounts.add(amount);
+        });
+    long[] keys = new long[changing.size()];
+    Arrays.setAll(keys, i -> (long) changing.getInt(i) << Integer.SIZE | i);
+    int[] sorted = RadixSort.lowHalvesByHigh(keys, events.count());
     List<StepFunction> parts = new ArrayList<>();
-    for (int from = 0, to = 0; from < changing.length; from = to) {
-      int process = events.processOf(changing[from]);
-      while (to < changing.length && events.processOf(changing[to]) == process) {
-        to++;
-      }
-      StepFunction.Builder part = new StepFunction.Builder().start(process, to - from);
+    StepFunction.Builder part = new StepFunction.Builder();
+    for (int next = 0; next < sorted.length; ) {
+      int process = events.processOf(changing.getInt(sorted[next]));
+      part.start(process, sorted.length);
       long total = 0;
-      for (int i = from; i < to; i++) {
-        total += weights.get(changing[i]);
-        part.set(events.numberOf(changing[i]), total);
+      while (next < sorted.length && changing.getInt(sorted[next]) < events.first(process + 1)) {
+        int event = changing.getInt(sorted[next]);
+        total += amounts.getLong(sorted[next++]);
+        if (next == sorted.length || changing.getInt(sorted[next]) != event) {
+          part.set(event - events.first(process) + 1, total);
+        }
       }
       parts.add(part.build());
     }

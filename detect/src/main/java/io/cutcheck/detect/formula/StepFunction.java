@@ -67,6 +67,18 @@ public final class StepFunction implements Term {
     return found >= 0 ? found : -found - 2;
   }
 
+  /** As {@link #stepAt(int)}, by walking from a step that is near. */
+  public int stepAt(int state, int near) {
+    int step = near;
+    while (state >= end(step)) {
+      step++;
+    }
+    while (state < starts[step]) {
+      step--;
+    }
+    return step;
+  }
+
   public long valueAt(int state) {
     return values[stepAt(state)];
   }

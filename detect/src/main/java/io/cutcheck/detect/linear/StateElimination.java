@@ -115,13 +115,7 @@ final class StateElimination {
 
   private void catchUp(Part part) {
     int state = frontier.state(part.steps.process());
-    int step = part.step;
-    while (state >= part.steps.end(step)) {
-      step++;
-    }
-    while (state < part.steps.start(step)) {
-      step--;
-    }
+    int step = part.steps.stepAt(state, part.step);
     Rule rule = part.rule;
     rule.surplus += part.steps.value(step) - part.steps.value(part.step);
     part.step = step;

@@ -19,8 +19,10 @@ import io.cutcheck.detect.rules.definitely.OverlapRule;
 import io.cutcheck.detect.rules.definitely.SufficientConditionRule;
 import io.cutcheck.detect.rules.possibly.AnyIntervalGoal;
 import io.cutcheck.detect.rules.possibly.AnyIntervalRule;
+import io.cutcheck.detect.rules.possibly.CoarseCeilingRule;
 import io.cutcheck.detect.rules.possibly.ConjunctionGoal;
 import io.cutcheck.detect.rules.possibly.ConstantRule;
+import io.cutcheck.detect.rules.possibly.DirectMessagesRule;
 import io.cutcheck.detect.rules.possibly.DisjunctionRule;
 import io.cutcheck.detect.rules.possibly.DistributionRule;
 import io.cutcheck.detect.rules.possibly.EliminationRule;
@@ -111,6 +113,16 @@ public final class RuleTable {
               "pair",
               new PairSweepRule(),
               "compares every two intervals that can hold at once"),
+          method(
+              CONJUNCTION,
+              "direct",
+              new DirectMessagesRule(),
+              "bounds the sum by the messages to and from one process"),
+          method(
+              CONJUNCTION,
+              "ceiling",
+              new CoarseCeilingRule(),
+              "bounds the sum in each stretch of time, process by process"),
           method(
               CONJUNCTION,
               "linear",

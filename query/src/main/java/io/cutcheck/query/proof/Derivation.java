@@ -42,6 +42,12 @@ public sealed interface Derivation {
   record Elimination() implements Derivation {}
 
   /**
+   * An inequality fails in each state of this process, even with the others at the best states that
+   * its own messages allow.
+   */
+  record DirectMessages(int process) implements Derivation {}
+
+  /**
    * The predicate needs two intervals at once, but each interval ends before the next one starts.
    * These are the events that start them, in order.
    */

@@ -66,6 +66,7 @@ final class DerivationReader {
       case "bounds" -> Derivation.BOUNDS;
       case "elimination" -> Derivation.ELIMINATION;
       case "mutual_exclusion" -> new MutualExclusion(ints("starts"));
+      case "direct_messages" -> new Derivation.DirectMessages(integer("process"));
       case "pair_sweep" -> Derivation.PAIR_SWEEP;
       case "searched" -> new Searched(number("steps"));
       case "cases" -> new Cases(objects("cases", DerivationReader::oneCase), child("rest"));

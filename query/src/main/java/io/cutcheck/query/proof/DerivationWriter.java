@@ -56,6 +56,7 @@ final class DerivationWriter {
       case Bounds _ -> step("bounds");
       case Elimination _ -> step("elimination");
       case MutualExclusion it -> step("mutual_exclusion").ints("starts", it.starts());
+      case Derivation.DirectMessages it -> step("direct_messages").number("process", it.process());
       case PairSweep _ -> step("pair_sweep");
       case Searched it -> step("searched").number("steps", it.steps());
       case Cases it ->
