@@ -1,9 +1,7 @@
 package io.cutcheck.detect.closure;
 
-import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Timeline;
-import io.cutcheck.trace.Events;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,7 +15,7 @@ import java.util.List;
  * of its range, whatever the others do, forgets only the causal paths that avoid the hub. Both ends
  * of a range move only forward, so this is a sliding-window maximum. Cost: one pass, with no graph.
  */
-public final class TickCeiling {
+final class TickCeiling {
   private static final int BATCH = 2048;
 
   private final Timeline timeline;
@@ -43,48 +41,6 @@ public final class TickCeiling {
     for (int tick = 0; tick < timeline.lastTick(); tick++) {
       heights[tick + 1] += heights[tick];
     }
-  }
-
-  private TickCeiling(Timeline timeline, int ticks) {
-    this.timeline = timeline;
-    this.heights = new long[ticks + 2];
-  }
-
-  /**
-   * The highest ceiling of a sum of these parts, if so many of the timeline's ticks count as one.
-   * Cost: the parts' steps and the coarse ticks, however long the run.
-   */
-  public static long highestOf(EventOrder order, List<StepFunction> parts, int stride) {
-    int last = order.timeline().lastTick() / stride;
-    TickCeiling ceiling = new TickCeiling(order.timeline(), last);
-    int[] least = order.least();
-    int[] greatest = order.greatest();
-    for (StepFunction part : parts) {
-      ceiling.addPart(
-          part, order.events(), least[part.process()], greatest[part.process()], stride);
-    }
-    long height = 0;
-    long highest = Long.MIN_VALUE;
-    for (int tick = 0; tick <= last; tick++) {
-      height += ceiling.heights[tick];
-      highest = Math.max(highest, height);
-    }
-    return highest;
-  }
-
-  private void addPart(StepFunction part, Events events, int least, int greatest, int stride) {
-    front = 0;
-    back = 0;
-    current = 0;
-    int firstTick = 0;
-    int step = part.stepAt(least);
-    for (; part.end(step) <= greatest; step++) {
-      int event = events.event(part.process(), part.end(step));
-      offer(part.value(step), firstTick, timeline.until(event) / stride);
-      firstTick = timeline.since(event) / stride;
-    }
-    offer(part.value(step), firstTick, timeline.lastTick() / stride);
-    expire(timeline.lastTick() / stride + 1);
   }
 
   long at(int tick) {

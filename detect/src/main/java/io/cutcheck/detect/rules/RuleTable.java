@@ -19,7 +19,6 @@ import io.cutcheck.detect.rules.definitely.OverlapRule;
 import io.cutcheck.detect.rules.definitely.SufficientConditionRule;
 import io.cutcheck.detect.rules.possibly.AnyIntervalGoal;
 import io.cutcheck.detect.rules.possibly.AnyIntervalRule;
-import io.cutcheck.detect.rules.possibly.CoarseCeilingRule;
 import io.cutcheck.detect.rules.possibly.ConjunctionGoal;
 import io.cutcheck.detect.rules.possibly.ConstantRule;
 import io.cutcheck.detect.rules.possibly.DirectMessagesRule;
@@ -118,11 +117,6 @@ public final class RuleTable {
               "direct",
               new DirectMessagesRule(),
               "bounds the sum by the messages to and from one process"),
-          method(
-              CONJUNCTION,
-              "ceiling",
-              new CoarseCeilingRule(),
-              "bounds the sum in each stretch of time, process by process"),
           method(
               CONJUNCTION,
               "linear",

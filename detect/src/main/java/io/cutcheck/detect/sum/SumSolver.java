@@ -41,9 +41,9 @@ public final class SumSolver {
     };
   }
 
-  /** The evidence for a sum that falls short at each tick of the chain, with no flow. */
-  public static SumBound withoutFlow(EventOrder order, WeightedSum sum, int... chain) {
-    return new SumBound(mixOf(order, sum), sum.threshold() - 1, chain, List.of());
+  /** The evidence for a sum that falls short even if every process is free of the others. */
+  public static SumBound withoutFlow(EventOrder order, WeightedSum sum) {
+    return new SumBound(mixOf(order, sum), sum.threshold() - 1, new int[0], List.of());
   }
 
   public int[] heaviestCut(EventOrder order, WeightedSum sum, Meter meter) {

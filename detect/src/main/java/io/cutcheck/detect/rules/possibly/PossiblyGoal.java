@@ -17,12 +17,10 @@ import java.util.Map;
  */
 public record PossiblyGoal(EventOrder order, Formula formula, boolean mayPivot, Memo memo)
     implements Goal {
-  /** What the rules remember from one case to the next. */
+  /** Cases often have the same conjuncts, and together they may spend only so much on pivots. */
   static final class Memo {
     final Map<Formula, Finding> conjunctsAlone = new IdentityHashMap<>();
     long stepsOnPivots;
-    int inequalities;
-    int[] coarseChain;
   }
 
   public static PossiblyGoal of(EventOrder order, Formula formula) {

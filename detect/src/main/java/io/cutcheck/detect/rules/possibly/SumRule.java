@@ -42,7 +42,7 @@ public final class SumRule implements Rule<ConjunctionGoal> {
         });
   }
 
-  static Finding refutedBy(SumBound bound) {
+  private static Finding refutedBy(SumBound bound) {
     return Finding.refuted(new Derivation.SumBounds(List.of(bound), Derivation.BOUNDS));
   }
 }
