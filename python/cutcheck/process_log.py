@@ -31,10 +31,11 @@ class ProcessLog:
     its only writer.
 
     With resume=True an existing log goes on with an event labelled "restart", after which the
-    state is the one given. `clock` gives each event's ts; the default is milliseconds since 1970.
+    state is the one given, except that the `durable` variables keep the values that they had.
+    `clock` gives each event's ts; the default is milliseconds since 1970.
     """
 
-    def __init__(self, folder, name, state=None, *, resume=False, clock=None):
+    def __init__(self, folder, name, state=None, *, resume=False, durable=(), clock=None):
         if not _NAME.fullmatch(name):
             raise ValueError(f"{name!r} is no process name: it must match {_NAME.pattern}")
         self.name = name
@@ -51,7 +52,7 @@ class ProcessLog:
         self._file = self._path.open("ab" if resume else "xb", buffering=0)
         self._size = self._path.stat().st_size
         if resumed:
-            self.event("restart", set={**self._state.zeros(), **self._initial})
+            self._reset("restart", durable)
         else:
             self._write({"init": self._initial})
             self._state.apply(self._initial)
@@ -106,9 +107,12 @@ class ProcessLog:
 
     def crash(self, *durable):
         """Logs an event labelled "crash", which resets all but the named, durable variables."""
+        self._reset("crash", durable)
+
+    def _reset(self, label, durable):
         with self._lock:
             values = {**self._state.zeros(), **self._initial}
-            self.event("crash", set={name: values[name] for name in values if name not in durable})
+            self.event(label, set={name: values[name] for name in values if name not in durable})
 
     def close(self):
         """Ends the log with its number of events, unless a child process has taken it over."""

@@ -53,7 +53,7 @@ def test_many_threads_get_one_order_and_a_lost_log_is_noticed(tmp_path):
 
 
 def lead_and_die(log, request):
-    log.send("b", receive=request, set={"leader": True})
+    log.send("b", receive=request, set={"leader": True, "term": 3})
     os.kill(os.getpid(), signal.SIGKILL)
 
 
@@ -67,7 +67,7 @@ def test_a_child_takes_a_log_over_is_killed_and_resumes_it(tmp_path, start_metho
         child.join()
     with (tmp_path / "a.jsonl").open("a") as torn:
         torn.write('{"seq":2,"se')
-    ProcessLog(tmp_path, "a", resume=True).close()
+    ProcessLog(tmp_path, "a", resume=True, durable=["term"]).close()
     ProcessLog(tmp_path, "a", resume=True).send("b", receive=request)
     seal(tmp_path)
     assert '"label":"restart","set":{"leader":false}' in (tmp_path / "a.jsonl").read_text()

@@ -33,7 +33,8 @@ public final class ProcessLog implements AutoCloseable {
   private LongSupplier clock = System::currentTimeMillis;
   private long events;
 
-  private ProcessLog(Path folder, String name, Map<String, ?> initialState, boolean resume) {
+  private ProcessLog(
+      Path folder, String name, Map<String, ?> initialState, boolean resume, Set<String> durable) {
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(
           "\"" + name + "\" is no process name: it must match " + NAME);
@@ -50,21 +51,23 @@ public final class ProcessLog implements AutoCloseable {
     } else {
       events = earlierEvents;
       idPrefix = name + "#" + (events + 1) + ".";
-      event("restart").reset(Set.of()).log();
+      event("restart").reset(durable).log();
     }
   }
 
   /** Starts a new log in the folder of a run, with its variables' values before any event. */
   public static ProcessLog open(Path folder, String name, Map<String, ?> initialState) {
-    return new ProcessLog(folder, name, initialState, false);
+    return new ProcessLog(folder, name, initialState, false, Set.of());
   }
 
   /**
    * As {@link #open}, for a process that may have been killed and started again. If its log exists,
-   * it goes on with an event labelled {@code restart}, after which the state is the one given.
+   * it goes on with an event labelled {@code restart}, after which the state is the one given,
+   * except that the durable variables keep the values that they had.
    */
-  public static ProcessLog resume(Path folder, String name, Map<String, ?> state) {
-    return new ProcessLog(folder, name, state, true);
+  public static ProcessLog resume(
+      Path folder, String name, Map<String, ?> state, String... durableVariables) {
+    return new ProcessLog(folder, name, state, true, Set.of(durableVariables));
   }
 
   /** The process's name, to which others send. */

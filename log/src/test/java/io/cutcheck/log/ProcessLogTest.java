@@ -90,13 +90,14 @@ class ProcessLogTest {
         ProcessLog.resume(folder, "a", Map.of("term", 2, "m", Map.of(AWKWARD, AWKWARD)));
     other.receive(second.event().receive(request).send("b"));
     second.close();
-    ProcessLog.resume(folder, "a", Map.of());
+    ProcessLog.resume(folder, "a", Map.of(), "term");
     Files.writeString(folder.resolve("a.jsonl"), "{\"seq\":5,\"se", APPEND);
     RunLog.seal(folder);
 
     assertThat(lines("a").lines().toList().get(2))
         .contains("restart", "\"leader\":false", "\"term\":2")
         .doesNotContain("\"m\"");
+    assertThat(lines("a").lines().toList().get(4)).contains("restart").doesNotContain("term");
     assertThat(read().sealed()).isTrue();
     assertThat(read().events().count()).isEqualTo(7);
   }
