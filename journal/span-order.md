@@ -24,6 +24,15 @@ apart keep their order. Closer ones obey what is certain: a span's own order, a 
 they obey what is probable: siblings take turns, a child ends before its parent, and spans ended in the order of their export. The last is
 what puts those two releases before their grants. All instances are sorted together, so a probable edge gives way to a call that comes back.
 
+**What new recordings showed.** I then recorded a smaller lock service with the same SDK, on a busy machine. Two faults remained.
+
+- In 1 of 12 recordings a server was descheduled after it had answered, so its span outlasted the call, and the response got no edge at all.
+  Now, if the client has a status code, the response leaves as late as the call's duration allows. That is what the ordinary rule assumes too, and it earns a warning.
+- In 1 of the next 40, two instances' preferences were in a cycle, and the sort broke it by reordering a third that was only waiting. It now
+  follows the waits to the cycle, and gives way there.
+
+After that, those 40 and 40 new ones were all `never_held`, and 10 recordings of a broken lock were all `held`.
+
 **The price.** 295 of the recording's 883 events follow their predecessor only by a guess. The import warns of that for each instance, and
 marks each such event in `meta`, where a witness shows it. A real overlap of two siblings that is shorter than the resolution is
 lost. Verdicts carry no warning of their own: nearly every recording from that SDK has guesses, and `--strict` would be of no use.

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Imports OpenTelemetry traces as one run. A service instance is a process; a span's start, its
@@ -77,7 +78,7 @@ public final class OtlpImporter {
               : "no spans in the input; expected OTLP traces, which have \"resourceSpans\"");
     }
     List<ProcessTimeline> timelines = SpanConstraints.timelines(spans);
-    ProcessTimeline.orderAll(timelines);
+    TimelineSorter.sort(timelines);
     RunBuilder run = new RunBuilder();
     Map<SpanPoint, ImportedEvent> events = new LinkedHashMap<>();
     List<String> warnings = new ArrayList<>();
@@ -93,9 +94,10 @@ public final class OtlpImporter {
     }
     events.forEach(
         (point, event) ->
-            point.certainlyAfter.stream()
+            Stream.concat(point.certainlyAfter.stream(), Stream.ofNullable(point.probableResponse))
                 .filter(cause -> !cause.process().equals(point.process()))
                 .forEach(cause -> run.link(events.get(cause), event)));
+    warnOfEarlyResponses(warnings);
     List<String> notes = notes();
     ImportResult.ImportedRun imported = run.finish("otlp", initialValues, notes);
     InitialValue.requireProcesses(initialValues, List.of(run));
@@ -155,6 +157,22 @@ public final class OtlpImporter {
                   guesses[0] + 1,
                   points.get(guesses[0]).label(),
                   points.get(guesses[0] - 1).label()));
+    }
+  }
+
+  private void warnOfEarlyResponses(List<String> warnings) {
+    List<OtlpSpan> outlasting = new ArrayList<>();
+    for (OtlpSpan server : spans.values()) {
+      OtlpSpan client = spans.get(server.parent());
+      if (client != null && client.calls(server) && client.duration() < server.duration()) {
+        outlasting.add(server);
+      }
+    }
+    if (!outlasting.isEmpty()) {
+      warnings.add(
+          "%d server spans outlast their calls, so when the response left is a guess. The first is %s on %s"
+              .formatted(
+                  outlasting.size(), outlasting.getFirst().id(), outlasting.getFirst().process()));
     }
   }
 

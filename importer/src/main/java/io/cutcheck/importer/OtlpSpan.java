@@ -64,12 +64,22 @@ record OtlpSpan(
     return Stream.concat(Stream.ofNullable(parent), links.stream()).distinct().toList();
   }
 
-  /** Whether this is a call that evidently lasted until the other span had served it. */
-  boolean waitedFor(OtlpSpan served) {
+  long duration() {
+    return end - start;
+  }
+
+  /** Whether this is a call that did not fail, and the other span served it. */
+  boolean calls(OtlpSpan served) {
     return id.equals(served.parent)
         && role == SpanRole.CLIENT
         && served.role == SpanRole.SERVER
-        && !failed
-        && end - start >= served.end - served.start;
+        && !failed;
+  }
+
+  /** Whether the span records a response, which a call that was abandoned does not. */
+  boolean gotResponse() {
+    return attributes.containsKey("http.response.status_code")
+        || attributes.containsKey("http.status_code")
+        || Long.valueOf(0).equals(attributes.get("rpc.grpc.status_code"));
   }
 }

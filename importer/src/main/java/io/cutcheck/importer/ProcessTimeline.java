@@ -5,18 +5,14 @@ import static java.util.Comparator.comparingLong;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Puts the span points of one process in order. Points at least one tick of its clock apart keep
- * the order of their timestamps. Closer points are ordered by their constraints, and then by
- * timestamp.
- *
- * <p>All timelines are ordered together, as one topological sort, so that a guess in one process
- * never contradicts a call to another. Timestamps of different processes are never compared.
+ * The span points of one process, as they are put in order. Points at least one tick of its clock
+ * apart keep the order of their timestamps. Closer points are ordered by their constraints, and
+ * then by timestamp.
  */
 final class ProcessTimeline {
   private final String process;
@@ -36,55 +32,33 @@ final class ProcessTimeline {
         .forEach(unplaced::add);
   }
 
-  /** Places every point. A preference gives way only when no timeline could go on otherwise. */
-  static void orderAll(List<ProcessTimeline> timelines) {
-    while (timelines.stream().anyMatch(timeline -> !timeline.unplaced.isEmpty())) {
-      boolean progress = false;
-      for (ProcessTimeline timeline : timelines) {
-        while (timeline.place(timeline.preferred())) {
-          progress = true;
-        }
-      }
-      if (!progress && timelines.stream().noneMatch(one -> one.place(one.possible()))) {
-        // Timestamps contradict structure. If that is a cycle, the reader will name its events.
-        ProcessTimeline stuck =
-            timelines.stream().filter(one -> !one.unplaced.isEmpty()).findFirst().orElseThrow();
-        stuck.place(Optional.of(stuck.unplaced.getFirst()));
-      }
-    }
+  boolean isComplete() {
+    return unplaced.isEmpty();
   }
 
-  /** The earliest point that waits for nothing in this process, if it waits for no other either. */
-  private Optional<SpanPoint> preferred() {
+  /** The point that should be next, as far as this process can tell. It may wait for another. */
+  SpanPoint preferred() {
     Predicate<SpanPoint> placedOrRemote = point -> point.placed || !point.process().equals(process);
+    Predicate<SpanPoint> allowed = point -> point.certainlyAfter.stream().allMatch(placedOrRemote);
     return candidates()
-        .filter(point -> point.certainlyAfter.stream().allMatch(placedOrRemote))
-        .filter(point -> point.probablyAfter.stream().allMatch(placedOrRemote))
+        .filter(allowed.and(point -> point.probablyAfter.stream().allMatch(placedOrRemote)))
         .findFirst()
-        .filter(ProcessTimeline::mayBePlaced);
-  }
-
-  private Optional<SpanPoint> possible() {
-    return candidates().filter(ProcessTimeline::mayBePlaced).findFirst();
-  }
-
-  private static boolean mayBePlaced(SpanPoint point) {
-    return point.certainlyAfter.stream().allMatch(earlier -> earlier.placed);
+        .or(() -> candidates().filter(allowed).findFirst())
+        .orElse(unplaced.getFirst());
   }
 
   /** The points that could be next, as far as the clock can tell. */
-  private Stream<SpanPoint> candidates() {
+  Stream<SpanPoint> candidates() {
     return unplaced.stream().takeWhile(point -> point.time - unplaced.getFirst().time < tick);
   }
 
-  private boolean place(Optional<SpanPoint> next) {
-    next.ifPresent(
-        point -> {
-          point.placed = true;
-          unplaced.remove(point);
-          ordered.add(point);
-        });
-    return next.isPresent();
+  void place(SpanPoint point) {
+    if (point.probableResponse != null && !point.probableResponse.placed) {
+      point.probableResponse = null;
+    }
+    point.placed = true;
+    unplaced.remove(point);
+    ordered.add(point);
   }
 
   String process() {

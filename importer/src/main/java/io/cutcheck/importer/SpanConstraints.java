@@ -33,6 +33,7 @@ final class SpanConstraints {
   private final Map<String, OtlpSpan> spans;
   private final Map<String, SpanPoint> starts = new HashMap<>();
   private final Map<String, SpanPoint> ends = new HashMap<>();
+  private final Map<String, TreeMap<Long, SpanPoint>> pointsByTime = new HashMap<>();
 
   private SpanConstraints(Map<String, OtlpSpan> spans) {
     this.spans = spans;
@@ -52,6 +53,8 @@ final class SpanConstraints {
   private ProcessTimeline timeline(String process, List<OtlpSpan> own) {
     List<SpanPoint> points = new ArrayList<>();
     own.forEach(span -> split(span, points));
+    pointsByTime.put(process, new TreeMap<>());
+    points.forEach(point -> pointsByTime.get(process).put(point.time, point));
     long tick = tick(own);
     own.forEach(span -> endBeforeParent(span, tick));
     groups(own, span -> span.origin().scope()).forEach(scope -> endInExportOrder(scope, tick));
@@ -90,10 +93,28 @@ final class SpanConstraints {
       OtlpSpan cause = spans.get(id);
       if (cause != null) {
         starts.get(span.id()).certainlyAfter.add(starts.get(id));
-        if (cause.waitedFor(span)) {
-          ends.get(id).certainlyAfter.add(ends.get(span.id()));
+        if (cause.calls(span)) {
+          orderResponse(cause, span);
         }
       }
+    }
+  }
+
+  /**
+   * Takes the response to leave as late as it can have: at the server span's end, but no longer
+   * after its start than the call took. A busy server often ends its span after the client has gone
+   * on.
+   */
+  private void orderResponse(OtlpSpan client, OtlpSpan server) {
+    SpanPoint arrival = ends.get(client.id());
+    if (client.duration() >= server.duration()) {
+      arrival.certainlyAfter.add(ends.get(server.id()));
+    } else if (client.gotResponse() && !client.process().equals(server.process())) {
+      arrival.probableResponse =
+          pointsByTime
+              .get(server.process())
+              .floorEntry(server.start() + client.duration())
+              .getValue();
     }
   }
 

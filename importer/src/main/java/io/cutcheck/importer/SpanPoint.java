@@ -25,6 +25,12 @@ final class SpanPoint {
   /** The points of the same process that come before this one unless something rules it out. */
   final List<SpanPoint> probablyAfter = new ArrayList<>();
 
+  /**
+   * For the end of a call whose server span outlasted it: the point of the server's process after
+   * which the response probably left. Null otherwise, or once the order has ruled that point out.
+   */
+  SpanPoint probableResponse;
+
   /** Whether the point has its place in the order. */
   boolean placed;
 

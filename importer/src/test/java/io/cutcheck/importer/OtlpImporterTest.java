@@ -36,6 +36,17 @@ class OtlpImporterTest {
   }
 
   @Test
+  void aResponseLeftWhileTheCallLastedThoughItsServerSpanEndedLater() throws Exception {
+    String ok = ",\"attributes\":[{\"key\":\"http.status_code\",\"value\":{\"intValue\":200}}]";
+    String served = span("s1", "c1", "2", 5, 120, "") + "," + span("r1", "x", "2", 90, 110, "");
+    ImportResult imported =
+        read(export("web", span("c1", "", "3", 1_001, 1_101, ok)) + export("db", served));
+    assertThat(links(ShiVizImporterTest.trace(imported)))
+        .containsExactly("db@1:2 to web@1:2", "web@1:1 to db@1:1");
+    assertThat(imported.warnings()).singleElement(STRING).startsWith("1 server spans outlast");
+  }
+
+  @Test
   void countsOpenSpansAndKeepsAttributes() throws Exception {
     String inner =
         span(
@@ -105,6 +116,16 @@ class OtlpImporterTest {
     String db = rounded("ask", "serve", "3", 3, 3.9) + "," + rounded("serve", "out", "2", 2, 5.1);
     assertThat(spanIds(read(export("web", web) + export("db", db)), "web"))
         .containsExactly("out", "back", "back", "out");
+  }
+
+  @Test
+  void aProcessThatOnlyWaitsForSuchACallBackKeepsItsOwnOrder() throws Exception {
+    String web = rounded("out", "", "3", 1, 5.2) + "," + rounded("back", "ask", "2", 5, 5.5);
+    String db = rounded("ask", "serve", "3", 3, 3.9) + "," + rounded("serve", "out", "2", 2, 5.1);
+    String grant = rounded("grant", "acquire", "2", 8, 9.1);
+    String app = rounded("acquire", "", "3", 1, 9.8) + "," + rounded("charge", "", "1", 10, 15.5);
+    String all = export("app", app) + export("web", web + "," + grant) + export("db", db);
+    assertThat(spanIds(read(all), "app")).containsExactly("acquire", "acquire", "charge", "charge");
   }
 
   /** A span as the JavaScript SDK reports it. The times are in milliseconds. */
