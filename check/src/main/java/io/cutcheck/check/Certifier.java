@@ -39,10 +39,12 @@ record Certifier(Trace trace, Verifier verifier) {
     return showsProof ? said.withDetail(Verifier.PROOF, certificate.proof()) : said;
   }
 
+  /** A refutation shows that every schedule avoids the predicate, so it needs none. */
   private Outcome withSchedule(Outcome outcome, Decision decision) {
     if (outcome instanceof Outcome.Avoidable bare
         && bare.schedule().isEmpty()
-        && decision instanceof Decision.Avoidable avoidable) {
+        && decision instanceof Decision.Avoidable avoidable
+        && avoidable.derivation().isEmpty()) {
       var schedule = new Outcome.NamedSchedule(trace.processNames(), avoidable.schedule().get());
       return new Outcome.Avoidable(bare.method(), Optional.of(schedule));
     }

@@ -12,6 +12,7 @@ import io.cutcheck.query.Report;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.fit.Fitter;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Verifier;
 import java.util.ArrayList;
@@ -132,7 +133,9 @@ public final class Checker {
     String method = decision.method();
     return switch (decision) {
       case Decision.Held held -> {
-        Optional<String> fault = verifier.witnessFault(question.query(), held.witness());
+        Optional<String> fault =
+            verifier.witnessFault(
+                question, held.witness(), Meter.of(Long.MAX_VALUE, options.safePoint()));
         if (fault.isPresent()) {
           throw new Unconfirmed(question, method, fault.get());
         }

@@ -2,13 +2,12 @@ package io.cutcheck.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.query.Json;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Verdict;
-import io.cutcheck.query.proof.Flow;
-import io.cutcheck.query.proof.Gate;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.QueryClass;
@@ -19,7 +18,6 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Finding;
 import io.cutcheck.verify.Verifier;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -37,6 +35,9 @@ class ForgedProofsTest {
   private static final int RUNS = Integer.getInteger("runs", 300);
   private static final CheckOptions WITH_PROOFS = CheckOptions.DEFAULT.withProofs(true);
   private static final Pattern THRESHOLD = Pattern.compile("(?<=[<>=] )-?[0-9]+");
+  private static final Pattern NUMBER = Pattern.compile("-?[0-9]+");
+  private static final Pattern KIND =
+      Pattern.compile("(?<=\"step\":\")[a-z_]+|amounts(?=\":\\[[0-9])");
   private static final List<String> SUMS =
       List.of(
           "sum(m.credits for m in inflight)",
@@ -79,7 +80,9 @@ class ForgedProofsTest {
       }
     }
     System.out.println("forged proofs refused: " + refused);
-    assertThat(refused).as("flows, gates and bare proofs, each moved in three ways").hasSize(9);
+    assertThat(refused).containsKeys("threshold", "query", "run");
+    assertThat(refused)
+        .containsKeys("sum_bounds", "amounts", "bottleneck", "mutual_exclusion", "cases");
   }
 
   /** Random queries, and sums at their exact peaks, where a flow has nothing to spare. */
@@ -121,6 +124,7 @@ class ForgedProofsTest {
       }
       outcome = new Outcome.Held("forged", Outcome.Witness.of(to.trace().processNames(), cut));
     }
+    String json = proof.toJson();
     for (int alterations = 0; alterations < 8; alterations++) {
       Verdict forged =
           new Verdict(
@@ -130,52 +134,33 @@ class ForgedProofsTest {
               verdict.skew(),
               outcome,
               List.of(),
-              Map.of(Verifier.PROOF, proof),
+              Map.of(Verifier.PROOF, new Json.Raw(json)),
               Map.of());
       assertThat(to.verifier().verify(forged, true).level())
           .as(() -> forged.toJson() + " on " + to.run())
           .isEqualTo(Finding.Level.REFUSED);
-      String kind = !proof.gates().isEmpty() ? "gate" : proof.flows().isEmpty() ? "bare" : "flow";
-      refused.merge(kind + " to another " + how, 1, Integer::sum);
-      proof = altered(proof, outcome instanceof Outcome.Held, to.trace().events().count());
+      refused.merge(how, 1, Integer::sum);
+      KIND.matcher(json).results().forEach(kind -> refused.merge(kind.group(), 1, Integer::sum));
+      json = altered(json);
     }
   }
 
-  private Proof altered(Proof proof, boolean definitely, int events) {
-    if (definitely) {
-      Gate gate =
-          proof.gates().isEmpty() ? new Gate(List.of(), List.of()) : proof.gates().getFirst();
-      return Proof.byGate(new Gate(altered(gate.after(), events), altered(gate.before(), events)));
+  /** One number of the proof is changed: an event, an amount, a bound, a factor or a span. */
+  private String altered(String json) {
+    List<MatchResult> numbers = NUMBER.matcher(json).results().toList();
+    if (numbers.isEmpty()) {
+      return json;
     }
-    Flow flow =
-        proof.flows().isEmpty()
-            ? new Flow(new int[0], new int[0], new long[0])
-            : proof.flows().getFirst();
-    int arcs = flow.arcs() + 1;
-    int[] from = IntStream.concat(IntStream.of(flow.from()), random.ints(1, 0, events)).toArray();
-    int[] to = IntStream.concat(IntStream.of(flow.to()), random.ints(1, 0, events)).toArray();
-    long[] amounts = Arrays.copyOf(flow.amounts(), arcs);
-    amounts[arcs - 1] = random.nextInt(1, 4);
-    int arc = random.nextInt(arcs);
-    if (random.nextBoolean()) {
-      amounts[arc] += random.nextInt(-1, 3);
-    } else {
-      int turned = from[arc];
-      from[arc] = to[arc];
-      to[arc] = turned;
-    }
-    return Proof.byFlows(List.of(new Flow(from, to, amounts)));
-  }
-
-  private List<Integer> altered(List<Integer> given, int events) {
-    List<Integer> altered = new ArrayList<>(given);
-    if (!altered.isEmpty() && random.nextBoolean()) {
-      altered.remove(random.nextInt(altered.size()));
-    }
-    if (random.nextBoolean()) {
-      altered.add(random.nextInt(events));
-    }
-    return altered;
+    MatchResult number = numbers.get(random.nextInt(numbers.size()));
+    long old = Long.parseLong(number.group());
+    long now =
+        switch (random.nextInt(4)) {
+          case 0 -> old + 1;
+          case 1 -> old - 1;
+          case 2 -> -old;
+          default -> Long.parseLong(numbers.get(random.nextInt(numbers.size())).group());
+        };
+    return json.substring(0, number.start()) + now + json.substring(number.end());
   }
 
   private static List<String> neighbouringThresholds(String text) {

@@ -1,8 +1,12 @@
 package io.cutcheck.verify;
 
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Query;
 import io.cutcheck.trace.ValueType;
+import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -12,6 +16,7 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
 
@@ -25,12 +30,12 @@ final class ClaimDigest {
     this.out = out;
   }
 
-  static String digest(Run run, Query query) {
+  static String digest(Run run, Query query, ClockSkew skew) {
     try {
       MessageDigest sha = MessageDigest.getInstance("SHA-256");
       OutputStream sink = new DigestOutputStream(OutputStream.nullOutputStream(), sha);
       try (var out = new DataOutputStream(new BufferedOutputStream(sink))) {
-        new ClaimDigest(run, out).write(query);
+        new ClaimDigest(run, out).write(query, skew);
       }
       return HexFormat.of().formatHex(sha.digest());
     } catch (IOException e) {
@@ -40,7 +45,7 @@ final class ClaimDigest {
     }
   }
 
-  private void write(Query query) throws IOException {
+  private void write(Query query, ClockSkew skew) throws IOException {
     write(query.text());
     out.writeInt(run.processes());
     out.writeInt(run.messages());
@@ -64,6 +69,44 @@ final class ClaimDigest {
         write(type, field.applyAsLong(message));
       }
     }
+    for (String name : mentions.maps) {
+      Optional<MapChanges> map = run.map(name);
+      out.writeLong(map.isPresent() ? sumOfHashes(map.get()) : 0);
+    }
+    if (skew.isBounded() || mentions.readsEvents) {
+      write(skew.toString());
+      for (int event = 0; event < run.events(); event++) {
+        write(run.text(run.label(event)));
+        write(run.hasTimestamp(event) ? run.timestamp(event).stripTrailingZeros().toString() : "");
+      }
+      for (int message = 0; message < run.messages(); message++) {
+        out.writeInt(run.deliveries(message));
+      }
+    }
+  }
+
+  /**
+   * Two readers may list the changes of one event in different orders, so the order must not count.
+   */
+  private long sumOfHashes(MapChanges map) {
+    long sum = 0;
+    for (int process = 0; process < run.processes(); process++) {
+      Int2IntOpenHashMap latest = new Int2IntOpenHashMap();
+      for (int change = map.first(process); change < map.first(process + 1); change++) {
+        long value =
+            map.type() == ValueType.STRING
+                ? run.text(map.value(change)).hashCode()
+                : map.value(change);
+        int entry = map.isRemoval(change) ? 0 : Long.hashCode(value) | 1 << 31;
+        if (latest.put(map.key(change), entry) != entry) {
+          sum +=
+              HashCommon.murmurHash3(
+                  Objects.hash(
+                      process, map.state(change), run.text(map.keyCode(map.key(change))), entry));
+        }
+      }
+    }
+    return sum;
   }
 
   private void write(Optional<ValueType> type, Run.Assignments assignments) throws IOException {

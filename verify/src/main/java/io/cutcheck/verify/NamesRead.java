@@ -14,6 +14,9 @@ final class NamesRead {
   final SortedSet<String> maps = new TreeSet<>();
   final SortedSet<String> fields = new TreeSet<>();
 
+  /** Whether it reads a label, a timestamp, an event's number or a count of deliveries. */
+  boolean readsEvents;
+
   NamesRead(Expr predicate) {
     visit(predicate);
   }
@@ -31,6 +34,8 @@ final class NamesRead {
     switch (expr) {
       case Expr.VariableOf it -> variables.add(it.variable());
       case Expr.FieldOf it -> fields.add(it.field());
+      case Expr.StateProperty _ -> readsEvents = true;
+      case Expr.EnvelopeOf it -> readsEvents |= it.part() == Expr.Envelope.DELIVERIES;
       case Expr.MapEntry it -> maps.add(it.map().map());
       case Expr.HasKey it -> maps.add(it.map().map());
       case Expr.MapSize it -> maps.add(it.map().map());

@@ -1,6 +1,7 @@
 package io.cutcheck.verify;
 
 import com.fasterxml.jackson.core.JsonParser;
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
@@ -11,32 +12,37 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Gap;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.verify.plain.Witness;
-import io.cutcheck.verify.rules.HappenedBefore;
+import io.cutcheck.verify.ground.GroundingCache;
+import io.cutcheck.verify.join.CheckedPredicate;
+import io.cutcheck.verify.join.JoinChecker;
+import io.cutcheck.verify.order.HappenedBefore;
+import io.cutcheck.verify.order.MeteredCache;
+import io.cutcheck.verify.rules.GroundChecker;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.TraceRun;
 import java.io.IOException;
 import java.util.Optional;
 
-/** The independent checker, for one run. Safe to share between threads. */
+/**
+ * The independent checker, for one run. Its questions share their work. Safe to share between
+ * threads.
+ */
 public final class Verifier {
   /** The key of a verdict's proof. */
   public static final String PROOF = "proof";
 
-  /** The work that one verdict may take before it is published: five to fifteen seconds. */
+  /** The most that one verdict may take before it is published, beyond the free steps. */
   public static final long STEPS = 600_000_000;
 
   /**
    * A proof without a gap gets this much more later, as the two readers code strings differently.
    */
   private static final int MARGIN = 2;
-
-  /** A schedule gets this much more, since its replay is sure to end. */
-  private static final int REPLAY_FACTOR = 4;
 
   /** A verdict without a proof gets this much less, since more rarely helps. */
   private static final int UNAIDED_SHARE = 4;
@@ -45,8 +51,11 @@ public final class Verifier {
   private static final long FREE_STEPS_AN_EVENT = 150;
 
   private final Run run;
-  private final HappenedBefore order;
+  private final JoinChecker joins;
+  private final GroundingCache columns;
+  private final MeteredCache<ClockSkew, GroundChecker> bySkew = new MeteredCache<>(2);
   private final long steps;
+  private final long freeSteps;
 
   /** What the checker found before publishing, and the proof with any gap written into it. */
   public record Certificate(Finding finding, Proof proof) {}
@@ -57,13 +66,16 @@ public final class Verifier {
 
   Verifier(Run run, long steps) {
     this.run = run;
-    this.order = new HappenedBefore(run);
-    this.steps = Math.min(steps, Long.MAX_VALUE / REPLAY_FACTOR);
+    this.joins = new JoinChecker(run);
+    this.columns = new GroundingCache(run);
+    this.steps = Math.min(steps, Long.MAX_VALUE / 4);
+    this.freeSteps =
+        Math.min(steps, FREE_STEPS) + FREE_STEPS_AN_EVENT * ((long) run.events() + run.messages());
   }
 
   /** The steps that the checker may take on any question, beyond its budget. */
   public long freeSteps() {
-    return FREE_STEPS + FREE_STEPS_AN_EVENT * ((long) run.events() + run.messages());
+    return freeSteps;
   }
 
   /** Whether a verdict with this status carries a proof, where proofs are asked for. */
@@ -72,18 +84,24 @@ public final class Verifier {
         || status == Status.HELD && query.modality() == Modality.DEFINITELY;
   }
 
-  /** Why this is no consistent cut at which the predicate is true. The query must fit the run. */
-  public Optional<String> witnessFault(Query query, int[] cut) {
-    return Witness.fault(query.predicate(), run, cut);
+  /**
+   * Why this is no consistent cut at which the predicate is true. The query must fit the run.
+   *
+   * @throws OutOfSteps if the meter runs out first
+   */
+  public Optional<String> witnessFault(Question question, int[] cut, Meter meter) {
+    return joins.witnessFault(CheckedPredicate.of(question), cut, meter);
   }
 
   /** Checks an outcome that is about to be published. The query must fit the run. */
   public Certificate certify(Question question, Outcome outcome, Proof proof, Meter meter) {
     Query query = question.query();
-    Finding finding = new VerdictCheck(run, order, query, proof, meter).of(outcome);
+    Finding finding = check(question, outcome, proof, meter.share(freeSteps + steps));
     return finding.isOpen() && needsProof(query, outcome.status())
         ? new Certificate(
-            finding, proof.admitting(new Gap(ClaimDigest.digest(run, query), finding.note())))
+            finding,
+            proof.admitting(
+                new Gap(ClaimDigest.digest(run, query, question.skew()), finding.note())))
         : new Certificate(finding, proof);
   }
 
@@ -110,25 +128,26 @@ public final class Verifier {
     }
     if (withProofs
         && verdict.outcome() instanceof Outcome.Avoidable it
-        && it.schedule().isEmpty()) {
+        && it.schedule().isEmpty()
+        && proof.isEmpty()) {
       return Finding.refused("its schedule is missing");
     }
-    return verify(query, verdict.outcome(), proof);
+    return verify(query, verdict.skew(), verdict.outcome(), proof);
   }
 
-  private Finding verify(Query query, Outcome outcome, Optional<Proof> given) {
+  private Finding verify(Query query, ClockSkew skew, Outcome outcome, Optional<Proof> given) {
     Proof proof = given.orElse(Proof.UNAIDED);
-    if (proof.gap() != null && !proof.gap().claim().equals(ClaimDigest.digest(run, query))) {
+    if (proof.gap() != null && !proof.gap().claim().equals(ClaimDigest.digest(run, query, skew))) {
       return Finding.refused("its proof was made for another query or another run");
     }
-    long allowed = steps / UNAIDED_SHARE;
-    if (outcome instanceof Outcome.Avoidable it && it.schedule().isPresent()) {
-      allowed = steps * REPLAY_FACTOR;
-    } else if (given.isPresent()) {
-      allowed = proof.gap() == null ? steps * MARGIN : steps;
-    }
+    boolean hasEvidence =
+        given.isPresent() || outcome instanceof Outcome.Avoidable it && it.schedule().isPresent();
+    long allowed =
+        hasEvidence
+            ? (freeSteps + steps) * (proof.gap() == null ? MARGIN : 1)
+            : freeSteps + steps / UNAIDED_SHARE;
     Meter meter = Meter.of(allowed, SafePoint.ON_INTERRUPT);
-    Finding finding = new VerdictCheck(run, order, query, proof, meter).of(outcome);
+    Finding finding = check(Question.of("", query).withSkew(skew), outcome, proof, meter);
     if (!finding.isOpen() || given.isEmpty() || !needsProof(query, outcome.status())) {
       return finding;
     }
@@ -138,6 +157,18 @@ public final class Verifier {
     return finding.level() == Finding.Level.IN_PART
         ? finding
         : Finding.inPart("the rest is taken on trust, as its proof admits: " + finding.note());
+  }
+
+  private Finding check(Question question, Outcome outcome, Proof proof, Meter meter) {
+    ClockSkew skew = question.skew();
+    GroundChecker ground =
+        bySkew.get(
+            skew,
+            Meter.unlimited(),
+            _ ->
+                new GroundChecker(
+                    new HappenedBefore(run, skew.bound().map(joins::ticks)), columns));
+    return new VerdictCheck(run, joins, ground, question, proof, meter).of(outcome);
   }
 
   private static Optional<Proof> proofOf(Verdict verdict) throws IOException {

@@ -15,9 +15,11 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.SafePoint;
+import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.Flow;
-import io.cutcheck.query.proof.Gate;
 import io.cutcheck.query.proof.Proof;
+import io.cutcheck.query.proof.SumBound;
+import io.cutcheck.query.proof.SumId;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.verify.run.LogFiles;
 import io.cutcheck.verify.run.TraceRun;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,7 +69,23 @@ class LimitedStepsTest {
     long[] amounts = new long[PAIRS];
     Arrays.fill(amounts, amount);
     int[] receives = IntStream.range(PAIRS, 2 * PAIRS).toArray();
-    return Proof.byFlows(List.of(new Flow(receives, IntStream.range(0, PAIRS).toArray(), amounts)));
+    Flow flow = new Flow(receives, IntStream.range(0, PAIRS).toArray(), amounts);
+    long id = 0;
+    for (int event = 0; event < 2 * PAIRS; event++) {
+      id += SumId.ofEvent(event, event < PAIRS ? -1 : 1);
+    }
+    var bound =
+        new SumBound(
+            List.of(new SumBound.Multiple(id, 1)),
+            0,
+            new int[0],
+            List.of(new SumBound.Window(0, 0, flow)));
+    return Proof.of(new Derivation.SumBounds(List.of(bound), Derivation.BOUNDS));
+  }
+
+  private static Proof bottleneck(int after, int before) {
+    return Proof.of(
+        new Derivation.Bottleneck(new int[] {after}, new int[] {before}, Derivation.BOUNDS));
   }
 
   private Finding.Level neverHeld(Query query, Proof proof) {
@@ -83,10 +102,23 @@ class LimitedStepsTest {
   }
 
   @Test
-  void aFlowMayBeForAMultipleOfTheSum() {
-    assertThat(neverHeld(OVER_40, flow(7))).isEqualTo(IN_FULL);
+  void aFlowServesEveryMultipleOfItsSum() {
     Query tripled = Queries.parse("possibly 3 * sum(p.x for p in procs) > 120");
     assertThat(neverHeld(tripled, flow(1))).isEqualTo(IN_FULL);
+  }
+
+  @Test
+  void theFlowsOfVersion1AreStillRead() {
+    Function<IntStream, String> list = numbers -> Arrays.toString(numbers.toArray());
+    String json =
+        "{\"flows\":[{\"from\":%s,\"to\":%s,\"amounts\":%s}],\"gates\":[]}"
+            .formatted(
+                list.apply(IntStream.range(PAIRS, 2 * PAIRS)),
+                list.apply(IntStream.range(0, PAIRS)),
+                list.apply(IntStream.range(0, PAIRS).map(_ -> 1)));
+    Verdict old =
+        Verdicts.of(OVER_40, Verdicts.NEVER_HELD).withDetail(Verifier.PROOF, new Json.Raw(json));
+    assertThat(verifier.verify(old, true).level()).isEqualTo(IN_FULL);
   }
 
   @Test
@@ -120,17 +152,17 @@ class LimitedStepsTest {
   }
 
   @Test
-  void aGateMustBePassedByEverySchedule() {
+  void aBottleneckMustBePassedByEverySchedule() {
     Query query = Queries.parse("definitely sum(p.x for p in procs) < 40");
     int[] witness = new int[2 * PAIRS];
     witness[0] = 1;
     Outcome held = Verdicts.held(HANDOVERS.trace(), witness);
     Query inFlight = Queries.parse("definitely any(true for m in inflight)");
-    Proof ownReceive = Proof.byGate(new Gate(List.of(0), List.of(PAIRS)));
+    Proof ownReceive = bottleneck(0, PAIRS);
     assertThat(verifier.verify(Verdicts.of(inFlight, held, ownReceive), true).level())
         .isEqualTo(IN_FULL);
     for (int exit : new int[] {0, PAIRS + 1, 2 * PAIRS, -1}) {
-      Proof wrong = Proof.byGate(new Gate(List.of(0), List.of(exit)));
+      Proof wrong = bottleneck(0, exit);
       assertThat(verifier.verify(Verdicts.of(query, held, wrong), true).level()).isEqualTo(REFUSED);
     }
   }
@@ -170,7 +202,7 @@ class LimitedStepsTest {
         Meter.of(
             Long.MAX_VALUE,
             () -> {
-              if (reached.incrementAndGet() == 10) {
+              if (reached.incrementAndGet() == 3) {
                 throw new CancellationException();
               }
             });

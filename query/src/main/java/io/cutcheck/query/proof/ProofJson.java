@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,24 +19,6 @@ final class ProofJson {
 
   static void write(Proof proof, JsonGenerator json) throws IOException {
     json.writeStartObject();
-    json.writeArrayFieldStart("flows");
-    for (Flow flow : proof.flows()) {
-      json.writeStartObject();
-      writeEvents("from", flow.from(), json);
-      writeEvents("to", flow.to(), json);
-      json.writeFieldName("amounts");
-      json.writeArray(flow.amounts(), 0, flow.arcs());
-      json.writeEndObject();
-    }
-    json.writeEndArray();
-    json.writeArrayFieldStart("gates");
-    for (Gate gate : proof.gates()) {
-      json.writeStartObject();
-      writeEvents("after", new IntArrayList(gate.after()).toIntArray(), json);
-      writeEvents("before", new IntArrayList(gate.before()).toIntArray(), json);
-      json.writeEndObject();
-    }
-    json.writeEndArray();
     if (proof.derivation() != null) {
       json.writeFieldName("derivation");
       new DerivationWriter(json).write(proof.derivation());
@@ -51,14 +32,9 @@ final class ProofJson {
     json.writeEndObject();
   }
 
-  private static void writeEvents(String key, int[] events, JsonGenerator json) throws IOException {
-    json.writeFieldName(key);
-    json.writeArray(events, 0, events.length);
-  }
-
   static Proof read(JsonParser json) throws IOException {
     List<Flow> flows = new ArrayList<>();
-    List<Gate> gates = new ArrayList<>();
+    List<Map<String, long[]>> gates = new ArrayList<>();
     Derivation derivation = null;
     Gap gap = null;
     require(json, json.currentToken() == JsonToken.START_OBJECT, "an object");
@@ -74,7 +50,7 @@ final class ProofJson {
           gap = new Gap(texts.get("claim"), texts.get("trusted"));
           continue;
         }
-        require(json, key.equals("flows") || key.equals("gates"), "flows, gates or gap");
+        require(json, key.equals("flows") || key.equals("gates"), "derivation or gap");
         require(json, start == JsonToken.START_ARRAY, "a list");
         while (json.nextToken() != JsonToken.END_ARRAY) {
           if (key.equals("flows")) {
@@ -82,18 +58,32 @@ final class ProofJson {
             flows.add(
                 new Flow(events(flow.get("from")), events(flow.get("to")), flow.get("amounts")));
           } else {
-            var gate = object(json, ProofJson::numbers, "after", "before");
-            gates.add(
-                new Gate(
-                    IntArrayList.wrap(events(gate.get("after"))),
-                    IntArrayList.wrap(events(gate.get("before")))));
+            gates.add(object(json, ProofJson::numbers, "after", "before"));
           }
         }
+      }
+      if (derivation == null && !(flows.isEmpty() && gates.isEmpty())) {
+        derivation = ofVersion1(flows, gates);
       }
     } catch (IllegalArgumentException | ArithmeticException e) {
       throw new JsonParseException(json, "not a proof: " + e.getMessage(), e);
     }
-    return new Proof(flows, gates, derivation, gap);
+    return new Proof(derivation, gap);
+  }
+
+  /** Version 1.0 wrote flows over the whole run, without naming their sums, and one bottleneck. */
+  private static Derivation ofVersion1(List<Flow> flows, List<Map<String, long[]>> gates) {
+    List<SumBound> bounds = new ArrayList<>();
+    for (Flow flow : flows) {
+      bounds.add(
+          new SumBound(
+              List.of(), Long.MIN_VALUE, new int[0], List.of(new SumBound.Window(0, 0, flow))));
+    }
+    Derivation sums = new Derivation.SumBounds(bounds, Derivation.BOUNDS);
+    return gates.isEmpty()
+        ? sums
+        : new Derivation.Bottleneck(
+            events(gates.getFirst().get("after")), events(gates.getFirst().get("before")), sums);
   }
 
   private interface Reader<T> {

@@ -1,9 +1,12 @@
 package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.order.CutInterval;
+import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.RelevantEvents;
 import io.cutcheck.verify.term.Restriction;
-import io.cutcheck.verify.term.Term;
 import io.cutcheck.verify.term.TooLarge;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
@@ -24,23 +27,24 @@ final class AvoidanceSearch {
 
   private AvoidanceSearch() {}
 
-  static boolean canAvoid(Term term, HappenedBefore order, Meter meter) {
+  static boolean canAvoid(GroundTerm term, CutInterval whole, Meter meter) {
+    HappenedBefore order = whole.order();
     Run run = order.run();
-    RelevantEvents changes = new RelevantEvents(term, CutInterval.whole(order), meter);
-    BitSet relevant = new BitSet();
-    changes.events().forEach(relevant::set);
+    RelevantEvents changes = new RelevantEvents(term, whole, meter);
+    BitSet relevant = changes.asSet();
+    int[] processes = changes.processes();
     Set<IntArrayList> seen = new HashSet<>();
     Deque<int[]> open = new ArrayDeque<>();
-    open.push(new int[run.processes()]);
+    open.push(whole.lower());
     while (!open.isEmpty()) {
       int[] cut = open.pop();
       if (Restriction.of(term, run, cut, cut, meter).min() != 0) {
         continue;
       }
       // As far as each process can go without an event that matters.
-      int[] limit = run.fullCut();
+      int[] limit = whole.upper().clone();
       IntArrayList steps = new IntArrayList();
-      for (int process : changes.mentions().keySet()) {
+      for (int process : processes) {
         int event = relevant.nextSetBit(run.first(process) + cut[process]);
         if (event >= 0 && run.processOf(event) == process) {
           limit[process] = run.number(event) - 1;

@@ -1,83 +1,65 @@
 package io.cutcheck.verify.rules;
 
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Schedule;
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.query.proof.Flow;
-import io.cutcheck.query.proof.Gate;
-import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Term;
-import io.cutcheck.verify.term.TermBuilder;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.List;
+import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.verify.ground.Grounding;
+import io.cutcheck.verify.ground.GroundingCache;
+import io.cutcheck.verify.order.HappenedBefore;
+import io.cutcheck.verify.order.WindowCache;
+import io.cutcheck.verify.sums.LinearForms;
+import io.cutcheck.verify.term.GroundTerm;
+import java.util.Arrays;
 import java.util.Optional;
 
 /**
- * Settles claims about all cuts or all schedules. An answer never depends on the flows, only
- * whether there is one before the steps run out. The events that flows and gates name must exist.
+ * Settles claims about all cuts or all schedules of one run under one order, by grounding the
+ * predicate. An answer never depends on the derivation, only whether there is one before the steps
+ * run out. Keep one for all questions, which then share their work.
  */
 public final class GroundChecker {
-  /** Each try costs a pass over the run. */
-  private static final int MAX_BANDS = 16;
-
   private final HappenedBefore order;
-  private final Run run;
-  private final List<Flow> flows;
-  private final Meter meter;
+  private final GroundingCache columns;
+  private final WindowCache windowCache;
 
-  public GroundChecker(HappenedBefore order, List<Flow> flows, Meter meter) {
+  public GroundChecker(HappenedBefore order, GroundingCache columns) {
     this.order = order;
-    this.run = order.run();
-    this.flows = flows;
-    this.meter = meter;
+    this.columns = columns;
+    this.windowCache = new WindowCache(order);
   }
 
-  /** A consistent cut at which the term is true, or nothing if there is none. */
-  public Optional<int[]> trueCut(Term term) {
-    return new Refuter(flows, meter).counterexample(term, CutInterval.whole(order));
+  /** A consistent cut at which the predicate is true, or nothing if there is none. */
+  public Optional<int[]> trueCut(Expr predicate, Derivation derivation, Meter meter) {
+    return new RefutationReplay(new LinearForms(order.run(), meter), windowCache, meter)
+        .counterexample(
+            Grounding.of(predicate, order, columns, meter), windowCache.whole(), derivation)
+        .map(this::withoutTicks);
   }
 
-  /** Whether every schedule passes a cut at which the term is true. The gates must be faultless. */
-  public boolean isUnavoidable(Term term, List<Gate> gates) {
-    List<Term> goals = new ArrayList<>();
-    term.disjuncts().stream()
-        .limit(MAX_BANDS)
-        .forEach(it -> IntermediateValueRule.goal(it, run, meter).ifPresent(goals::add));
-    goals.add(term);
-    List<CutInterval> passed = new ArrayList<>();
-    passed.add(new CutInterval(order, run.fullCut(), run.fullCut()));
-    gates.forEach(gate -> passed.add(inside(gate)));
-    return passed.stream()
-            .anyMatch(box -> goals.stream().anyMatch(goal -> isTrueThroughout(goal, box)))
-        || !AvoidanceSearch.canAvoid(term, order, meter);
+  /** Whether every schedule passes a cut at which the predicate is true. */
+  public boolean isUnavoidable(Expr predicate, Derivation derivation, Meter meter) {
+    GroundTerm term = Grounding.of(predicate, order, columns, meter);
+    LinearForms forms = new LinearForms(order.run(), meter);
+    var refutations = new RefutationReplay(forms, windowCache, meter);
+    var replay = new UnavoidabilityReplay(windowCache.whole(), forms, refutations, meter);
+    return replay.shows(term, derivation)
+        || replay.shows(term, new Derivation.IntermediateValue(derivation))
+        || !AvoidanceSearch.canAvoid(term, windowCache.whole(), meter);
   }
 
-  /**
-   * Why a schedule might miss the gate. When each entry happens strictly before each exit, any
-   * schedule is inside it just after the last of the entries (Garg and Waldecker 1996).
-   */
-  public Optional<String> gateFault(Gate gate) {
-    for (int exit : gate.before()) {
-      int[] past = CutInterval.whole(order).with(meter, exit).orElseThrow().lower();
-      for (int entry : gate.after()) {
-        if (entry == exit || !run.isIn(entry, past)) {
-          return Optional.of(
-              "a schedule can miss the proof's gate: %s need not come before %s"
-                  .formatted(run.describe(entry), run.describe(exit)));
-        }
-      }
-    }
-    return Optional.empty();
+  /** Why this is not a way from the empty cut to the full one through consistent cuts. */
+  public Optional<String> scheduleFault(Schedule schedule, Meter meter) {
+    return ScheduleCheck.fault(order, schedule, meter);
   }
 
-  private CutInterval inside(Gate gate) {
-    return CutInterval.whole(order)
-        .with(meter, new IntArrayList(gate.after()).toIntArray())
-        .flatMap(box -> box.without(meter, new IntArrayList(gate.before()).toIntArray()))
-        .orElseThrow();
+  /** The first cut of a faultless schedule at which the predicate is true, if there is one. */
+  public Optional<int[]> trueCutOn(Expr predicate, Schedule schedule, Meter meter) {
+    GroundTerm term = Grounding.of(predicate, order, columns, meter);
+    return ScheduleCheck.firstTrueCut(term, order.run(), schedule, meter);
   }
 
-  private boolean isTrueThroughout(Term term, CutInterval box) {
-    Term untrue = new TermBuilder(meter).not(box.restrict(term, meter));
-    return new Refuter(flows, meter).counterexample(untrue, box).isEmpty();
+  private int[] withoutTicks(int[] cut) {
+    return Arrays.copyOf(cut, order.tickProcess());
   }
 }

@@ -1,10 +1,11 @@
 package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.Term;
-import io.cutcheck.verify.term.Term.Local;
-import io.cutcheck.verify.term.Term.Threshold;
+import io.cutcheck.verify.sums.LinearForm;
+import io.cutcheck.verify.sums.LinearForms;
+import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Local;
+import io.cutcheck.verify.term.GroundTerm.Threshold;
 import io.cutcheck.verify.term.TermBuilder;
 import java.util.List;
 import java.util.Optional;
@@ -18,11 +19,12 @@ final class IntermediateValueRule {
   private IntermediateValueRule() {}
 
   /** A weaker term, such that the given one is true wherever a schedule first meets that. */
-  static Optional<Term> goal(Term term, Run run, Meter meter) {
-    List<Term> others = term.conjuncts().stream().filter(it -> !(it instanceof Local)).toList();
+  static Optional<GroundTerm> goal(GroundTerm term, LinearForms forms, Meter meter) {
+    List<GroundTerm> others =
+        term.conjuncts().stream().filter(it -> !(it instanceof Local)).toList();
     if (term.conjuncts().size() == 2 && others.size() == 2) {
-      return ofSum(others.getFirst(), others.getLast(), run, meter)
-          .or(() -> ofSum(others.getLast(), others.getFirst(), run, meter));
+      return ofSum(others.getFirst(), others.getLast(), forms)
+          .or(() -> ofSum(others.getLast(), others.getFirst(), forms));
     }
     if (others.size() == 1
         && term.conjuncts().size() > 1
@@ -33,21 +35,22 @@ final class IntermediateValueRule {
   }
 
   /** The sum starts below the floor, and no event raises it by more than the band is wide. */
-  private static Optional<Term> ofSum(Term floor, Term ceiling, Run run, Meter meter) {
-    if (!(floor instanceof Threshold a && Inequality.of(a).isLinear())
-        || !(ceiling instanceof Threshold b && Inequality.of(b).isLinear())) {
+  private static Optional<GroundTerm> ofSum(
+      GroundTerm floor, GroundTerm ceiling, LinearForms forms) {
+    if (!(floor instanceof Threshold a && ceiling instanceof Threshold b)) {
       return Optional.empty();
     }
-    Inequality.Weights above = Inequality.of(a).weigh(run, meter);
-    Inequality.Weights below = Inequality.of(b).weigh(run, meter);
-    long width = Math.incrementExact(Math.addExact(above.base(), below.base()));
-    for (int event = 0; event < above.ofEvent().length; event++) {
-      long step = above.ofEvent()[event];
-      if (step > width || step != Math.negateExact(below.ofEvent()[event])) {
-        return Optional.empty();
-      }
-    }
-    return above.base() < 0 ? Optional.of(floor) : Optional.empty();
+    LinearForm above = forms.marginOf(a);
+    LinearForm below = forms.marginOf(b);
+    long width = Math.incrementExact(Math.addExact(above.low(), below.low()));
+    boolean isBand =
+        above.isExact()
+            && below.isExact()
+            && above.weights().equals(below.weights())
+            && above.unit() == -below.unit();
+    return isBand && above.low() < 0 && above.weights().greatest(above.unit()) <= width
+        ? Optional.of(floor)
+        : Optional.empty();
   }
 
   /**
@@ -55,7 +58,7 @@ final class IntermediateValueRule {
    * is on the other side too. In small steps, a process enters and leaves the first side at that
    * value.
    */
-  private static Optional<Term> ofExtreme(List<Local> all, Term some, Meter meter) {
+  private static Optional<GroundTerm> ofExtreme(List<Local> all, GroundTerm some, Meter meter) {
     boolean startsInside = all.stream().allMatch(side -> side.isTrueAt(0));
     List<Local> otherSides = locals(some.disjuncts());
     for (Local side : all) {
@@ -74,7 +77,7 @@ final class IntermediateValueRule {
         startsInside ? some : new TermBuilder(meter).extreme(false, List.copyOf(all)));
   }
 
-  private static List<Local> locals(List<Term> terms) {
+  private static List<Local> locals(List<GroundTerm> terms) {
     return terms.stream().filter(Local.class::isInstance).map(Local.class::cast).toList();
   }
 }

@@ -1,101 +1,140 @@
 package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.query.proof.Flow;
-import io.cutcheck.verify.term.Term;
-import io.cutcheck.verify.term.Term.Constant;
-import io.cutcheck.verify.term.Term.Threshold;
+import io.cutcheck.verify.order.ChainWindows;
+import io.cutcheck.verify.order.CutInterval;
+import io.cutcheck.verify.order.WindowCache;
+import io.cutcheck.verify.rules.OpenCase.Stage;
+import io.cutcheck.verify.sums.ConjunctSlice;
+import io.cutcheck.verify.sums.LinearForms;
+import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Constant;
+import io.cutcheck.verify.term.RelevantEvents;
+import io.cutcheck.verify.term.Restriction;
+import io.cutcheck.verify.term.WindowBounds;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
- * Shows that a term is false at every cut of a box. A case is closed by its bounds, by elimination
- * or by a flow; otherwise it is split. Given steps enough, this always ends with no case open or
- * with a cut at which the term is true.
+ * Closes the cases whose steps carry no hints: by bounds, by elimination, by sweeps, and failing
+ * those by splitting. Given steps enough, this always ends with no case open or with a cut at which
+ * the term is true.
  */
 final class Refuter {
   /** Elimination can feed the bounds and they it, a little each time; splitting is then quicker. */
   private static final int MAX_ROUNDS = 16;
 
-  private final List<Flow> flows;
+  private final LinearForms forms;
+  private final WindowCache windowCache;
   private final Meter meter;
-  private final CaseSplitter splits;
-  private final Deque<OpenCase> open = new ArrayDeque<>();
-  private int nextFlow;
+  private final CaseDivider splitter;
 
-  Refuter(List<Flow> flows, Meter meter) {
-    this.flows = flows;
+  Refuter(LinearForms forms, WindowCache windowCache, Meter meter) {
+    this.forms = forms;
+    this.windowCache = windowCache;
     this.meter = meter;
-    this.splits = new CaseSplitter(meter, flows.size());
+    this.splitter = new CaseDivider(meter);
   }
 
-  /** A cut of the box at which the term is true, or nothing if there is none. */
-  Optional<int[]> counterexample(Term term, CutInterval box) {
-    open.push(new OpenCase(term, box, true));
+  /** A cut of one of the cases at which its term is true, or nothing if there is none. */
+  Optional<int[]> counterexample(List<OpenCase> cases) {
+    Deque<OpenCase> open = new ArrayDeque<>(cases);
     while (!open.isEmpty()) {
       OpenCase left = narrow(open.pop()).orElse(null);
       if (left != null && left.term() instanceof Constant) {
-        return Optional.of(left.box().lower());
+        return Optional.of(left.cuts().lower());
       } else if (left != null) {
-        splits.of(left).reversed().forEach(open::push);
+        divide(left).reversed().forEach(open::push);
       }
     }
     return Optional.empty();
   }
 
-  /** What is left of the case, if no rule closes it. */
-  private Optional<OpenCase> narrow(OpenCase given) {
-    CutInterval box = given.box();
-    Term term = box.restrict(given.term(), meter);
-    for (int round = 1; !(term instanceof Constant); round++) {
-      ForbiddenStates slice = new ForbiddenStates(box.run(), term.conjuncts(), meter);
-      long width = box.width();
-      box = slice.isEmpty() ? box : box.within(slice, meter).orElse(null);
-      if (box == null) {
+  /** What bounds and elimination leave of the case. Its term is restricted to its interval. */
+  Optional<OpenCase> narrow(OpenCase given) {
+    CutInterval cuts = given.cuts();
+    GroundTerm term = Restriction.of(given.term(), cuts, meter);
+    boolean withSums = false;
+    for (int round = 0; round < MAX_ROUNDS && !(term instanceof Constant); round++) {
+      ConjunctSlice slice = new ConjunctSlice(term, meter);
+      // Sums are dear, so they wait until the other conjuncts have done what they can.
+      withSums = given.stage() != Stage.SEARCH && (round > 0 ? !withSums : slice.isTrivial());
+      slice = withSums ? slice.withSums(forms, cuts.run()) : slice;
+      long width = cuts.width();
+      cuts = slice.isTrivial() ? cuts : cuts.satisfying(slice, meter).orElse(null);
+      if (cuts == null) {
         return Optional.empty();
       }
-      term = box.width() == width ? term : box.restrict(term, meter);
-      if (box.width() == width || round == MAX_ROUNDS) {
-        if (given.whole() && fallsShort(term.conjuncts(), box, slice)) {
-          return Optional.empty();
-        }
+      if (cuts.width() < width) {
+        term = Restriction.of(term, cuts, meter);
+      } else if (withSums || round > 0 || given.stage() == Stage.SEARCH) {
         break;
       }
     }
-    return term.max() == 0 ? Optional.empty() : Optional.of(new OpenCase(term, box, given.whole()));
+    return term.max() == 0
+        ? Optional.empty()
+        : Optional.of(new OpenCase(term, cuts, given.stage()));
   }
 
-  /**
-   * Whether some conjunct is a sum that can't be met, as shown by no flow or by one of the flows.
-   */
-  private boolean fallsShort(List<Term> conjuncts, CutInterval box, ForbiddenStates slice) {
-    FlowBound bound = new FlowBound(box, slice, conjuncts, meter);
-    for (Term conjunct : conjuncts.stream().flatMap(Refuter::inEveryDisjunct).toList()) {
-      if (conjunct instanceof Threshold threshold && Inequality.of(threshold).isWide()) {
-        Inequality.Weights weights = Inequality.of(threshold).weigh(box.run(), meter);
-        if (bound.refutes(weights, FlowBound.NO_FLOW)) {
-          return true;
-        }
-        for (int tried = 0; tried < flows.size(); tried++) {
-          if (bound.refutes(weights, flows.get(nextFlow++ % flows.size()))) {
-            return true;
-          }
-        }
-      }
+  private List<OpenCase> divide(OpenCase given) {
+    if (given.stage() == Stage.SEARCH) {
+      return splitter.inTwoOrMore(given);
     }
-    return false;
+    OpenCase open = given.with(new PivotSweep(given.cuts(), meter).withoutRefuted(given.term()));
+    if (open.term().max() == 0) {
+      return List.of();
+    }
+    return splitter
+        .byFewDisjuncts(open)
+        .or(() -> byLongestChain(open))
+        .orElseGet(() -> splitter.inTwoOrMore(open));
   }
 
-  /** The conjuncts that all of a term's disjuncts share, which are true wherever it is. */
-  private static Stream<Term> inEveryDisjunct(Term term) {
-    return term.disjuncts().getFirst().conjuncts().stream()
-        .filter(Threshold.class::isInstance)
-        .filter(
-            shared ->
-                term.disjuncts().stream()
-                    .allMatch(it -> it.conjuncts().stream().anyMatch(part -> part == shared)));
+  /** Nothing, unless every window that stays open is much smaller than the case. */
+  private Optional<List<OpenCase>> byLongestChain(OpenCase open) {
+    if (open.stage() != Stage.WHOLE) {
+      return Optional.empty();
+    }
+    BitSet relevant = new RelevantEvents(open.term(), open.cuts(), meter).asSet();
+    List<OpenCase> windows = byWindows(open, windowCache.along(relevant, meter));
+    long width = open.cuts().width();
+    return Optional.of(windows)
+        .filter(_ -> windows.stream().allMatch(it -> 4 * it.cuts().width() <= 3 * width));
+  }
+
+  /** The case's part of each window in which bounds do not show its term to be false. */
+  List<OpenCase> byWindows(OpenCase open, ChainWindows windows) {
+    BitSet possible =
+        new WindowBounds(open.cuts().run(), windows, meter)
+            .possible(open.term(), windows.occupied());
+    List<OpenCase> cases = new ArrayList<>();
+    addWindows(open, windows, IntList.of(possible.stream().toArray()), cases);
+    return cases;
+  }
+
+  /** Restricts the term by halves, so that no window pays for all of a large term. */
+  private void addWindows(OpenCase open, ChainWindows windows, IntList some, List<OpenCase> cases) {
+    if (some.isEmpty()) {
+      return;
+    }
+    meter.charge(open.cuts().lower().length);
+    CutInterval cuts =
+        windows
+            .span(some.getInt(0), some.getInt(some.size() - 1))
+            .intersect(open.cuts())
+            .orElse(null);
+    GroundTerm term = cuts == null ? GroundTerm.ZERO : Restriction.of(open.term(), cuts, meter);
+    OpenCase part = new OpenCase(term, cuts, Stage.WINDOW);
+    if (term.max() != 0 && some.size() == 1) {
+      cases.add(part);
+    } else if (term.max() != 0) {
+      addWindows(part, windows, some.subList(0, some.size() / 2), cases);
+      addWindows(part, windows, some.subList(some.size() / 2, some.size()), cases);
+    }
   }
 }

@@ -2,10 +2,12 @@ package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.Restriction;
-import io.cutcheck.verify.term.Term;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Checks a schedule. All the cuts of a stretch of it lie between the stretch's two ends, so the
@@ -13,7 +15,7 @@ import java.util.Optional;
  * gets the term without what can't change in it, so the cost is at most the steps times their
  * logarithm.
  */
-public final class ScheduleCheck {
+final class ScheduleCheck {
   private final Run run;
   private final int[] steps;
   private final int[] lower;
@@ -29,40 +31,50 @@ public final class ScheduleCheck {
   }
 
   /** Why this is not a way from the empty cut to the full one through consistent cuts. */
-  public static Optional<String> fault(Run run, Schedule schedule) {
-    int[] done = new int[run.processes()];
-    int[] stepOf = new int[run.events()];
-    int step = 0;
+  static Optional<String> fault(HappenedBefore order, Schedule schedule, Meter meter) {
+    Run run = order.run();
+    int[] firstReceipt = run.firstReceipts();
+    int[] sends = run.sendsReceived();
+    int[] next = IntStream.range(0, run.processes()).map(run::first).toArray();
+    int ticks = 0;
+    int done = 0;
     for (int turn = 0; turn < schedule.turns(); turn++) {
       int process = schedule.process(turn);
       int length = schedule.length(turn);
       if (process < 0
-          || process >= done.length
+          || process >= next.length
           || length < 0
-          || length > run.length(process) - done[process]) {
+          || length > run.first(process + 1) - next[process]) {
         return Optional.of(
             "turn " + (turn + 1) + " of the schedule runs events that the run lacks");
       }
-      for (int i = 0; i < length; i++) {
-        stepOf[run.first(process) + done[process]++] = step++;
+      meter.charge(2L * length);
+      done += length;
+      for (int event = next[process], end = event + length; event < end; next[process] = ++event) {
+        for (int slot = firstReceipt[event]; slot < firstReceipt[event + 1]; slot++) {
+          if (sends[slot] >= next[run.processOf(sends[slot])]) {
+            return Optional.of(
+                "the schedule runs %s before the send at %s"
+                    .formatted(run.describe(event), run.describe(sends[slot])));
+          }
+        }
+        if (order.firstTickAfter(event) <= ticks) {
+          return Optional.of(
+              "the schedule runs " + run.describe(event) + " later than the skew allows");
+        }
+        ticks = Math.max(ticks, order.lastTickBefore(event));
       }
     }
-    if (step < run.events()) {
-      return Optional.of("the schedule runs " + step + " of the " + run.events() + " events");
-    }
-    for (int message = 0; message < run.messages(); message++) {
-      int receive = run.receive(message);
-      if (receive != Run.LOST && stepOf[receive] <= stepOf[run.send(message)]) {
-        return Optional.of(
-            "the schedule runs %s before the send at %s"
-                .formatted(run.describe(receive), run.describe(run.send(message))));
-      }
-    }
-    return Optional.empty();
+    return done < run.events()
+        ? Optional.of("the schedule runs " + done + " of the " + run.events() + " events")
+        : Optional.empty();
   }
 
   /** The first cut of a faultless schedule at which the term is true, if there is one. */
-  public static Optional<int[]> firstTrueCut(Term term, Run run, Schedule schedule, Meter meter) {
+  static Optional<int[]> firstTrueCut(GroundTerm term, Run run, Schedule schedule, Meter meter) {
+    if (term.max() == 0) {
+      return Optional.empty();
+    }
     int[] steps = new int[run.events()];
     for (int turn = 0, step = 0; turn < schedule.turns(); turn++) {
       for (int i = 0; i < schedule.length(turn); i++) {
@@ -77,8 +89,8 @@ public final class ScheduleCheck {
    * On entry the bounds are the cuts after {@code first} and {@code last} steps. If the term is
    * false all the way, both end at the latter; otherwise the lower one is where it is true.
    */
-  private boolean avoids(Term given, int first, int last) {
-    Term term = Restriction.of(given, run, lower, upper, meter);
+  private boolean avoids(GroundTerm given, int first, int last) {
+    GroundTerm term = Restriction.of(given, run, lower, upper, meter);
     if (term.min() != 0) {
       return false;
     }
@@ -97,6 +109,7 @@ public final class ScheduleCheck {
   }
 
   private void move(int[] cut, int first, int last, int direction) {
+    meter.charge((last - first) / 4);
     for (int step = first; step < last; step++) {
       cut[steps[step]] += direction;
     }

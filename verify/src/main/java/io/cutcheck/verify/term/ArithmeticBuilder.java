@@ -1,15 +1,15 @@
 package io.cutcheck.verify.term;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.term.GroundTerm.Binary;
+import io.cutcheck.verify.term.GroundTerm.Constant;
+import io.cutcheck.verify.term.GroundTerm.Extreme;
+import io.cutcheck.verify.term.GroundTerm.Local;
+import io.cutcheck.verify.term.GroundTerm.Part;
+import io.cutcheck.verify.term.GroundTerm.Sum;
+import io.cutcheck.verify.term.GroundTerm.Traffic;
 import io.cutcheck.verify.term.Operation.Basic;
 import io.cutcheck.verify.term.Operation.Weighted;
-import io.cutcheck.verify.term.Term.Binary;
-import io.cutcheck.verify.term.Term.Constant;
-import io.cutcheck.verify.term.Term.Extreme;
-import io.cutcheck.verify.term.Term.Local;
-import io.cutcheck.verify.term.Term.Part;
-import io.cutcheck.verify.term.Term.Sum;
-import io.cutcheck.verify.term.Term.Traffic;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -29,18 +29,42 @@ public class ArithmeticBuilder {
   private static final int TERM_SIZE = 6;
   private static final int TERM_STEPS = 20;
 
+  private static final int FEW_PIECES = 8;
+
   private final Meter meter;
-  private final Map<Combination, Term> combined = new HashMap<>();
+  private final StepFunctions scratch = new StepFunctions();
+  private final Map<Combination, GroundTerm> combined = new HashMap<>();
   private long size;
 
-  private record Combination(Operation operation, Term a, Term b) {}
+  private record Combination(Operation operation, GroundTerm a, GroundTerm b) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Combination it
+          && isSame(a, it.a)
+          && isSame(b, it.b)
+          && operation.equals(it.operation);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * hash(a) + hash(b);
+    }
+
+    private static boolean isSame(GroundTerm x, GroundTerm y) {
+      return x == y || x instanceof Constant && y instanceof Constant && x.min() == y.min();
+    }
+
+    private static int hash(GroundTerm term) {
+      return term instanceof Constant ? Long.hashCode(term.min()) : System.identityHashCode(term);
+    }
+  }
 
   ArithmeticBuilder(Meter meter) {
     this.meter = meter;
   }
 
   /** Accounts for a new term with so many operands or entries. */
-  final void made(int entries) {
+  public final void made(int entries) {
     meter.charge(TERM_STEPS + entries);
     size += TERM_SIZE + entries;
     if (size > MAX_SIZE) {
@@ -48,7 +72,7 @@ public class ArithmeticBuilder {
     }
   }
 
-  public final Term sum(long constant, List<Part> given) {
+  public final GroundTerm sum(long constant, List<Part> given) {
     List<Part> parts = new ArrayList<>(given.size());
     List<Part> traffic = new ArrayList<>(0);
     for (Part part : given) {
@@ -57,13 +81,11 @@ public class ArithmeticBuilder {
     parts.addAll(traffic.size() > 1 ? List.of(new Part(1, join(traffic))) : traffic);
     parts.sort(Comparator.comparingInt(part -> process(part.term())));
     List<Part> merged = new ArrayList<>(parts.size());
-    for (Part part : parts) {
-      if (!merged.isEmpty() && StepFunctions.canCombine(merged.getLast().term(), part.term())) {
-        Part last = merged.removeLast();
-        part =
-            new Part(
-                1, combine(new Weighted(last.factor(), part.factor()), last.term(), part.term()));
+    for (int from = 0, to = 1; from < parts.size(); from = to++) {
+      while (to < parts.size() && isSameProcess(parts.get(from).term(), parts.get(to).term())) {
+        to++;
       }
+      Part part = addLocals(parts.subList(from, to));
       if (part.term() instanceof Constant) {
         constant = Math.addExact(constant, part.min());
       } else {
@@ -73,7 +95,27 @@ public class ArithmeticBuilder {
     return sumOfMerged(constant, merged);
   }
 
-  private Term sumOfMerged(long constant, List<Part> parts) {
+  /** Adds in halves, so that many small functions of one process cost no more than a sort. */
+  private Part addLocals(List<Part> parts) {
+    if (parts.size() == 1) {
+      return parts.getFirst();
+    }
+    Part a = addLocals(parts.subList(0, parts.size() / 2));
+    Part b = addLocals(parts.subList(parts.size() / 2, parts.size()));
+    return new Part(1, combine(new Weighted(a.factor(), b.factor()), a.term(), b.term()));
+  }
+
+  private GroundTerm pickAmongLocals(Basic pick, List<GroundTerm> terms) {
+    int half = terms.size() / 2;
+    return half == 0
+        ? terms.getFirst()
+        : combine(
+            pick,
+            pickAmongLocals(pick, terms.subList(0, half)),
+            pickAmongLocals(pick, terms.subList(half, terms.size())));
+  }
+
+  private GroundTerm sumOfMerged(long constant, List<Part> parts) {
     if (parts.isEmpty()) {
       return new Constant(constant);
     }
@@ -95,7 +137,7 @@ public class ArithmeticBuilder {
   }
 
   /** Adds the term's parts to the lists, and returns its constant. */
-  private static long flatten(long factor, Term term, List<Part> parts, List<Part> traffic) {
+  private static long flatten(long factor, GroundTerm term, List<Part> parts, List<Part> traffic) {
     if (factor == 0 || term instanceof Constant) {
       return Math.multiplyExact(factor, term.min());
     }
@@ -109,7 +151,7 @@ public class ArithmeticBuilder {
     return 0;
   }
 
-  private Term join(List<Part> parts) {
+  private GroundTerm join(List<Part> parts) {
     IntArrayList messages = new IntArrayList();
     LongArrayList weights = new LongArrayList();
     for (Part part : parts) {
@@ -124,26 +166,42 @@ public class ArithmeticBuilder {
   }
 
   /** The greatest or least of one or more terms. */
-  public final Term extreme(boolean greatest, List<Term> given) {
-    List<Term> operands = new ArrayList<>(given.size());
-    given.forEach(term -> operands.addAll(greatest ? term.disjuncts() : term.conjuncts()));
-    meter.charge(operands.size());
+  public final GroundTerm extreme(boolean greatest, List<GroundTerm> given) {
+    if (given.size() == 1) {
+      return given.getFirst();
+    }
+    List<GroundTerm> operands = new ArrayList<>(given.size() + 2);
+    for (GroundTerm term : given) {
+      if (term instanceof Extreme inner && inner.greatest() == greatest) {
+        operands.addAll(inner.operands());
+      } else {
+        operands.add(term);
+      }
+    }
+    meter.charge(4L * operands.size());
+    operands = undominated(greatest, operands);
     operands.sort(Comparator.comparingInt(ArithmeticBuilder::process));
-    List<Term> merged = new ArrayList<>(operands.size());
-    for (Term term : undominated(greatest, operands)) {
-      boolean joins = !merged.isEmpty() && StepFunctions.canCombine(merged.getLast(), term);
-      merged.add(
-          joins ? combine(greatest ? Basic.MAX : Basic.MIN, merged.removeLast(), term) : term);
+    Basic pick = greatest ? Basic.MAX : Basic.MIN;
+    List<GroundTerm> merged = new ArrayList<>(operands.size());
+    for (int from = 0, to = 1; from < operands.size(); from = to++) {
+      while (to < operands.size() && isSameProcess(operands.get(from), operands.get(to))) {
+        to++;
+      }
+      GroundTerm term = pickAmongLocals(pick, operands.subList(from, to));
+      if (!merged.isEmpty() && StepFunctions.canCombine(merged.getLast(), term)) {
+        merged.add(combine(pick, merged.removeLast(), term));
+      } else if (merged.isEmpty() || merged.getLast() != term) {
+        merged.add(term);
+      }
     }
     merged = undominated(greatest, merged);
     if (merged.size() == 1) {
       return merged.getFirst();
     }
     made(merged.size());
-    Basic pick = greatest ? Basic.MAX : Basic.MIN;
     long min = merged.getFirst().min();
     long max = merged.getFirst().max();
-    for (Term term : merged) {
+    for (GroundTerm term : merged) {
       min = pick.apply(min, term.min());
       max = pick.apply(max, term.max());
     }
@@ -151,17 +209,17 @@ public class ArithmeticBuilder {
   }
 
   /** Keeps the operand with the best worst case, and those that could beat that. */
-  private static List<Term> undominated(boolean greatest, List<Term> operands) {
+  private static List<GroundTerm> undominated(boolean greatest, List<GroundTerm> operands) {
     // Complementing a value reverses the order, and can't overflow.
-    Term safest = operands.getFirst();
-    for (Term term : operands) {
+    GroundTerm safest = operands.getFirst();
+    for (GroundTerm term : operands) {
       int order = Long.compare(worst(greatest, term), worst(greatest, safest));
       if (order > 0 || order == 0 && best(greatest, term) > best(greatest, safest)) {
         safest = term;
       }
     }
-    List<Term> kept = new ArrayList<>(operands.size());
-    for (Term term : operands) {
+    List<GroundTerm> kept = new ArrayList<>(operands.size());
+    for (GroundTerm term : operands) {
       if (best(greatest, term) > worst(greatest, safest)) {
         kept.add(term);
       }
@@ -172,58 +230,54 @@ public class ArithmeticBuilder {
     return kept;
   }
 
-  private static long worst(boolean greatest, Term term) {
+  private static long worst(boolean greatest, GroundTerm term) {
     return greatest ? term.min() : ~term.max();
   }
 
-  private static long best(boolean greatest, Term term) {
+  private static long best(boolean greatest, GroundTerm term) {
     return greatest ? term.max() : ~term.min();
   }
 
   /** A product, a comparison, or a quotient or remainder by a positive constant. */
-  final Term binary(Basic operation, Term a, Term b) {
+  public final GroundTerm binary(Basic operation, GroundTerm a, GroundTerm b) {
     if (StepFunctions.canCombine(a, b)) {
       return combine(operation, a, b);
     }
     if (operation == Basic.MULTIPLY && (a instanceof Constant || b instanceof Constant)) {
       return sum(0, List.of(a instanceof Constant ? new Part(a.min(), b) : new Part(b.min(), a)));
     }
-    long min = Long.MAX_VALUE;
-    long max = Long.MIN_VALUE;
-    for (long x : new long[] {a.min(), a.max()}) {
-      for (long y : new long[] {b.min(), b.max()}) {
-        min = Math.min(min, operation.apply(x, y));
-        max = Math.max(max, operation.apply(x, y));
-      }
-    }
-    // Only a remainder that wraps around has its extremes away from the corners.
-    if (operation == Basic.REMAINDER
-        && Math.floorDiv(a.min(), b.min()) != Math.floorDiv(a.max(), b.min())) {
-      min = 0;
-      max = b.min() - 1;
-    }
+    long min = operation.bound(false, a.min(), a.max(), b.min(), b.max());
+    long max = operation.bound(true, a.min(), a.max(), b.min(), b.max());
     made(2);
     return min == max ? new Constant(min) : new Binary(operation, a, b, min, max);
   }
 
   /** Remembered, because every pair that a process is in asks for the same local. */
-  final Term combine(Operation operation, Term a, Term b) {
+  final GroundTerm combine(Operation operation, GroundTerm a, GroundTerm b) {
     if (a instanceof Constant && b instanceof Constant) {
       return new Constant(operation.apply(a.min(), b.min()));
     }
+    int pieces = StepFunctions.count(a) + StepFunctions.count(b);
+    Combination key = pieces > FEW_PIECES ? new Combination(operation, a, b) : null;
     meter.charge(TERM_STEPS);
-    return combined.computeIfAbsent(
-        new Combination(operation, a, b),
-        _ -> {
-          meter.charge(StepFunctions.count(a) + StepFunctions.count(b));
-          Term result = StepFunctions.combine(operation, a, b);
-          made(StepFunctions.count(result));
-          return result;
-        });
+    GroundTerm result = key == null ? null : combined.get(key);
+    if (result == null) {
+      meter.charge(pieces);
+      result = scratch.combine(operation, a, b);
+      if (key != null) {
+        made(StepFunctions.count(result));
+        combined.put(key, result);
+      }
+    }
+    return result;
+  }
+
+  private static boolean isSameProcess(GroundTerm a, GroundTerm b) {
+    return a instanceof Local && process(a) == process(b);
   }
 
   /** Sorts locals by process, and before all other terms. */
-  private static int process(Term term) {
+  private static int process(GroundTerm term) {
     return term instanceof Local local ? local.process() : Integer.MAX_VALUE;
   }
 }

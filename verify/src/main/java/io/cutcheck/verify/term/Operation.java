@@ -10,7 +10,8 @@ public sealed interface Operation {
     MULTIPLY,
     DIVIDE,
     REMAINDER,
-    AT_LEAST;
+    AT_LEAST,
+    EQUAL;
 
     @Override
     public long apply(long a, long b) {
@@ -21,7 +22,22 @@ public sealed interface Operation {
         case DIVIDE -> Math.floorDiv(a, b);
         case REMAINDER -> Math.floorMod(a, b);
         case AT_LEAST -> a >= b ? 1 : 0;
+        case EQUAL -> a == b ? 1 : 0;
       };
+    }
+
+    /**
+     * A bound on the result for operands in two ranges. A divisor is constant. Not for equality.
+     */
+    long bound(boolean above, long aLow, long aHigh, long bLow, long bHigh) {
+      // Only a remainder that wraps around has its extremes away from the corners.
+      if (this == REMAINDER && Math.floorDiv(aLow, bLow) != Math.floorDiv(aHigh, bLow)) {
+        return above ? bLow - 1 : 0;
+      }
+      Basic pick = above ? MAX : MIN;
+      return pick.apply(
+          pick.apply(apply(aLow, bLow), apply(aLow, bHigh)),
+          pick.apply(apply(aHigh, bLow), apply(aHigh, bHigh)));
     }
   }
 

@@ -1,61 +1,80 @@
 package io.cutcheck.verify.term;
 
-import io.cutcheck.verify.term.Term.Constant;
-import io.cutcheck.verify.term.Term.Local;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.cutcheck.verify.term.GroundTerm.Constant;
+import io.cutcheck.verify.term.GroundTerm.Local;
+import java.util.Arrays;
 
-/** Builds a function of one process's state, piece by piece in order of state. */
-final class StepFunctions {
-  private final IntArrayList states = new IntArrayList();
-  private final LongArrayList values = new LongArrayList();
+/** Builds functions of one process's state, one after another, piece by piece in order of state. */
+public final class StepFunctions {
+  private int[] states = new int[8];
+  private long[] values = new long[8];
+  private int size;
 
-  void add(int state, long value) {
-    if (values.isEmpty() || values.getLong(values.size() - 1) != value) {
-      states.add(state);
-      values.add(value);
+  /** The first piece must start at state 0, and each later one after the one before. */
+  public void add(int state, long value) {
+    if (size == 0 || values[size - 1] != value) {
+      if (size == states.length) {
+        states = Arrays.copyOf(states, 2 * size);
+        values = Arrays.copyOf(values, 2 * size);
+      }
+      states[size] = state;
+      values[size++] = value;
     }
   }
 
-  Term build(int process) {
-    return Local.of(process, states.toIntArray(), values.toLongArray(), 0, states.size() - 1);
+  /** Adds a change of a value that starts as 0, unless it is set in state 0. */
+  public void change(int state, long value) {
+    if (size == 0 && state > 0) {
+      add(0, 0);
+    }
+    add(state, value);
+  }
+
+  /** The function of the pieces so far, which are then forgotten. With none, it is 0. */
+  public GroundTerm build(int process) {
+    int pieces = size;
+    size = 0;
+    if (pieces <= 1) {
+      return pieces == 0 ? GroundTerm.ZERO : new Constant(values[0]);
+    }
+    return Local.of(
+        process, Arrays.copyOf(states, pieces), Arrays.copyOf(values, pieces), 0, pieces - 1);
   }
 
   /** Whether the two terms depend on at most one process between them, and on nothing else. */
-  static boolean canCombine(Term a, Term b) {
+  static boolean canCombine(GroundTerm a, GroundTerm b) {
     return a instanceof Local left && b instanceof Local right
         ? left.process() == right.process()
         : (a instanceof Constant || a instanceof Local)
             && (b instanceof Constant || b instanceof Local);
   }
 
+  static int count(GroundTerm term) {
+    return term instanceof Local local ? local.pieces() : 1;
+  }
+
   /** Applies the operation state by state. At least one of the terms is a local. */
-  static Term combine(Operation operation, Term a, Term b) {
-    Local left = asLocal(a);
-    Local right = asLocal(b);
-    StepFunctions pieces = new StepFunctions();
-    int i = left.first();
-    int j = right.first();
-    for (int state = 0; state != Integer.MAX_VALUE; ) {
-      pieces.add(state, operation.apply(left.values()[i], right.values()[j]));
-      state = Math.min(end(left, i), end(right, j));
-      i += end(left, i) == state ? 1 : 0;
-      j += end(right, j) == state ? 1 : 0;
+  GroundTerm combine(Operation operation, GroundTerm a, GroundTerm b) {
+    if (a instanceof Local left && b instanceof Local right) {
+      int i = left.first();
+      int j = right.first();
+      for (int state = 0; state != Integer.MAX_VALUE; ) {
+        add(state, operation.apply(left.values()[i], right.values()[j]));
+        state = Math.min(left.end(i), right.end(j));
+        i += left.end(i) == state ? 1 : 0;
+        j += right.end(j) == state ? 1 : 0;
+      }
+      return build(left.process());
     }
-    return pieces.build(Math.max(left.process(), right.process()));
-  }
-
-  static int count(Term term) {
-    return term instanceof Local local ? local.last() - local.first() + 1 : 1;
-  }
-
-  private static int end(Local local, int piece) {
-    return piece < local.last() ? local.states()[piece + 1] : Integer.MAX_VALUE;
-  }
-
-  private static Local asLocal(Term term) {
-    return term instanceof Local local
-        ? local
-        : new Local(-1, new int[1], new long[] {term.min()}, 0, 0, term.min(), term.min());
+    boolean onLeft = a instanceof Local;
+    Local local = (Local) (onLeft ? a : b);
+    long other = (onLeft ? b : a).min();
+    for (int piece = local.first(); piece <= local.last(); piece++) {
+      long value = local.values()[piece];
+      add(
+          piece == local.first() ? 0 : local.states()[piece],
+          operation.apply(onLeft ? value : other, onLeft ? other : value));
+    }
+    return build(local.process());
   }
 }

@@ -1,16 +1,16 @@
 package io.cutcheck.verify.term;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.term.GroundTerm.Binary;
+import io.cutcheck.verify.term.GroundTerm.Choice;
+import io.cutcheck.verify.term.GroundTerm.Constant;
+import io.cutcheck.verify.term.GroundTerm.Extreme;
+import io.cutcheck.verify.term.GroundTerm.Local;
+import io.cutcheck.verify.term.GroundTerm.Part;
+import io.cutcheck.verify.term.GroundTerm.Sum;
+import io.cutcheck.verify.term.GroundTerm.Threshold;
 import io.cutcheck.verify.term.Operation.Basic;
 import io.cutcheck.verify.term.Operation.Weighted;
-import io.cutcheck.verify.term.Term.Binary;
-import io.cutcheck.verify.term.Term.Choice;
-import io.cutcheck.verify.term.Term.Constant;
-import io.cutcheck.verify.term.Term.Extreme;
-import io.cutcheck.verify.term.Term.Local;
-import io.cutcheck.verify.term.Term.Part;
-import io.cutcheck.verify.term.Term.Sum;
-import io.cutcheck.verify.term.Term.Threshold;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -24,24 +24,26 @@ import java.util.function.UnaryOperator;
 public final class TermBuilder extends ArithmeticBuilder {
   private static final int MAX_LIFTED_PARTS = 3;
   private static final long MAX_LIFTED_SIZE = 1 << 20;
+  private static final long MAX_LIFTED_PRODUCT = 1 << 12;
+  private static final int MANY_OPERANDS = 16;
 
-  private final Map<Term, Term> negations = new IdentityHashMap<>(2);
+  private final Map<GroundTerm, GroundTerm> negations = new IdentityHashMap<>(2);
 
   public TermBuilder(Meter meter) {
     super(meter);
   }
 
-  public Term and(Term a, Term b) {
+  public GroundTerm and(GroundTerm a, GroundTerm b) {
     return extreme(false, List.of(a, b));
   }
 
-  public Term or(Term a, Term b) {
+  public GroundTerm or(GroundTerm a, GroundTerm b) {
     return extreme(true, List.of(a, b));
   }
 
-  public Term not(Term term) {
+  public GroundTerm not(GroundTerm term) {
     return switch (term) {
-      case Constant _, Local _ -> combine(new Weighted(-1, 1), term, Term.ONE);
+      case Constant _, Local _ -> combine(new Weighted(-1, 1), term, GroundTerm.ONE);
       case Threshold it -> new Threshold(it.term(), it.bound(), !it.reached());
       case Extreme it -> {
         if (!negations.containsKey(it)) {
@@ -54,7 +56,7 @@ public final class TermBuilder extends ArithmeticBuilder {
     };
   }
 
-  Term choice(Term condition, Term then, Term otherwise) {
+  public GroundTerm choice(GroundTerm condition, GroundTerm then, GroundTerm otherwise) {
     if (condition instanceof Constant) {
       return condition.min() != 0 ? then : otherwise;
     }
@@ -77,29 +79,51 @@ public final class TermBuilder extends ArithmeticBuilder {
     return new Choice(condition, then, otherwise, min, max);
   }
 
-  Term equal(Term a, Term b) {
-    Term atLeast = atLeast(a, b);
-    return atLeast.max() == 0 ? atLeast : and(atLeast, atLeast(b, a));
+  /** Both halves of an equality share one difference, so that work on it is done once. */
+  public GroundTerm equal(GroundTerm a, GroundTerm b) {
+    if (a.max() < b.min() || b.max() < a.min()) {
+      return GroundTerm.ZERO;
+    }
+    if (StepFunctions.canCombine(a, b)) {
+      return combine(Basic.EQUAL, a, b);
+    }
+    try {
+      GroundTerm difference = difference(a, b);
+      return and(atLeast(difference, 0), not(atLeast(difference, 1)));
+    } catch (ArithmeticException _) {
+      return and(atLeast(a, b), atLeast(b, a));
+    }
   }
 
-  Term atLeast(Term a, Term b) {
+  public GroundTerm difference(GroundTerm a, GroundTerm b) {
+    return sum(0, List.of(new Part(1, a), new Part(-1, b)));
+  }
+
+  /** As {@link #atLeast}, but a minimum or maximum of many terms stays whole, and can be shared. */
+  public GroundTerm atLeastShared(GroundTerm a, GroundTerm b) {
+    return a instanceof Extreme && a.operands().size() > MANY_OPERANDS
+        ? binary(Basic.AT_LEAST, a, b)
+        : atLeast(a, b);
+  }
+
+  public GroundTerm atLeast(GroundTerm a, GroundTerm b) {
     if (a.min() >= b.max() || a.max() < b.min()) {
-      return a.min() >= b.max() ? Term.ONE : Term.ZERO;
+      return a.min() >= b.max() ? GroundTerm.ONE : GroundTerm.ZERO;
     }
     if (StepFunctions.canCombine(a, b)) {
       return combine(Basic.AT_LEAST, a, b);
     }
     try {
-      return atLeast(sum(0, List.of(new Part(1, a), new Part(-1, b))), 0);
+      return atLeast(difference(a, b), 0);
     } catch (ArithmeticException _) {
       // Two values can fit 64 bits while their difference does not.
       return binary(Basic.AT_LEAST, a, b);
     }
   }
 
-  public Term atLeast(Term term, long bound) {
+  public GroundTerm atLeast(GroundTerm term, long bound) {
     if (term.min() >= bound || term.max() < bound) {
-      return term.min() >= bound ? Term.ONE : Term.ZERO;
+      return term.min() >= bound ? GroundTerm.ONE : GroundTerm.ZERO;
     }
     return switch (term) {
       case Local _ -> combine(Basic.AT_LEAST, term, new Constant(bound));
@@ -112,7 +136,7 @@ public final class TermBuilder extends ArithmeticBuilder {
     };
   }
 
-  private Term sumAtLeast(Sum sum, long bound) {
+  private GroundTerm sumAtLeast(Sum sum, long bound) {
     if (sum.parts().size() == 1) {
       Part part = sum.parts().getFirst();
       long needed = Math.subtractExact(bound, sum.constant());
@@ -120,6 +144,9 @@ public final class TermBuilder extends ArithmeticBuilder {
           ? atLeast(part.term(), Math.ceilDivExact(needed, part.factor()))
           : not(
               atLeast(part.term(), Math.incrementExact(Math.floorDivExact(needed, part.factor()))));
+    }
+    if (bound == sum.min() + 1 && isOfLocals(sum)) {
+      return extreme(true, sum.parts().stream().map(this::isAboveLeast).toList());
     }
     int index = partToLift(sum);
     if (index < 0) {
@@ -136,8 +163,27 @@ public final class TermBuilder extends ArithmeticBuilder {
         });
   }
 
+  /** Whether the part is above its least value. */
+  public GroundTerm isAboveLeast(Part part) {
+    return part.factor() > 0
+        ? atLeast(part.term(), part.term().min() + 1)
+        : not(atLeast(part.term(), part.term().max()));
+  }
+
+  /** Whether its parts are locals, and its bounds are theirs. */
+  private static boolean isOfLocals(Sum sum) {
+    long least = sum.constant();
+    for (Part part : sum.parts()) {
+      if (!(part.term() instanceof Local)) {
+        return false;
+      }
+      least += part.min();
+    }
+    return least == sum.min();
+  }
+
   /** Applies a test that rises, or falls, with its operand to each value that the term may take. */
-  private Term lift(Term term, boolean rising, UnaryOperator<Term> test) {
+  private GroundTerm lift(GroundTerm term, boolean rising, UnaryOperator<GroundTerm> test) {
     if (term instanceof Choice it) {
       return choice(it.condition(), test.apply(it.then()), test.apply(it.otherwise()));
     }
@@ -150,11 +196,12 @@ public final class TermBuilder extends ArithmeticBuilder {
     int count = 0;
     long size = sum.parts().size();
     for (int index = 0; index < sum.parts().size(); index++) {
-      Term term = sum.parts().get(index).term();
+      GroundTerm term = sum.parts().get(index).term();
       if (term instanceof Extreme || term instanceof Choice) {
         found = index;
         size *= term.operands().size();
-        if (++count > MAX_LIFTED_PARTS || size > MAX_LIFTED_SIZE) {
+        if (++count > MAX_LIFTED_PARTS
+            || size > (count == 1 ? MAX_LIFTED_SIZE : MAX_LIFTED_PRODUCT)) {
           return -1;
         }
       }

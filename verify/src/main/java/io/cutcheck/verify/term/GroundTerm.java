@@ -1,35 +1,40 @@
 package io.cutcheck.verify.term;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * An integer function of the consistent cuts in some box, with bounds on it there. False is 0 and
- * true is 1, so "and" is a least operand and "or" a greatest. Only a constant has equal bounds.
+ * An integer function of the consistent cuts in some interval, with bounds on it there. False is 0
+ * and true is 1, so "and" is a least operand and "or" a greatest. Only a constant has equal bounds.
  */
-public sealed interface Term {
-  Term ZERO = new Constant(0);
-  Term ONE = new Constant(1);
+public sealed interface GroundTerm {
+  GroundTerm ZERO = new Constant(0);
+  GroundTerm ONE = new Constant(1);
 
   long min();
 
   long max();
 
-  default List<Term> operands() {
+  default boolean isBoolean() {
+    return min() >= 0 && max() <= 1;
+  }
+
+  default List<GroundTerm> operands() {
     return List.of();
   }
 
   /** The parts of an "and"; anything else is its own only part. */
-  default List<Term> conjuncts() {
+  default List<GroundTerm> conjuncts() {
     return this instanceof Extreme extreme && !extreme.greatest() ? operands() : List.of(this);
   }
 
   /** The parts of an "or"; anything else is its own only part. */
-  default List<Term> disjuncts() {
+  default List<GroundTerm> disjuncts() {
     return this instanceof Extreme extreme && extreme.greatest() ? operands() : List.of(this);
   }
 
-  record Constant(long value) implements Term {
+  record Constant(long value) implements GroundTerm {
     @Override
     public long min() {
       return value;
@@ -46,8 +51,8 @@ public sealed interface Term {
    * {@code values[i]} from {@code states[i]} on; the first also covers all earlier states.
    */
   record Local(int process, int[] states, long[] values, int first, int last, long min, long max)
-      implements Term {
-    static Term of(int process, int[] states, long[] values, int first, int last) {
+      implements GroundTerm {
+    static GroundTerm of(int process, int[] states, long[] values, int first, int last) {
       long min = values[first];
       long max = min;
       for (int piece = first + 1; piece <= last; piece++) {
@@ -59,19 +64,32 @@ public sealed interface Term {
           : new Local(process, states, values, first, last, min, max);
     }
 
-    public boolean isTrueAt(int state) {
-      return values[pieceAt(state)] != 0;
+    public long valueAt(int state) {
+      return values[pieceAt(state)];
     }
 
-    int pieceAt(int state) {
+    public boolean isTrueAt(int state) {
+      return valueAt(state) != 0;
+    }
+
+    /** The first state of the next piece, or the greatest integer after the last piece. */
+    public int end(int piece) {
+      return piece < last ? states[piece + 1] : Integer.MAX_VALUE;
+    }
+
+    public int pieces() {
+      return last - first + 1;
+    }
+
+    public int pieceAt(int state) {
       int found = Arrays.binarySearch(states, first + 1, last + 1, state);
       return found >= 0 ? found : -found - 2;
     }
   }
 
   /** The total weight of those of the messages that are in flight. */
-  record Traffic(int[] messages, long[] weights, long min, long max) implements Term {
-    static Term of(int[] messages, long[] weights) {
+  record Traffic(int[] messages, long[] weights, long min, long max) implements GroundTerm {
+    public static GroundTerm of(int[] messages, long[] weights) {
       long min = 0;
       long max = 0;
       for (long weight : weights) {
@@ -83,7 +101,12 @@ public sealed interface Term {
   }
 
   /** A term with its factor in a sum. */
-  record Part(long factor, Term term) {
+  record Part(long factor, GroundTerm term) {
+    /** Whether it is a weighted count of the events in the cut. */
+    public boolean isLinear() {
+      return term instanceof Local || term instanceof Traffic;
+    }
+
     public long min() {
       return Math.multiplyExact(factor, factor > 0 ? term.min() : term.max());
     }
@@ -94,17 +117,22 @@ public sealed interface Term {
   }
 
   /** No part is a constant or a sum; there is at most one local a process, and one traffic. */
-  record Sum(long constant, List<Part> parts, long min, long max) implements Term {
+  record Sum(long constant, List<Part> parts, long min, long max) implements GroundTerm {
     @Override
-    public List<Term> operands() {
-      return parts.stream().map(Part::term).toList();
+    public List<GroundTerm> operands() {
+      List<GroundTerm> operands = new ArrayList<>(parts.size());
+      for (Part part : parts) {
+        operands.add(part.term());
+      }
+      return operands;
     }
   }
 
-  record Extreme(boolean greatest, List<Term> operands, long min, long max) implements Term {}
+  record Extreme(boolean greatest, List<GroundTerm> operands, long min, long max)
+      implements GroundTerm {}
 
   /** Whether the term is at least the bound, or with {@code reached} false, below it. */
-  record Threshold(Term term, long bound, boolean reached) implements Term {
+  record Threshold(GroundTerm term, long bound, boolean reached) implements GroundTerm {
     @Override
     public long min() {
       return 0;
@@ -116,22 +144,23 @@ public sealed interface Term {
     }
 
     @Override
-    public List<Term> operands() {
+    public List<GroundTerm> operands() {
       return List.of(term);
     }
   }
 
-  record Binary(Operation.Basic operation, Term left, Term right, long min, long max)
-      implements Term {
+  record Binary(Operation.Basic operation, GroundTerm left, GroundTerm right, long min, long max)
+      implements GroundTerm {
     @Override
-    public List<Term> operands() {
+    public List<GroundTerm> operands() {
       return List.of(left, right);
     }
   }
 
-  record Choice(Term condition, Term then, Term otherwise, long min, long max) implements Term {
+  record Choice(GroundTerm condition, GroundTerm then, GroundTerm otherwise, long min, long max)
+      implements GroundTerm {
     @Override
-    public List<Term> operands() {
+    public List<GroundTerm> operands() {
       return List.of(condition, then, otherwise);
     }
   }

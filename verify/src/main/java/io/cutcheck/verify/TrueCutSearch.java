@@ -1,0 +1,99 @@
+package io.cutcheck.verify;
+
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Expr.Domain;
+import io.cutcheck.query.Expr.Fold;
+import io.cutcheck.query.Expr.MessageStage;
+import io.cutcheck.query.Schedule;
+import io.cutcheck.query.Span;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.verify.ground.QueryRelaxation;
+import io.cutcheck.verify.join.CheckedPredicate;
+import io.cutcheck.verify.join.JoinChecker;
+import io.cutcheck.verify.rules.GroundChecker;
+import io.cutcheck.verify.term.TooLarge;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Looks for a cut at which a predicate is true, in the hope that there is none. It replays the
+ * steps that are about the query's text, and gives what they leave to the join rule or to
+ * grounding. Either can settle any predicate, so if the one that suits it gives up, the other gets
+ * the steps left.
+ */
+record TrueCutSearch(JoinChecker joins, GroundChecker ground, ClockSkew skew, Meter meter) {
+  private interface Attempt extends Function<Meter, Optional<int[]>> {}
+
+  /** Among all consistent cuts. */
+  Optional<int[]> anywhere(Expr predicate, Optional<Derivation> derivation) {
+    return anywhere(
+        predicate,
+        derivation.orElse(
+            isRelational(predicate) ? new Derivation.Join(List.of()) : Derivation.BOUNDS));
+  }
+
+  private Optional<int[]> anywhere(Expr predicate, Derivation step) {
+    return switch (step) {
+      case Derivation.Alternatives(List<Derivation> steps)
+          when predicate instanceof Expr.Or(List<Expr> operands, _)
+              && operands.size() == steps.size() -> {
+        Optional<int[]> cut = Optional.empty();
+        for (int i = 0; i < steps.size() && cut.isEmpty(); i++) {
+          cut = anywhere(operands.get(i), steps.get(i));
+        }
+        yield cut;
+      }
+      case Derivation.Relaxation it ->
+          anywhere(QueryRelaxation.of(predicate, it), it.rest())
+              .flatMap(_ -> anywhere(predicate, Optional.empty()));
+      default -> {
+        List<Span> order = step instanceof Derivation.Join join ? join.order() : List.of();
+        Attempt joining =
+            share -> joins.trueCut(new CheckedPredicate(predicate, skew), order, share);
+        Attempt grounding = share -> ground.trueCut(predicate, step, share);
+        yield step instanceof Derivation.Join
+            ? either(joining, grounding)
+            : either(grounding, joining);
+      }
+    };
+  }
+
+  /** Among the cuts of a schedule that is known to be one of this run. */
+  Optional<int[]> on(Schedule schedule, Expr predicate) {
+    Attempt joining =
+        share -> joins.trueCutOn(new CheckedPredicate(predicate, skew), schedule, share);
+    Attempt grounding = share -> ground.trueCutOn(predicate, schedule, share);
+    return isRelational(predicate) ? either(joining, grounding) : either(grounding, joining);
+  }
+
+  private Optional<int[]> either(Attempt first, Attempt second) {
+    try {
+      return first.apply(meter.share(meter.remaining() / 3 * 2));
+    } catch (OutOfSteps | TooLarge | ArithmeticException _) {
+      return second.apply(meter);
+    }
+  }
+
+  /**
+   * Whether it joins keys, earlier states or several clauses, which grounding writes out at length.
+   */
+  private static boolean isRelational(Expr expr) {
+    boolean joins =
+        expr instanceof Expr.Aggregate it
+            && (it.fold() == Fold.ANY || it.fold() == Fold.ALL)
+            && (it.clauses().size() > 1 || !isOfTheCut(it.clauses().getFirst().domain()));
+    return joins
+        || expr instanceof Expr.Before
+        || expr.children().stream().anyMatch(TrueCutSearch::isRelational);
+  }
+
+  private static boolean isOfTheCut(Domain domain) {
+    return domain instanceof Domain.Processes
+        || domain instanceof Domain.ProcessPairs
+        || domain instanceof Domain.MessageSet set && set.stage() == MessageStage.IN_FLIGHT;
+  }
+}

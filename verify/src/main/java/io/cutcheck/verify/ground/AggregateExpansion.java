@@ -1,0 +1,120 @@
+package io.cutcheck.verify.ground;
+
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Expr.Fold;
+import io.cutcheck.verify.ground.AggregateTerms.Tuple;
+import io.cutcheck.verify.ground.Bindings.State;
+import io.cutcheck.verify.ground.DomainMembers.Member;
+import io.cutcheck.verify.ground.LoopPlan.Loop;
+import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.Operation.Basic;
+import io.cutcheck.verify.term.TermBuilder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Runs the loops of one aggregate, and folds the tuples that can match at some cut into a term. */
+final class AggregateExpansion {
+  private final Grounding grounding;
+  private final TermBuilder terms;
+  private final Expr.Aggregate aggregate;
+  private final LoopPlan plan;
+
+  /** By loop, its members for each state that they are taken from, or for null. */
+  private final List<Map<State, MemberLookup>> indexes = new ArrayList<>();
+
+  private Optional<InequalityJoin> inequalityJoin;
+
+  AggregateExpansion(Grounding grounding, Expr.Aggregate aggregate) {
+    this.grounding = grounding;
+    this.terms = grounding.terms;
+    this.aggregate = aggregate;
+    this.plan = LoopPlan.of(aggregate);
+    plan.loops().forEach(_ -> indexes.add(new HashMap<>()));
+  }
+
+  GroundTerm term(Bindings outer) {
+    List<Tuple> tuples = new ArrayList<>();
+    GroundTerm selected = grounding.all(plan.first(), outer);
+    if (selected.max() != 0) {
+      expand(0, outer, GroundTerm.ONE, selected, tuples);
+    }
+    return AggregateTerms.of(aggregate.fold(), tuples, terms);
+  }
+
+  private void expand(
+      int depth, Bindings outer, GroundTerm count, GroundTerm selected, List<Tuple> tuples) {
+    if (depth == plan.loops().size()) {
+      boolean hasValue = !LoopPlan.isLogical(aggregate.fold()) && aggregate.fold() != Fold.COUNT;
+      terms.made(2);
+      tuples.add(
+          new Tuple(
+              count,
+              selected,
+              hasValue ? grounding.ground(aggregate.body(), outer) : GroundTerm.ONE));
+      return;
+    }
+    Loop loop = plan.loops().get(depth);
+    MemberLookup index = index(depth, outer);
+    Bindings.Value partner = loop.partner() == null ? null : outer.get(loop.partner());
+    if (depth == plan.loops().size() - 1 && canJoinByMaximum(loop, index, partner, outer)) {
+      GroundTerm some = inequalityJoin.orElseThrow().someMatch(grounding, outer);
+      tuples.add(new Tuple(count, terms.and(selected, some), GroundTerm.ONE));
+      return;
+    }
+    for (Member member : index.candidates(outer)) {
+      grounding.meter.charge(8);
+      Bindings inner = new Bindings(loop.name(), member.value, outer);
+      GroundTerm joined =
+          member.value.equals(partner) ? GroundTerm.ZERO : grounding.all(loop.joining(), inner);
+      GroundTerm all =
+          joined.max() == 0 ? joined : grounding.all(selected, member.selected, joined);
+      if (all.max() != 0 && member.count().max() != 0) {
+        expand(depth + 1, inner, times(count, member.count()), all, tuples);
+      }
+    }
+  }
+
+  private MemberLookup index(int depth, Bindings outer) {
+    Loop loop = plan.loops().get(depth);
+    State source = loop.domain().source().map(it -> grounding.states.state(it, outer)).orElse(null);
+    MemberLookup index = indexes.get(depth).get(source);
+    if (index == null) {
+      index =
+          new MemberLookup(
+              grounding, aggregate, loop, DomainMembers.of(grounding, aggregate, loop, source));
+      indexes.get(depth).put(source, index);
+    }
+    return index;
+  }
+
+  /** In a pair, the maximum takes in the partner too, which must not match itself. */
+  private boolean canJoinByMaximum(
+      Loop loop, MemberLookup index, Bindings.Value partner, Bindings outer) {
+    if (inequalityJoin == null) {
+      try {
+        inequalityJoin =
+            LoopPlan.isLogical(aggregate.fold()) && loop.domain().source().isEmpty()
+                ? InequalityJoin.of(grounding, loop, index.all())
+                : Optional.empty();
+      } catch (ArithmeticException _) {
+        inequalityJoin = Optional.empty();
+      }
+    }
+    return inequalityJoin.isPresent()
+        && (partner == null
+            || grounding.all(loop.joining(), new Bindings(loop.name(), partner, outer)).max() == 0);
+  }
+
+  /** For {@code any} and {@code all}, it only matters whether a count is positive. */
+  private GroundTerm times(GroundTerm a, GroundTerm b) {
+    if (a == GroundTerm.ONE || b == GroundTerm.ONE) {
+      return a == GroundTerm.ONE ? b : a;
+    }
+    return LoopPlan.isLogical(aggregate.fold()) || a.isBoolean() && b.isBoolean()
+        ? terms.and(terms.atLeast(a, 1), terms.atLeast(b, 1))
+        : terms.binary(Basic.MULTIPLY, a, b);
+  }
+}

@@ -1,0 +1,198 @@
+package io.cutcheck.verify.ground;
+
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Expr.StateRef;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.ground.Bindings.State;
+import io.cutcheck.verify.order.HappenedBefore;
+import io.cutcheck.verify.order.PastCounts;
+import io.cutcheck.verify.run.MapChanges;
+import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Constant;
+import io.cutcheck.verify.term.GroundTerm.Local;
+import io.cutcheck.verify.term.GroundTerm.Part;
+import io.cutcheck.verify.term.StepFunctions;
+import io.cutcheck.verify.term.TermBuilder;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongFunction;
+
+/** The terms for what a query can read of a state: variables, maps, properties and order. */
+final class StateReader {
+  private final HappenedBefore order;
+  private final Run run;
+  private final GroundingCache columns;
+  private final TermBuilder terms;
+  private final Meter meter;
+  private final StepFunctions pieces = new StepFunctions();
+  private final Map<Expr, GroundTerm[]> columnsRead = new IdentityHashMap<>();
+  private final Map<String, Optional<ChangesByKey>> maps = new HashMap<>();
+  private final Map<Expr.Property, GroundTerm[]> properties = new EnumMap<>(Expr.Property.class);
+  private final Long2ObjectMap<GroundTerm> clocks = new Long2ObjectOpenHashMap<>();
+
+  StateReader(HappenedBefore order, GroundingCache columns, TermBuilder terms, Meter meter) {
+    this.order = order;
+    this.run = order.run();
+    this.columns = columns;
+    this.terms = terms;
+    this.meter = meter;
+  }
+
+  State state(StateRef reference, Bindings bindings) {
+    return switch (reference) {
+      case StateRef.Bound it -> (State) bindings.get(it.name());
+      case StateRef.Named it -> State.current(run.named(it.process()));
+      case StateRef.Previous it -> state(it.state(), bindings).previous();
+      case StateRef.Sender it -> State.after(run.send(bindings.message(it.message())), run);
+      case StateRef.Receiver it -> State.after(run.receive(bindings.message(it.message())), run);
+    };
+  }
+
+  /** Nothing, if the run has no such map. */
+  Optional<ChangesByKey> map(String name) {
+    return maps.computeIfAbsent(name, _ -> columns.map(name, meter));
+  }
+
+  /** A variable, or the size of a map. */
+  GroundTerm column(Expr read, State state) {
+    return at(
+        state,
+        columnsRead.computeIfAbsent(read, _ -> columns.column(read, meter))[state.process()]);
+  }
+
+  GroundTerm property(Expr.Property property, State state) {
+    GroundTerm[] known = properties.computeIfAbsent(property, _ -> new GroundTerm[run.processes()]);
+    int process = state.process();
+    if (known[process] == null) {
+      terms.made(run.length(process));
+      for (int number = 1; number <= run.length(process); number++) {
+        int event = run.first(process) + number - 1;
+        if (property != Expr.Property.TS) {
+          pieces.change(number, property == Expr.Property.SEQ ? number : run.label(event));
+        } else if (run.hasTimestamp(event)) {
+          pieces.change(number, run.timestampFloor(event));
+        }
+      }
+      known[process] = pieces.build(process);
+    }
+    return at(state, known[process]);
+  }
+
+  /** Whether the cut has at least so many events of the process. */
+  GroundTerm hasReached(int process, int number) {
+    pieces.change(number, 1);
+    return pieces.build(process);
+  }
+
+  GroundTerm isSame(State a, State b) {
+    return a.process() != b.process() ? GroundTerm.ZERO : terms.equal(number(a), number(b));
+  }
+
+  GroundTerm isBefore(State a, State b) {
+    if (a.process() == b.process()) {
+      return terms.not(terms.atLeast(number(a), number(b)));
+    }
+    GroundTerm clock =
+        clocks.computeIfAbsent(
+            (long) b.process() << 32 | a.process(), _ -> clock(b.process(), a.process()));
+    return terms.and(terms.atLeast(number(b), 1), terms.atLeast(at(b, clock), number(a)));
+  }
+
+  private GroundTerm clock(int process, int other) {
+    int[] counts = PastCounts.of(order, process, other, meter);
+    terms.made(counts.length);
+    for (int state = 0; state < counts.length; state++) {
+      pieces.add(state, counts[state]);
+    }
+    return pieces.build(process);
+  }
+
+  private GroundTerm number(State state) {
+    return property(Expr.Property.SEQ, state);
+  }
+
+  /** The value at one key, or whether the key is present. */
+  GroundTerm entry(ChangesByKey map, State state, int key, boolean presence) {
+    GroundTerm entry = map.entry(state.process(), key, presence, pieces);
+    meter.charge(10 + (entry instanceof Local local ? local.pieces() : 0));
+    return at(state, entry);
+  }
+
+  /** The same for a key that may depend on the cut: an integer, or else the code of a string. */
+  GroundTerm entry(
+      ChangesByKey map, State state, GroundTerm key, boolean isInteger, boolean presence) {
+    MapChanges changes = map.changes();
+    LongFunction<GroundTerm> entryAt =
+        value ->
+            entry(
+                map,
+                state,
+                isInteger ? changes.keyOfInteger(value) : changes.keyOfCode(value),
+                presence);
+    if (key instanceof Constant) {
+      return entryAt.apply(key.min());
+    }
+    if (key instanceof Local local && (state.isFixed() || local.process() == state.process())) {
+      return pieceByPiece(local, entryAt);
+    }
+    List<Part> parts = new ArrayList<>();
+    for (int held : map.keys(state.process())) {
+      long code = changes.keyCode(held);
+      String text = isInteger ? run.text(code) : "";
+      if (!isInteger || isLong(text)) {
+        long value = isInteger ? Long.parseLong(text) : code;
+        GroundTerm matches = terms.equal(key, new Constant(value));
+        parts.add(new Part(1, terms.choice(matches, entryAt.apply(value), GroundTerm.ZERO)));
+      }
+    }
+    return terms.sum(0, parts);
+  }
+
+  private static boolean isLong(String text) {
+    try {
+      return Long.toString(Long.parseLong(text)).equals(text);
+    } catch (NumberFormatException _) {
+      return false;
+    }
+  }
+
+  private GroundTerm pieceByPiece(Local key, LongFunction<GroundTerm> entryAt) {
+    StepFunctions result = new StepFunctions();
+    for (int piece = key.first(); piece <= key.last(); piece++) {
+      int start = piece == key.first() ? 0 : key.states()[piece];
+      GroundTerm entry = entryAt.apply(key.values()[piece]);
+      result.add(start, entry instanceof Local local ? local.valueAt(start) : entry.min());
+      if (entry instanceof Local local) {
+        for (int next = local.pieceAt(start); local.end(next) < key.end(piece); next++) {
+          result.add(local.end(next), local.values()[next + 1]);
+        }
+      }
+    }
+    return result.build(key.process());
+  }
+
+  /** Reads a function of the process's state at the cut in the given state instead. */
+  GroundTerm at(State state, GroundTerm function) {
+    if (!(function instanceof Local local) || !state.isFixed() && state.number() == 0) {
+      return function;
+    }
+    if (state.isFixed()) {
+      return new Constant(local.valueAt(state.number()));
+    }
+    terms.made(local.pieces());
+    pieces.add(0, local.values()[local.first()]);
+    int lastStart = run.length(local.process()) - state.number();
+    for (int piece = local.first(); local.end(piece) <= lastStart; piece++) {
+      pieces.add(local.end(piece) + state.number(), local.values()[piece + 1]);
+    }
+    return pieces.build(local.process());
+  }
+}

@@ -1,0 +1,250 @@
+package io.cutcheck.verify.order;
+
+import io.cutcheck.query.meter.Meter;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * A cut that moves through an interval in one direction, and is kept consistent. Going up it starts
+ * at the least cut and takes in the past of whatever it has. Going down it starts at the greatest
+ * cut and drops the future of whatever it lacks. Each message is followed at most once.
+ */
+public final class CausalClosure {
+  private final HappenedBefore order;
+  private final boolean up;
+  private final int[] members;
+  private final BitSet neverInFlight;
+  private final Meter meter;
+
+  // By process, the first event that the cut lacks: now, when last followed, and at the far end.
+  private final int[] frontier;
+  private final int[] followed;
+  private final int[] limit;
+
+  private final boolean[] queued;
+  private final int[] queue;
+  private int head;
+  private int waiting;
+  private final BitSet moved = new BitSet();
+  private EventLabels labels;
+  private int label;
+
+  /**
+   * @param members the processes that move; links to others are ignored, which leaves more cuts
+   * @param neverInFlight messages whose send needs their receive too; null if there are none
+   */
+  CausalClosure(CutInterval cuts, boolean up, int[] members, BitSet neverInFlight, Meter meter) {
+    this.order = cuts.order();
+    this.up = up;
+    this.members = members;
+    this.neverInFlight = neverInFlight;
+    this.meter = meter;
+    int processes = order.processes();
+    frontier = new int[processes];
+    followed = new int[processes];
+    limit = new int[processes];
+    queued = new boolean[processes];
+    queue = new int[processes];
+    Arrays.fill(frontier, up ? Integer.MAX_VALUE : -1);
+    for (int process : members) {
+      int first = order.first(process);
+      frontier[process] = followed[process] = first + (up ? cuts.lower() : cuts.upper())[process];
+      limit[process] = first + (up ? cuts.upper() : cuts.lower())[process];
+    }
+    moved.set(0, processes);
+    meter.charge(20 + processes / 2);
+    if (neverInFlight != null) {
+      meter.charge(order.run().messages() / 64);
+      neverInFlight.stream().forEach(this::land);
+    }
+  }
+
+  public boolean goesUp() {
+    return up;
+  }
+
+  /** Whether nothing has moved since the last {@link #close}. */
+  public boolean isClosed() {
+    return waiting == 0;
+  }
+
+  public int state(int process) {
+    return frontier[process] - order.first(process);
+  }
+
+  int[] cut() {
+    int[] cut = new int[frontier.length];
+    Arrays.setAll(cut, this::state);
+    return cut;
+  }
+
+  /** Moves the process at least as far as this state, which may be one beyond its log. */
+  public void moveTo(int process, int state) {
+    reach(process, order.first(process) + state);
+  }
+
+  /** Takes the event in when going up, and drops it when going down. */
+  void pass(int event) {
+    reach(order.processOf(event), up ? event + 1 : event);
+  }
+
+  /** Going up, drops an event that nothing else in the cut needs. */
+  void retract(int event) {
+    int process = order.processOf(event);
+    frontier[process] = followed[process] = event;
+  }
+
+  boolean has(int event) {
+    return event < frontier[order.processOf(event)];
+  }
+
+  /** From now on, gives this label to each event that the cut passes for the first time. */
+  void labelPassedEvents(EventLabels newLabels, int newLabel) {
+    labels = newLabels;
+    label = newLabel;
+  }
+
+  /** Some process that has moved since it was last returned here, or -1. At first all have. */
+  public int nextMoved() {
+    int process = moved.nextSetBit(0);
+    if (process >= 0) {
+      moved.clear(process);
+    }
+    return process;
+  }
+
+  /** Makes the cut consistent. False if that would take it out of the interval. */
+  public boolean close() {
+    while (waiting > 0) {
+      int process = queue[head];
+      head = head + 1 == queue.length ? 0 : head + 1;
+      waiting--;
+      queued[process] = false;
+      int now = frontier[process];
+      if (up ? now > limit[process] : now < limit[process]) {
+        return false;
+      }
+      int before = followed[process];
+      followed[process] = now;
+      moved.set(process);
+      if (labels != null) {
+        label(labels.shift[process] + Math.min(before, now), Math.abs(now - before));
+      }
+      if (process == order.tickProcess()) {
+        followTicks(now - order.first(process));
+      } else if (up) {
+        followUp(before, now);
+      } else {
+        followDown(now, before);
+      }
+    }
+    return true;
+  }
+
+  private void label(int place, int count) {
+    int[] all = labels.labels;
+    for (int end = place + count; place < end; place++) {
+      all[place] = up ? Math.min(all[place], label) : label;
+    }
+  }
+
+  private void followUp(int from, int to) {
+    HappenedBefore.Links links = order.receipts();
+    int[] events = links.events();
+    char[] processes = links.processes();
+    int start = links.first()[from];
+    int end = links.first()[to];
+    for (int slot = end - 1; slot >= start; slot--) {
+      if (events[slot] >= frontier[processes[slot]]) {
+        advance(processes[slot], events[slot] + 1);
+      }
+    }
+    meter.charge(4 + end - start);
+    if (neverInFlight != null) {
+      int[] firstSent = order.sends().first();
+      for (int message = firstSent[from]; message < firstSent[to]; message++) {
+        if (neverInFlight.get(message)) {
+          land(message);
+        }
+      }
+    }
+    if (order.hasTicks()) {
+      moveTo(order.tickProcess(), order.lastTickBefore[to - 1]);
+    }
+  }
+
+  private void followDown(int from, int to) {
+    HappenedBefore.Links links = order.sends();
+    int[] events = links.events();
+    char[] processes = links.processes();
+    int start = links.first()[from];
+    int end = links.first()[to];
+    for (int slot = start; slot < end; slot++) {
+      if (events[slot] < frontier[processes[slot]]) {
+        advance(processes[slot], events[slot]);
+      }
+    }
+    meter.charge(4 + end - start);
+    if (neverInFlight != null) {
+      int[] firstReceipt = order.receipts().first();
+      int[] messages = order.receivedMessages();
+      for (int slot = firstReceipt[from]; slot < firstReceipt[to]; slot++) {
+        if (neverInFlight.get(messages[slot])) {
+          land(messages[slot]);
+        }
+      }
+    }
+    if (order.hasTicks()) {
+      moveTo(order.tickProcess(), order.firstTickAfter[from] - 1);
+    }
+  }
+
+  /** Moves the cut, if need be, so that the message is not in flight. */
+  private void land(int message) {
+    HappenedBefore.Links sends = order.sends();
+    int send = order.run().send(message);
+    int receive = sends.events()[message];
+    int receiver = sends.processes()[message];
+    if (has(send) && receive >= frontier[receiver]) {
+      if (up) {
+        reach(receiver, receive + 1);
+      } else {
+        pass(send);
+      }
+    }
+  }
+
+  private void followTicks(int ticks) {
+    for (int process : members) {
+      int event = frontier[process];
+      int start = order.first(process);
+      int end = order.first(process + 1);
+      if (process == order.tickProcess() || event < start || event > end) {
+        continue;
+      }
+      while (up && event < end && order.firstTickAfter[event] <= ticks) {
+        event++;
+      }
+      while (!up && event > start && order.lastTickBefore[event - 1] > ticks) {
+        event--;
+      }
+      reach(process, event);
+    }
+    meter.charge(members.length);
+  }
+
+  private void reach(int process, int event) {
+    if (up ? event > frontier[process] : event < frontier[process]) {
+      advance(process, event);
+    }
+  }
+
+  private void advance(int process, int event) {
+    frontier[process] = event;
+    if (!queued[process]) {
+      queued[process] = true;
+      int place = head + waiting++;
+      queue[place < queue.length ? place : place - queue.length] = process;
+    }
+  }
+}

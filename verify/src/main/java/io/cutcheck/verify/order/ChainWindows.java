@@ -1,0 +1,174 @@
+package io.cutcheck.verify.order;
+
+import io.cutcheck.query.meter.Meter;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * An interval of cuts, divided by a chain of events of which each needs the one before. Window
+ * {@code i} has the cuts with the first {@code i} events and without the next. Both ends of a
+ * window only move forward, so all windows are described by two numbers for each event: from which
+ * window on a cut may have it, and from which it must. Each takes one pass, however long the chain
+ * is.
+ */
+public final class ChainWindows {
+  private final CutInterval cuts;
+  private final HappenedBefore order;
+  private final int[] chain;
+  private final int[] members;
+  private final boolean[] isMember;
+  private final EventLabels mayFrom;
+  private final EventLabels mustFrom;
+  private final BitSet empty = new BitSet();
+
+  private ChainWindows(CutInterval cuts, int[] events, int[] members, Meter meter) {
+    this.cuts = cuts;
+    this.order = cuts.order();
+    int usable = 0;
+    while (usable < events.length && order.isIn(events[usable], cuts.upper())) {
+      usable++;
+    }
+    this.chain = usable == events.length ? events : Arrays.copyOf(events, usable);
+    this.members = members;
+    isMember = new boolean[order.processes()];
+    IntStream.of(members).forEach(process -> isMember[process] = true);
+    mayFrom = new EventLabels(cuts, members, 0);
+    mustFrom = new EventLabels(cuts, members, size());
+    meter.charge(mayFrom.labels.length + 2L * events.length);
+  }
+
+  /** Nothing, if the events are no chain. Windows that lie beyond the interval are left off. */
+  public static Optional<ChainWindows> of(CutInterval cuts, int[] chain, Meter meter) {
+    for (int event : chain) {
+      if (!cuts.order().isEvent(event)) {
+        return Optional.empty();
+      }
+    }
+    ChainWindows windows = new ChainWindows(cuts, chain, cuts.allProcesses(), meter);
+    boolean isChain =
+        chain.length == 0
+            || (cuts.isWhole() && !cuts.order().hasTicks()
+                ? ChainPasses.label(
+                    cuts.run(), chain, windows.mayFrom.labels, windows.mustFrom.labels, meter)
+                : windows.labelByClosure(meter));
+    return isChain ? Optional.of(windows) : Optional.empty();
+  }
+
+  /**
+   * The windows of ascending events of one process, under the order among some processes alone. The
+   * others keep the whole range that they have in the interval.
+   */
+  public static ChainWindows projected(
+      CutInterval cuts, int[] events, int[] processes, Meter meter) {
+    int[] members = Arrays.copyOf(processes, processes.length + 1);
+    members[processes.length] = cuts.order().tickProcess();
+    ChainWindows windows = new ChainWindows(cuts, events, members, meter);
+    windows.sweep(true, CutConstraint.NONE, meter);
+    windows.sweep(false, CutConstraint.NONE, meter);
+    return windows;
+  }
+
+  /** The same windows, narrowed to the cuts of a smaller interval that meet the constraint. */
+  public ChainWindows narrowed(CutInterval smaller, CutConstraint constraint, Meter meter) {
+    ChainWindows narrowed = new ChainWindows(smaller, chain, members, meter);
+    narrowed.sweep(true, constraint, meter);
+    narrowed.sweep(false, constraint, meter);
+    int[] may = narrowed.mayFrom.labels;
+    int[] must = narrowed.mustFrom.labels;
+    for (int place = 0; place < may.length; place++) {
+      if (must[place] < may[place]) {
+        narrowed.empty.set(must[place], may[place]);
+      }
+    }
+    return narrowed;
+  }
+
+  /** Each event is taken out again before the next one goes in, which must bring it back. */
+  private boolean labelByClosure(Meter meter) {
+    var cut = new CausalClosure(cuts, true, members, null, meter);
+    for (int i = 0; i < chain.length; i++) {
+      if (i > 0 && !order.isIn(chain[i - 1], cuts.lower())) {
+        cut.retract(chain[i - 1]);
+      }
+      cut.labelPassedEvents(mustFrom, i + 1);
+      cut.pass(chain[i]);
+      if (!cut.close() || i > 0 && !cut.has(chain[i - 1])) {
+        return false;
+      }
+    }
+    sweep(false, CutConstraint.NONE, meter);
+    return true;
+  }
+
+  private void sweep(boolean up, CutConstraint constraint, Meter meter) {
+    var cut = new CausalClosure(cuts, up, members, constraint.neverInFlight(), meter);
+    for (int step = 0; step < size(); step++) {
+      int window = up ? step : chain.length - step;
+      cut.labelPassedEvents(up ? mustFrom : mayFrom, up ? window : window + 1);
+      if (step > 0) {
+        cut.pass(chain[up ? window - 1 : window]);
+      }
+      if (!constraint.settle(cut)) {
+        empty.set(up ? window : 0, up ? size() : window + 1);
+        return;
+      }
+    }
+  }
+
+  public int size() {
+    return chain.length + 1;
+  }
+
+  /** The windows that may have a cut, as a new set. What is said of the others means nothing. */
+  public BitSet occupied() {
+    BitSet occupied = new BitSet();
+    occupied.set(0, size());
+    occupied.andNot(empty);
+    return occupied;
+  }
+
+  /** The first window in which the process may have got to this state; {@link #size} if none. */
+  public int mayReach(int process, int state) {
+    return firstWindow(mayFrom, process, state, 0);
+  }
+
+  /** The first window in which the process must have got to this state; {@link #size} if none. */
+  public int mustReach(int process, int state) {
+    return firstWindow(mustFrom, process, state, size());
+  }
+
+  private int firstWindow(EventLabels from, int process, int state, int ofOthers) {
+    if (state <= cuts.lower()[process] || state > cuts.upper()[process]) {
+      return state <= cuts.lower()[process] ? 0 : size();
+    }
+    return isMember[process]
+        ? from.labels[from.shift[process] + order.first(process) + state - 1]
+        : ofOthers;
+  }
+
+  /** The cuts of two occupied windows and of those between them. Not for projected windows. */
+  public CutInterval span(int firstWindow, int lastWindow) {
+    int[] least = new int[order.processes()];
+    int[] greatest = new int[least.length];
+    for (int process = 0; process < least.length; process++) {
+      least[process] = stateIn(firstWindow, mustFrom, process);
+      greatest[process] = stateIn(lastWindow, mayFrom, process);
+    }
+    return new CutInterval(order, least, greatest);
+  }
+
+  private int stateIn(int window, EventLabels from, int process) {
+    int low = cuts.lower()[process];
+    for (int high = cuts.upper()[process]; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (firstWindow(from, process, middle, 0) <= window) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+}

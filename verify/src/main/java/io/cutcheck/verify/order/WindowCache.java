@@ -1,0 +1,45 @@
+package io.cutcheck.verify.order;
+
+import io.cutcheck.query.meter.Meter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
+
+/** The windows of chains through a whole run. Questions about one run often share a chain. */
+public final class WindowCache {
+  /** Bounds on most terms cost their size times the number of windows. */
+  private static final int MOST_THINNED_WINDOWS = 4096;
+
+  private final CutInterval whole;
+  private final MeteredCache<IntArrayList, Optional<ChainWindows>> byChain = new MeteredCache<>(3);
+  private final MeteredCache<BitSet, int[]> longestChains = new MeteredCache<>(4);
+
+  public WindowCache(HappenedBefore order) {
+    this.whole = CutInterval.whole(order);
+  }
+
+  public CutInterval whole() {
+    return whole;
+  }
+
+  /** Nothing, if the events are no chain. */
+  public Optional<ChainWindows> of(int[] chain, Meter meter) {
+    return byChain.get(IntArrayList.wrap(chain), meter, own -> ChainWindows.of(whole, chain, own));
+  }
+
+  /** The same, but a long chain is thinned evenly. */
+  public Optional<ChainWindows> ofThinned(int[] chain, Meter meter) {
+    int stride = 1 + chain.length / MOST_THINNED_WINDOWS;
+    int[] thinned = new int[chain.length / stride];
+    Arrays.setAll(thinned, i -> chain[i * stride + stride - 1]);
+    return of(thinned, meter);
+  }
+
+  /** The windows of a long chain among these events. */
+  public ChainWindows along(BitSet events, Meter meter) {
+    int[] chain =
+        longestChains.get(events, meter, own -> LongestChain.among(events, whole.run(), own));
+    return ofThinned(chain, meter).orElseThrow();
+  }
+}

@@ -1,0 +1,62 @@
+package io.cutcheck.verify.sums;
+
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Local;
+import io.cutcheck.verify.term.GroundTerm.Part;
+import io.cutcheck.verify.term.GroundTerm.Threshold;
+import io.cutcheck.verify.term.GroundTerm.Traffic;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Works out the linear forms of one question's terms, each once. */
+public final class LinearForms {
+  /** With changes at more than one event in so many, an array is quicker than a hash table. */
+  private static final int DENSE = 64;
+
+  private final Run run;
+  private final Meter meter;
+  private final Map<GroundTerm, LinearForm> forms = new IdentityHashMap<>();
+
+  public LinearForms(Run run, Meter meter) {
+    this.run = run;
+    this.meter = meter;
+  }
+
+  public LinearForm of(GroundTerm term) {
+    return forms.computeIfAbsent(term, this::compute);
+  }
+
+  /** The form of the threshold's left side, once it is written as "at least 0". */
+  public LinearForm marginOf(Threshold threshold) {
+    return of(threshold.term()).margin(threshold);
+  }
+
+  private LinearForm compute(GroundTerm term) {
+    List<Part> linear = new ArrayList<>();
+    List<Part> others = new ArrayList<>();
+    long changes = 0;
+    for (Part part : Inequality.partsOf(term)) {
+      (part.isLinear() ? linear : others).add(part);
+      changes +=
+          part.term() instanceof Traffic traffic
+              ? 2L * traffic.messages().length
+              : part.term() instanceof Local local ? local.pieces() : 4;
+    }
+    WeightTable table = new WeightTable(run, changes * DENSE > run.events(), meter);
+    table.addConstant(Inequality.constantOf(term));
+    linear.forEach(table::add);
+    long low = 0;
+    long high = 0;
+    if (!ProductCancellation.addIfLinear(others, table, run, meter)) {
+      for (Part part : others) {
+        low = Math.addExact(low, part.min());
+        high = Math.addExact(high, part.max());
+      }
+    }
+    return table.toForm(low, high);
+  }
+}

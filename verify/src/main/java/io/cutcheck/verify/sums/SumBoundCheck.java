@@ -1,0 +1,122 @@
+package io.cutcheck.verify.sums;
+
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.proof.SumBound;
+import io.cutcheck.query.proof.SumId;
+import io.cutcheck.verify.order.ChainWindows;
+import io.cutcheck.verify.order.CutInterval;
+import io.cutcheck.verify.order.WindowCache;
+import io.cutcheck.verify.sums.SumFacts.Multiple;
+import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Local;
+import io.cutcheck.verify.term.GroundTerm.Part;
+import io.cutcheck.verify.term.GroundTerm.Sum;
+import io.cutcheck.verify.term.GroundTerm.Threshold;
+import io.cutcheck.verify.term.GroundTerm.Traffic;
+import io.cutcheck.verify.term.Restriction;
+import io.cutcheck.verify.term.TermBuilder;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Checks the bounds that a derivation claims for the sums of one case. */
+public final class SumBoundCheck {
+  /** Evidence for a sum that the term does not have is tried on so many of those that it has. */
+  private static final int MOST_GUESSES = 4;
+
+  private final GroundTerm term;
+  private final CutInterval cuts;
+  private final LinearForms forms;
+  private final WindowCache windowCache;
+  private final Meter meter;
+  private final Set<GroundTerm> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Long2ObjectMap<Multiple> sumsById = new Long2ObjectOpenHashMap<>();
+  private final List<Multiple> wanted = new ArrayList<>();
+  private ConjunctSlice slice;
+
+  /** The term is not restricted to the interval, since sums are named by the whole run. */
+  public SumBoundCheck(
+      GroundTerm term, CutInterval cuts, LinearForms forms, WindowCache windowCache, Meter meter) {
+    this.term = term;
+    this.cuts = cuts;
+    this.forms = forms;
+    this.windowCache = windowCache;
+    this.meter = meter;
+    findSums(term);
+  }
+
+  private void findSums(GroundTerm part) {
+    meter.charge(10);
+    if (!seen.add(part)) {
+      return;
+    }
+    if (part instanceof Threshold threshold && Inequality.isWide(threshold)) {
+      LinearForm margin = forms.marginOf(threshold);
+      wanted.add(new Multiple(margin.weights(), Long.signum(margin.unit())));
+    }
+    if (part instanceof Sum || part instanceof Traffic) {
+      EventWeights weights = forms.of(part).weights();
+      sumsById.putIfAbsent(weights.id(), new Multiple(weights, 1));
+      sumsById.putIfAbsent(-weights.id(), new Multiple(weights, -1));
+    }
+    part.operands().stream()
+        .filter(
+            operand ->
+                !(operand instanceof Local || operand instanceof Traffic && part instanceof Sum))
+        .forEach(this::findSums);
+  }
+
+  /** The sum of the term that has this {@link SumId}. */
+  public Optional<Multiple> sum(long id) {
+    return Optional.ofNullable(sumsById.get(id));
+  }
+
+  /**
+   * The facts, with whatever bound the evidence shows. That need not be the one that it claims. The
+   * flows must name only events of the run.
+   */
+  public SumFacts establish(SumBound bound, SumFacts facts) {
+    List<Multiple> mix = new ArrayList<>();
+    for (SumBound.Multiple named : bound.mix()) {
+      sum(named.sum())
+          .filter(_ -> named.factor() != 0)
+          .ifPresent(
+              it ->
+                  mix.add(
+                      new Multiple(it.weights(), Math.multiplyExact(it.factor(), named.factor()))));
+    }
+    List<List<Multiple>> mixes =
+        mix.isEmpty() ? wanted.stream().limit(MOST_GUESSES).map(List::of).toList() : List.of(mix);
+    ChainWindows windows = mixes.isEmpty() ? null : windows(bound.chain()).orElse(null);
+    for (int i = 0; windows != null && i < mixes.size(); i++) {
+      var ceiling =
+          new SumCeiling(total(mixes.get(i)), slice, new ArcCheck(cuts, slice, meter), meter);
+      facts =
+          facts.and(mixes.get(i), ceiling.over(windows, bound.windows(), bound.most(), cuts.run()));
+    }
+    return facts;
+  }
+
+  private Optional<ChainWindows> windows(int[] chain) {
+    if (slice == null) {
+      slice = new ConjunctSlice(term, meter);
+    }
+    return windowCache
+        .of(chain, meter)
+        .map(all -> cuts.isWhole() && slice.isTrivial() ? all : all.narrowed(cuts, slice, meter));
+  }
+
+  private GroundTerm total(List<Multiple> mix) {
+    List<Part> parts = new ArrayList<>();
+    for (Multiple multiple : mix) {
+      GroundTerm total = multiple.weights().total(cuts.run(), meter);
+      parts.add(new Part(multiple.factor(), Restriction.of(total, cuts, meter)));
+    }
+    return new TermBuilder(meter).sum(0, parts);
+  }
+}

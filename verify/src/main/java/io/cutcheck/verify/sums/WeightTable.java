@@ -1,0 +1,104 @@
+package io.cutcheck.verify.sums;
+
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.term.GroundTerm.Local;
+import io.cutcheck.verify.term.GroundTerm.Part;
+import io.cutcheck.verify.term.GroundTerm.Traffic;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+
+/** Adds up by how much each event changes a sum. */
+final class WeightTable {
+  private final Run run;
+  private final Meter meter;
+  private final long[] dense;
+  private final Int2LongOpenHashMap sparse = new Int2LongOpenHashMap();
+  private long constant;
+
+  WeightTable(Run run, boolean isDense, Meter meter) {
+    this.run = run;
+    this.meter = meter;
+    this.dense = isDense ? new long[run.events()] : null;
+  }
+
+  void addConstant(long amount) {
+    constant = Math.addExact(constant, amount);
+  }
+
+  void add(int event, long amount) {
+    if (dense != null) {
+      dense[event] = Math.addExact(dense[event], amount);
+    } else {
+      sparse.put(event, Math.addExact(sparse.get(event), amount));
+    }
+  }
+
+  /**
+   * A local gives its changes. A message gives its weight to its send, and minus that to its
+   * receive.
+   */
+  void add(Part linear) {
+    long factor = linear.factor();
+    if (linear.term() instanceof Local local) {
+      meter.charge(2L * local.pieces());
+      long[] values = local.values();
+      int before = run.first(local.process()) - 1;
+      addConstant(Math.multiplyExact(factor, values[local.first()]));
+      for (int piece = local.first() + 1; piece <= local.last(); piece++) {
+        long change = Math.subtractExact(values[piece], values[piece - 1]);
+        add(before + local.states()[piece], Math.multiplyExact(factor, change));
+      }
+    } else if (linear.term() instanceof Traffic(int[] messages, long[] weights, _, _)) {
+      meter.charge(6L * messages.length);
+      for (int i = 0; i < messages.length; i++) {
+        long amount = Math.multiplyExact(factor, weights[i]);
+        add(run.send(messages[i]), amount);
+        if (run.receive(messages[i]) != Run.LOST) {
+          add(run.receive(messages[i]), Math.negateExact(amount));
+        }
+      }
+    }
+  }
+
+  /** The form of this sum plus something that lies between the two values. */
+  LinearForm toForm(long low, long high) {
+    int[] events = changingEvents();
+    long[] weights = new long[events.length];
+    long unit = 0;
+    for (int i = 0; i < events.length; i++) {
+      weights[i] = dense != null ? dense[events[i]] : sparse.get(events[i]);
+      unit = unit == 1 ? 1 : gcd(weights[i], unit);
+    }
+    unit = events.length == 0 ? 1 : Long.signum(weights[0]) * unit;
+    for (int i = 0; unit != 1 && i < events.length; i++) {
+      weights[i] = unit == -1 ? Math.negateExact(weights[i]) : weights[i] / unit;
+    }
+    return new LinearForm(
+        new EventWeights(events, weights),
+        unit,
+        Math.addExact(constant, low),
+        Math.addExact(constant, high));
+  }
+
+  private int[] changingEvents() {
+    if (dense == null) {
+      meter.charge(10L * sparse.size());
+      return sparse.keySet().intStream().filter(event -> sparse.get(event) != 0).sorted().toArray();
+    }
+    meter.charge(dense.length);
+    int count = 0;
+    for (long weight : dense) {
+      count += weight != 0 ? 1 : 0;
+    }
+    int[] events = new int[count];
+    for (int event = 0, found = 0; found < count; event++) {
+      events[found] = event;
+      found += dense[event] != 0 ? 1 : 0;
+    }
+    return events;
+  }
+
+  private static long gcd(long a, long b) {
+    return b == 0 ? Math.absExact(a) : gcd(b, a % b);
+  }
+}

@@ -1,0 +1,95 @@
+package io.cutcheck.verify.term;
+
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.order.CutInterval;
+import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.term.GroundTerm.Local;
+import io.cutcheck.verify.term.GroundTerm.Traffic;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+
+/** The events that can change a term within the interval to which it has been restricted. */
+public final class RelevantEvents {
+  private final CutInterval cuts;
+  private final Run run;
+  private final Meter meter;
+  private final Set<GroundTerm> seen = Collections.newSetFromMap(new IdentityHashMap<>(4));
+  private final IntArrayList events = new IntArrayList();
+  private final Int2IntOpenHashMap mentions = new Int2IntOpenHashMap(4);
+
+  public RelevantEvents(GroundTerm term, CutInterval cuts, Meter meter) {
+    this.cuts = cuts;
+    this.run = cuts.run();
+    this.meter = meter;
+    visit(term);
+  }
+
+  /** In no order, and perhaps with repeats. */
+  public IntArrayList events() {
+    return events;
+  }
+
+  public BitSet asSet() {
+    BitSet set = new BitSet();
+    for (int i = 0; i < events.size(); i++) {
+      set.set(events.getInt(i));
+    }
+    return set;
+  }
+
+  /** The processes that have such events, in order. */
+  public int[] processes() {
+    int[] processes = mentions.keySet().toIntArray();
+    Arrays.sort(processes);
+    return processes;
+  }
+
+  /** The process that the most locals and messages of the term involve. */
+  public int mostMentioned() {
+    int[] processes = processes();
+    int most = processes[0];
+    for (int process : processes) {
+      most = mentions.get(process) > mentions.get(most) ? process : most;
+    }
+    return most;
+  }
+
+  private void visit(GroundTerm term) {
+    meter.charge(10);
+    if (term instanceof Local local) {
+      mentions.addTo(local.process(), 1);
+    }
+    if (!seen.add(term)) {
+      return;
+    }
+    switch (term) {
+      case Local local -> {
+        meter.charge(local.pieces());
+        int before = run.first(local.process()) - 1;
+        for (int piece = local.first() + 1; piece <= local.last(); piece++) {
+          events.add(before + local.states()[piece]);
+        }
+      }
+      case Traffic traffic -> {
+        meter.charge(10L * traffic.messages().length);
+        for (int message : traffic.messages()) {
+          addIfOpen(run.send(message));
+          addIfOpen(run.receive(message));
+        }
+      }
+      default -> term.operands().forEach(this::visit);
+    }
+  }
+
+  private void addIfOpen(int event) {
+    if (event != Run.LOST && run.isIn(event, cuts.upper()) && !run.isIn(event, cuts.lower())) {
+      events.add(event);
+      mentions.addTo(run.processOf(event), 1);
+    }
+  }
+}
