@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import attacks
+import ceph
 import clients
 import corpus
 import expiry
@@ -21,6 +22,7 @@ from history import History
 
 CUTCHECK = Path(__file__).resolve().parent.parent / "cutcheck"
 DECKS = {"first": faults.KINDS, "second": more_faults.KINDS, "both": faults.KINDS + more_faults.KINDS + more_faults.ONLY_WITH_BOTH}
+EVERY_KIND = sorted({*DECKS["both"], *ceph.KINDS})
 
 
 def _history(folder):
@@ -40,12 +42,13 @@ def run(options):
     flags = ["--certify"] * options.certify
     corpus.prepare(options.cutcheck, folder / "corpus", options.seed, options.short, flags)
     log = record.Record(folder / "record.jsonl")
-    kinds = options.kinds or (faults.SHORT if options.short else DECKS[options.deck])
+    kinds = options.kinds or (ceph.KINDS if options.ceph else faults.SHORT if options.short else DECKS[options.deck])
+    make_lab, make_faults = (ceph.CephLab, ceph.CephFaults) if options.ceph else (lab.Lab, more_faults.MoreFaults)
     nodes = options.nodes or (3 if options.short else 5)
-    with lab.Lab(options.cutcheck, folder, log, nodes, options.keepers, options.zones, flags) as hosts:
+    with make_lab(options.cutcheck, folder, log, nodes, options.keepers, options.zones, flags) as hosts:
         api = _api(folder, hosts.door, log)
         load = clients.Clients(api, hosts.urls, options.seed, options.cutcheck, options.pace)
-        injector = more_faults.MoreFaults(hosts, load, options.seed)
+        injector = make_faults(hosts, load, options.seed)
         with contextlib.suppress(lab.Stuck):
             hosts.await_ready()
             with load:
@@ -117,8 +120,9 @@ OPTIONS = {
     "--cutcheck": dict(type=lambda name: Path(name).resolve(), default=CUTCHECK, help="the launcher"),
     "--short": dict(action="store_true", help="three nodes and five faults; times are reported but not judged"),
     "--faults": dict(type=int, help="how many (default: as many as there are kinds)"),
-    "--kinds": dict(nargs="+", choices=DECKS["both"], metavar="KIND", help="only these: " + " ".join(sorted(set(DECKS["both"])))),
+    "--kinds": dict(nargs="+", choices=EVERY_KIND, metavar="KIND", help="only these: " + " ".join(EVERY_KIND)),
     "--deck": dict(choices=DECKS, default="first", help="the kinds of faults.py (default), of more_faults.py, or of both"),
+    "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the first deck"),
     "--nodes": dict(type=int, help="default: 5"),
     "--keepers": dict(type=int, choices=(3, 5), default=3),
     "--zones": dict(type=int, default=0, help="three or more"),
@@ -132,7 +136,7 @@ OPTIONS = {
 }
 
 COMMANDS = {
-    run: "--seed --short --faults --kinds --deck --nodes --keepers --zones --certify --expiry --pace --patience --dir --cutcheck",
+    run: "--seed --short --faults --kinds --deck --ceph --nodes --keepers --zones --certify --expiry --pace --patience --dir --cutcheck",
     prepare: "--dir --seed --cutcheck",
     load: "--dir --server --credentials --seed --seconds --pace --cutcheck",
     close: "--dir --server --credentials --patience",
