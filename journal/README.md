@@ -28,6 +28,7 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [replication](replication.md) | copying files, and removing them safely |
 | | [catalog-recovery](catalog-recovery.md) | remove files only on evidence, and rebuild the catalog from manifests |
 | | [scheduling](scheduling.md) | who checks what and when; the cluster against its bars |
+| | [object-store](object-store.md) | runs in a bucket, against replicated disks |
 | | [simulation](simulation.md) | the cluster's blocking code on virtual threads, in virtual time |
 | | [faults](faults.md) | the audit from outside, and each bug that it found |
 | | [stored-form](stored-form.md) | runs are stored as they were uploaded |

@@ -27,6 +27,10 @@
       <artifactId>cutcheck-store</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-trace</artifactId>
+    </dependency>
+    <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>s3</artifactId>
       <exclusions>

@@ -3,6 +3,7 @@ package io.cutcheck.cli;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.Node;
 import io.cutcheck.cluster.NodeSettings;
+import io.cutcheck.cluster.catalog.WrongStore;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.common.NameRule;
@@ -128,6 +129,8 @@ final class NodeCommand implements Callable<Integer> {
   @Option(names = "--unit-traps", hidden = true)
   private Optional<Path> traps = Optional.empty();
 
+  @Mixin private S3Options s3;
+
   @Mixin private LimitOptions limits;
 
   /** Reads {@code 90s}, {@code 30m}, {@code 12h} or {@code 14d}. */
@@ -155,6 +158,8 @@ final class NodeCommand implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(new Thread(node::close));
       node.catchUp();
       Thread.currentThread().join();
+    } catch (WrongStore e) {
+      throw new UsageError("cutcheck: " + e.getMessage());
     }
     return ExitCode.OK.number();
   }
@@ -184,6 +189,7 @@ final class NodeCommand implements Callable<Integer> {
           place,
           allowedHosts,
           new StoreSettings(copies, retention, repairAfter, reserveMib << 20),
+          s3.settings(),
           new CheckingSettings(
               cores,
               memoryMib << 20,

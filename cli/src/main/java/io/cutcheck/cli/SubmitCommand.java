@@ -7,6 +7,7 @@ import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.ClusterException;
 import io.cutcheck.cluster.client.UploadResult;
 import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.RunResult;
@@ -56,8 +57,12 @@ final class SubmitCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
 
-  @Parameters(paramLabel = "RUN", description = "A folder of logs, or a tar of one.")
-  private List<Path> runs = List.of();
+  @Parameters(
+      paramLabel = "RUN",
+      description =
+          "A folder of logs, or a tar of one. With s3://BUCKET/PATH, whose last part may have a *,"
+              + " the cluster fetches it.")
+  private List<String> runs = List.of();
 
   @Mixin private ServerOptions servers;
 
@@ -109,7 +114,19 @@ final class SubmitCommand implements Callable<Integer> {
       err.println("cutcheck: the suite is stored under the name \"" + suite + "\"");
       uploaders = pool(parallel > 0 ? parallel : usualParallel());
       var items = new ArrayDeque<Item>();
-      for (Path path : runs) {
+      for (String argument : runs) {
+        if (S3Location.isOne(argument)) {
+          for (S3Location run : BucketRuns.expand(argument, cluster)) {
+            items.add(
+                item(
+                    run.name(),
+                    Optional.empty(),
+                    uploaders.submit(() -> cluster.upload(run.name(), run, suite, batch)),
+                    readers));
+          }
+          continue;
+        }
+        Path path = Path.of(argument);
         RunSource logs = InputFiles.run(path);
         Future<UploadResult> upload =
             uploaders.submit(() -> cluster.upload(logs.name(), path, suite, batch));
@@ -139,7 +156,12 @@ final class SubmitCommand implements Callable<Integer> {
       throw new UsageError("cutcheck: give runs to upload, or the --batch to ask");
     }
     InputFiles.suite(suiteFile);
-    var names = new ArrayList<>(runs.stream().map(path -> InputFiles.run(path).name()).toList());
+    var names =
+        new ArrayList<>(
+            runs.stream()
+                .filter(run -> !S3Location.isOne(run))
+                .map(run -> InputFiles.run(Path.of(run)).name())
+                .toList());
     Optional.ofNullable(batch).ifPresent(names::add);
     for (String name : names) {
       if (!NameRule.isValid(name)) {

@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.http.BatchRoutes;
 import io.cutcheck.cluster.http.CheckRoutes;
@@ -20,15 +21,19 @@ import io.cutcheck.cluster.http.ResourceLookup;
 import io.cutcheck.cluster.http.Routes;
 import io.cutcheck.cluster.http.RunRoutes;
 import io.cutcheck.cluster.http.SearchRoutes;
+import io.cutcheck.cluster.http.SourceRoutes;
 import io.cutcheck.cluster.http.SuiteRoutes;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.s3.S3Service;
+import io.cutcheck.cluster.s3.SourceBuckets;
 import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.cluster.store.CatalogRebuilder;
 import io.cutcheck.cluster.store.ForeignCatalog;
 import io.cutcheck.cluster.store.ReplicatedStore;
 import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.store.bucket.BucketStore;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
@@ -62,9 +67,10 @@ public final class Node implements AutoCloseable {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final NodeSettings settings;
   private final Coordination coordination;
-  private final BackgroundTasks chores;
+  private final BackgroundTasks tasks;
   private final Catalog catalog;
   private final Peers peers;
+  private final Optional<S3Service> s3;
   private final RunStore store;
   private final NodeServices jobs;
   private final Routes routes = new Routes();
@@ -76,13 +82,17 @@ public final class Node implements AutoCloseable {
     try {
       lock(settings.data());
       coordination = own(Coordination.start(settings.place()));
-      chores = own(new BackgroundTasks());
-      catalog = new Catalog(coordination.tree(), chores.clock());
-      peers = new Peers(coordination, new HttpTransport(settings.place().credentials()), chores);
-      store = new ReplicatedStore(settings.data(), settings.store(), catalog, peers, chores);
+      tasks = own(new BackgroundTasks());
+      catalog = new Catalog(coordination.tree(), tasks.clock());
+      peers = new Peers(coordination, new HttpTransport(settings.place().credentials()), tasks);
+      s3 =
+          settings.s3().isUsed()
+              ? Optional.of(own(new S3Service(settings.s3().endpoint())))
+              : Optional.empty();
+      store = openStore();
       jobs =
           NodeServices.create(
-              settings.jobs(), settings.search(), catalog, peers, store, metrics, chores);
+              settings.jobs(), settings.search(), catalog, peers, store, metrics, tasks);
       new Gauges(metrics).watch(this::ready, coordination, store, jobs);
       settings.place().credentials().ifPresent(new Gauges(metrics)::watch);
       addRoutes();
@@ -93,18 +103,35 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  private RunStore openStore() throws IOException {
+    Optional<S3Location> bucket = settings.s3().store();
+    return bucket.isPresent()
+        ? new BucketStore(
+            s3.orElseThrow().open(bucket.get()),
+            settings.data(),
+            settings.store(),
+            catalog,
+            peers,
+            tasks)
+        : new ReplicatedStore(settings.data(), settings.store(), catalog, peers, tasks);
+  }
+
   private void addRoutes() {
+    var sources = new SourceBuckets(s3, settings.s3().sources(), store.scratch());
     var lookup = new ResourceLookup(catalog, jobs.suites(), settings.jobs().maxBudget());
     new SuiteRoutes(catalog, lookup).addTo(routes);
-    new RunRoutes(lookup, store, jobs.uploads(), settings.jobs().limits().logBytes()).addTo(routes);
+    new SourceRoutes(sources).addTo(routes);
+    new RunRoutes(lookup, store, sources, jobs.uploads(), settings.jobs().limits().logBytes())
+        .addTo(routes);
     new CheckRoutes(lookup, jobs.submitter(), jobs.canceller(), jobs.reports()).addTo(routes);
     new BatchRoutes(lookup, jobs.submitter(), jobs.canceller()).addTo(routes);
     new PageRoutes(lookup, jobs, settings.place().url()).addTo(routes);
     new PeerRoutes(store, jobs).addTo(routes);
 
     new SearchRoutes(jobs.searches()).addTo(routes);
-    int copies = settings.store().copies();
-    new DrainRoutes(catalog, peers, store.isShared() ? 1 : copies).addTo(routes);
+    // With a bucket, runs have no copies on nodes.
+    int copies = store.isShared() ? 0 : settings.store().copies();
+    new DrainRoutes(catalog, peers, Math.max(1, copies)).addTo(routes);
     var rebuilder =
         new CatalogRebuilder(catalog, peers, store.rebuildSource(), Node::describeTrace);
     new RecoveryRoutes(catalog, rebuilder, store.scratch()).addTo(routes);
@@ -116,10 +143,10 @@ public final class Node implements AutoCloseable {
   public void catchUp() throws InterruptedException {
     persist(this::openCatalog);
     store.start();
-    own(jobs.start(chores));
+    own(jobs.start(tasks));
     persist(store::catchUp);
     readiness.open();
-    chores.repeat("new session", Duration.ofMillis(RETRY_MILLIS), this::reopenInNewSession);
+    tasks.repeat("new session", Duration.ofMillis(RETRY_MILLIS), this::reopenInNewSession);
     LOG.info("{} is ready at {}", peers.self().id(), peers.self().url());
   }
 

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster;
 
 import io.cutcheck.cluster.coordination.CoordinationOptions;
+import io.cutcheck.cluster.s3.S3Settings;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.services.CheckingSettings;
 import io.cutcheck.cluster.store.StoreSettings;
@@ -13,5 +14,6 @@ public record NodeSettings(
     CoordinationOptions place,
     List<String> allowedHosts,
     StoreSettings store,
+    S3Settings s3,
     CheckingSettings jobs,
     SearchSettings search) {}

@@ -40,6 +40,13 @@ public final class QueueTable {
     return znodes.countChildren(CatalogPaths.queue(node));
   }
 
+  /** In the order given. */
+  public List<Integer> lengths(List<String> nodes) throws Unavailable {
+    return znodes.readAll(nodes.stream().map(CatalogPaths::queue).toList()).stream()
+        .map(queue -> queue.map(Znode::children).orElse(0))
+        .toList();
+  }
+
   public long length(String node, Lane lane) throws Unavailable {
     return znodes.children(CatalogPaths.queue(node)).stream()
         .filter(n -> n.startsWith(lane + ","))

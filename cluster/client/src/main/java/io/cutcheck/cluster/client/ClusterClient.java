@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.trace.RejectedRun;
@@ -18,6 +19,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,14 +77,14 @@ public final class ClusterClient implements AutoCloseable {
   public UploadResult upload(String run, Path logs, String suite, String batch)
       throws IOException, InterruptedException {
     if (!Files.isDirectory(logs)) {
-      return uploadTar(run, logs, suite, batch);
+      return put(run, ofFile(logs), null, suite, batch);
     }
     Path tar = Files.createTempFile("cutcheck-", ".tar");
     try {
       try (var out = new BufferedOutputStream(Files.newOutputStream(tar), 1 << 16)) {
         Traces.writeTar(RunSource.of(logs), out);
       }
-      return uploadTar(run, tar, suite, batch);
+      return put(run, ofFile(tar), null, suite, batch);
     } catch (RejectedRun e) {
       byte[] report = new Rejection(run, e.problems()).toBytes();
       return new UploadResult.Rejected((ObjectNode) JSON.readTree(report));
@@ -91,16 +93,37 @@ public final class ClusterClient implements AutoCloseable {
     }
   }
 
-  private UploadResult uploadTar(String run, Path tar, String suite, String batch)
+  /** Has the cluster fetch a tar or a folder of logs from a bucket. */
+  public UploadResult upload(String run, S3Location logs, String suite, String batch)
+      throws IOException, InterruptedException {
+    return put(run, noBody(), logs, suite, batch);
+  }
+
+  /**
+   * The names in a folder of a bucket that the cluster may read. Those of folders end with a slash.
+   */
+  public List<String> listSource(S3Location folder) throws IOException, InterruptedException {
+    return get("/v1/sources?folder=" + escape(folder.toString()))
+        .path("entries")
+        .valueStream()
+        .map(JsonNode::asText)
+        .toList();
+  }
+
+  private UploadResult put(
+      String run, BodyPublisher tar, S3Location from, String suite, String batch)
       throws IOException, InterruptedException {
     var parameters = new StringJoiner("&", "?", "").setEmptyValue("");
+    if (from != null) {
+      parameters.add("from=" + escape(from.toString()));
+    }
     if (suite != null) {
       parameters.add("suite=" + escape(suite));
     }
     if (batch != null) {
       parameters.add("batch=" + escape(batch));
     }
-    var response = servers.send("PUT", runPath(run) + parameters, ofFile(tar));
+    var response = servers.send("PUT", runPath(run) + parameters, tar);
     if (response.statusCode() == 409) {
       return new UploadResult.Conflict(detail(response));
     }

@@ -78,7 +78,7 @@ public record ClusterRoutes(
                 "set_aside", heard.values().stream().mapToInt(NodeStatus::setAside).max().orElse(0))
             .put("jobs", heard.values().stream().mapToInt(NodeStatus::jobs).sum())
             .putPOJO("alarms", alarms)
-            .putPOJO("replicas", Replicas.of(copies, runs, heard.values(), unheard));
+            .putPOJO("replicas", ReplicaHealth.of(copies, runs, heard.values(), unheard));
     call.reply(200, answer);
   }
 

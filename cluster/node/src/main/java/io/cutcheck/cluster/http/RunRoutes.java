@@ -5,15 +5,18 @@ import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.HttpJson;
+import io.cutcheck.cluster.s3.SourceBuckets;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.upload.UploadReceipt;
 import io.cutcheck.cluster.upload.UploadRequest;
 import io.cutcheck.cluster.upload.UploadRouter;
+import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -31,14 +34,21 @@ public final class RunRoutes {
   private final Catalog catalog;
   private final ResourceLookup lookup;
   private final RunStore store;
+  private final SourceBuckets sources;
   private final UploadRouter router;
   private final long mostTarBytes;
   private final Semaphore uploads = new Semaphore(MOST_UPLOADS);
 
-  public RunRoutes(ResourceLookup lookup, RunStore store, UploadRouter router, long mostTarBytes) {
+  public RunRoutes(
+      ResourceLookup lookup,
+      RunStore store,
+      SourceBuckets sources,
+      UploadRouter router,
+      long mostTarBytes) {
     this.catalog = lookup.catalog();
     this.lookup = lookup;
     this.store = store;
+    this.sources = sources;
     this.router = router;
     this.mostTarBytes = mostTarBytes;
   }
@@ -66,7 +76,7 @@ public final class RunRoutes {
       throw new Unavailable("this node has too many uploads open");
     }
     UploadReceipt receipt;
-    try (ReceivedUpload arrival = store.scratch().upload(call.body(), mostTarBytes)) {
+    try (ReceivedUpload arrival = receive(call, run)) {
       long nonce = ThreadLocalRandom.current().nextLong();
       receipt = router.accept(new UploadRequest(run, suite, batch, nonce), arrival);
     } catch (TooLarge e) {
@@ -80,15 +90,38 @@ public final class RunRoutes {
           case CREATED -> 201;
           case SAME -> 200;
           case CONFLICT -> throw new HttpProblem(409, "the run " + run + " has other logs");
-          case REJECTED ->
-              throw rejected(run, receipt.problems().path(0).path("message").asText())
-                  .with("rejected", receipt.problems());
+          case REJECTED -> throw rejected(run, receipt);
         };
     var answer = HttpJson.MAPPER.createObjectNode().put("run", run);
     if (suite != null) {
       answer.put("report", "/v1/runs/" + run + "/checks/" + suite);
     }
     call.header("Location", "/v1/runs/" + run).reply(status, answer);
+  }
+
+  /** The request's body or, with {@code from}, what lies there. */
+  private ReceivedUpload receive(HttpCall call, String run) throws IOException {
+    Optional<S3Location> from = SourceRoutes.location(call, "from");
+    if (from.isEmpty()) {
+      return store.scratch().upload(call.body(), mostTarBytes);
+    }
+    if (call.length() > 0) {
+      throw new HttpProblem(400, "give a body or \"from\", not both");
+    }
+    try {
+      return sources
+          .fetch(from.get(), mostTarBytes)
+          .orElseThrow(() -> HttpProblem.notFound("tar or folder of logs at " + from.get()));
+    } catch (SourceBuckets.NotAllowed e) {
+      throw new HttpProblem(403, e.getMessage());
+    } catch (RejectedRun e) {
+      throw rejected(run, UploadReceipt.rejected(run, e));
+    }
+  }
+
+  private static HttpProblem rejected(String run, UploadReceipt receipt) {
+    return rejected(run, receipt.problems().path(0).path("message").asText())
+        .with("rejected", receipt.problems());
   }
 
   private HttpProblem tooLarge(String run) {

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.jobs.JobDispatcher;
 import io.cutcheck.cluster.jobs.JobExecutor;
+import io.cutcheck.cluster.jobs.JobStealer;
 import io.cutcheck.cluster.jobs.JobSubmitter;
 import io.cutcheck.cluster.jobs.JobTakeover;
 import io.cutcheck.cluster.jobs.OwnerSelector;
@@ -29,6 +30,7 @@ import io.cutcheck.cluster.upload.UploadRouter;
 import io.cutcheck.cluster.upload.UploadValidator;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
+import java.util.Optional;
 
 /** The parts of a node that take uploads, check runs and answer reads. */
 public record NodeServices(
@@ -40,6 +42,7 @@ public record NodeServices(
     JobDispatcher dispatcher,
     JobExecutor executor,
     JobTakeover takeover,
+    Optional<JobStealer> stealer,
     SearchService searches,
     ReportReader reports,
     OnDemandViews views,
@@ -83,6 +86,9 @@ public record NodeServices(
         dispatcher,
         executor,
         new JobTakeover(catalog, peers, owners, metrics),
+        store.isShared()
+            ? Optional.of(new JobStealer(catalog, peers, tasks, dispatcher::jobs, settings.cores()))
+            : Optional.empty(),
         searches,
         new ReportReader(catalog, peers, publisher, suites, executor, proofs, clock),
         new OnDemandViews(onDemand),
@@ -93,6 +99,7 @@ public record NodeServices(
   /** Starts on this node's queue. Closing the result ends the watch on it. */
   public Closeable start(BackgroundTasks tasks) {
     takeover.start(tasks);
+    stealer.ifPresent(JobStealer::start);
     return dispatcher.start();
   }
 }

@@ -24,7 +24,7 @@ public record UploadReceipt(Kind kind, JsonNode problems) {
     return new UploadReceipt(kind, null);
   }
 
-  static UploadReceipt rejected(String run, RejectedRun rejected) throws IOException {
+  public static UploadReceipt rejected(String run, RejectedRun rejected) throws IOException {
     byte[] json = new Rejection(run, rejected.problems()).toBytes();
     return new UploadReceipt(Kind.REJECTED, HttpJson.MAPPER.readTree(json).get("rejected"));
   }

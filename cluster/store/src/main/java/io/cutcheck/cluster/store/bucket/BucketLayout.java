@@ -57,6 +57,12 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
       return content.equals(MANIFEST);
     }
 
+    /** By both clocks: the bucket's counts whole seconds, and the writer's may be wrong. */
+    boolean isNewerThan(RunObject other) {
+      return writtenMillis > other.writtenMillis
+          && !info.modified().isBefore(other.info.modified());
+    }
+
     String key() {
       return info.key();
     }

@@ -123,8 +123,7 @@ final class BucketSweeper {
             .count();
     return manifests.size() != 1
         || files > (sampled ? catalog.runs().files(run).size() : 1 + run.checks())
-        || objects.stream()
-            .anyMatch(object -> object.writtenMillis() > manifests.getFirst().writtenMillis());
+        || objects.stream().anyMatch(object -> object.isNewerThan(manifests.getFirst()));
   }
 
   /** The listing is older than the record, so a miss is checked again. */

@@ -1,0 +1,38 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.common.S3Location;
+import java.io.IOException;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.util.List;
+
+/** Turns an argument such as {@code s3://logs/night/seed-*} into the runs that it names. */
+final class BucketRuns {
+  private BucketRuns() {}
+
+  /** No shell can expand a pattern in a bucket, so the cluster lists the folder. */
+  static List<S3Location> expand(String argument, ClusterClient cluster)
+      throws IOException, InterruptedException {
+    try {
+      S3Location location = S3Location.parse(argument);
+      if (!location.name().matches(".*[*?\\[{].*")) {
+        return List.of(location);
+      }
+      PathMatcher pattern = FileSystems.getDefault().getPathMatcher("glob:" + location.name());
+      List<S3Location> runs =
+          cluster.listSource(location.parent()).stream()
+              .map(entry -> entry.replaceFirst("/$", ""))
+              .filter(name -> pattern.matches(Path.of(name)))
+              .map(location.parent()::child)
+              .toList();
+      if (runs.isEmpty()) {
+        throw new UsageError("cutcheck: nothing matches " + argument);
+      }
+      return runs;
+    } catch (IllegalArgumentException e) {
+      throw new UsageError("cutcheck: " + e.getMessage());
+    }
+  }
+}

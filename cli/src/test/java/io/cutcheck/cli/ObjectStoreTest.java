@@ -1,0 +1,166 @@
+package io.cutcheck.cli;
+
+import static io.cutcheck.cli.Ran.cutcheck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.testkit.Eventually;
+import io.cutcheck.testkit.Machine;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Real nodes on a real S3 server. */
+@Execution(ExecutionMode.CONCURRENT)
+class ObjectStoreTest {
+  @TempDir private Path folder;
+
+  @Test
+  void allNodesMayBeDestroyedTogetherAndTheBucketBringsEverythingBack() throws Exception {
+    try (var s3 = TestS3.start(folder)) {
+      Sample run = Sample.of(folder, "run", 1);
+      String report;
+      try (var cluster = TestCluster.up(folder.resolve("first"), 3, s3.flags())) {
+        run.upload(cluster.api(0)).assertIntact(cluster.api(1));
+        cluster.api(2).put("/v1/runs/run?batch=night", run.bytes()).is(200);
+        cluster.api(2).put("/v1/runs/run", Sample.of(folder, "other", 2).bytes()).is(409);
+        report = cluster.api(2).get(run.reportPath()).text();
+        assertThat(cluster.underReplicated(0)).isZero();
+        assertThat(cluster.node(0).data().resolve("store")).doesNotExist();
+
+        cluster.api(0).put("/v1/runs/deleted", run.bytes()).is(201);
+        cluster.api(1).send("DELETE", "/v1/runs/deleted", BodyPublishers.noBody()).is(204);
+        Eventually.holds("its objects to go", () -> s3.objectsOf("deleted").isEmpty());
+      }
+
+      try (var cluster = TestCluster.up(folder.resolve("second"), 1)) {
+        cluster.node(0).kill();
+        try (Machine wrong = cluster.node(0).withFlags(s3.flags())) {
+          wrong.start();
+          Eventually.holds(
+              "a refusal", () -> wrong.log().contains("Give every node the same --store"));
+        }
+        cluster.node(0).wipeDisk();
+        try (Machine fresh = cluster.node(0).withFlags(s3.flags())) {
+          fresh.start();
+          Api api = cluster.api(0);
+          Eventually.holds("advice", () -> api.get("/readyz").text().contains("cluster rebuild"));
+          assertThat(cutcheck("cluster", "rebuild", "--server", cluster.servers()).out())
+              .startsWith("1 runs added");
+          assertThat(api.persist(run.reportPath()).is(200).text()).isEqualTo(report);
+          assertThat(api.get("/v1/batches/night").json().get("runs")).hasToString("[\"run\"]");
+          run.assertIntact(api);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aStoreThatIsDownOrReturnsWrongBytesGivesAnErrorAndNeverAnAnswer() throws Exception {
+    try (var s3 = TestS3.start(folder);
+        var cluster = TestCluster.up(folder.resolve("cluster"), 1, s3.flags())) {
+      Api api = cluster.api(0);
+      Sample run = Sample.of(folder, "run", 1).upload(api);
+      api.persist(run.reportPath() + "?wait=100").is(200);
+
+      s3.server().kill();
+      assertThat(api.put("/v1/runs/more", run.bytes()).is(503).text()).contains("s3://store/prod");
+      api.get("/v1/runs/more").is(404);
+      api.get(run.reportPath()).is(503);
+      s3.startServer();
+
+      for (Path object : s3.objectsOf("run")) {
+        if (!object.getFileName().toString().startsWith("manifest")) {
+          byte[] bytes = Files.readAllBytes(object);
+          bytes[bytes.length / 2] ^= 1;
+          Files.write(object, bytes);
+        }
+      }
+      assertThat(api.get("/v1/runs/run/logs").is(503).text()).contains("no sound copy");
+      api.get(run.reportPath()).is(503);
+      api.persist("PUT", "/v1/runs/run", run.bytes()).is(200);
+      run.assertIntact(api);
+    }
+  }
+
+  @Test
+  void runsExpireFromTheBucket() throws Exception {
+    try (var s3 = TestS3.start(folder);
+        var cluster = TestCluster.up(folder.resolve("cluster"), 1, s3.flags("--retention=4s"))) {
+      cluster.api(0).put("/v1/runs/run", Sample.of(folder, "run", 1).bytes()).is(201);
+      assertThat(s3.objectsOf("run")).isNotEmpty();
+      Eventually.holds("its objects to go", () -> s3.objectsOf("run").isEmpty());
+      cluster.api(0).get("/v1/runs/run").is(404);
+    }
+  }
+
+  @Test
+  void submitChecksRunsThatLieInAnAllowedBucket() throws Exception {
+    try (var s3 = TestS3.start(folder);
+        var cluster =
+            TestCluster.up(
+                folder.resolve("cluster"),
+                1,
+                "--store-endpoint=" + s3.endpoint(),
+                "--source-bucket=s3://logs/night")) {
+      Path night = Files.createDirectories(s3.folder().resolve("logs/night"));
+      Sample tar = Sample.of(folder, "seed-1.tar", 1);
+      Files.copy(tar.tar(), night.resolve("seed-1.tar"));
+      Files.copy(
+          tar.tar(),
+          Files.createDirectories(s3.folder().resolve("logs/nightly")).resolve("secret"));
+      cutcheck(
+          "generate",
+          "--seed=1",
+          "--processes=8",
+          "--events=3000",
+          "--out",
+          night.resolve("seed-2"));
+      Function<String, Ran> submit =
+          run ->
+              cutcheck(
+                  "submit",
+                  run,
+                  "--suite",
+                  tar.suite(),
+                  "--wait",
+                  "--json",
+                  "--server",
+                  cluster.servers());
+
+      Ran remote = submit.apply("s3://logs/night/seed-*");
+
+      Ran local =
+          cutcheck(
+              "check",
+              night.resolve("seed-1.tar"),
+              night.resolve("seed-2"),
+              "--suite",
+              tar.suite(),
+              "--json");
+      assertThat(reports(remote)).as(remote.err()).hasSize(2).isEqualTo(reports(local));
+      assertThat(remote.exit()).isEqualTo(local.exit());
+      assertThat(submit.apply("s3://logs/night/absent").err())
+          .contains("there is no tar or folder");
+      assertThat(submit.apply("s3://logs/nightly/secret").err()).contains("--source-bucket");
+      assertThat(submit.apply("s3://logs/*").err()).contains("--source-bucket");
+      cluster.api(0).put("/v1/runs/x?from=s3://logs/night/../nightly/secret", "").is(400);
+    }
+  }
+
+  private static List<JsonNode> reports(Ran ran) throws IOException {
+    var reports = new ArrayList<JsonNode>();
+    for (String line : ran.out().lines().toList()) {
+      reports.add(Sample.withoutStats(Api.JSON.readTree(line)));
+    }
+    return reports;
+  }
+}

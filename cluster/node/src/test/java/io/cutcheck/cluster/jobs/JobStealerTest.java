@@ -1,0 +1,102 @@
+package io.cutcheck.cluster.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.JobClaim;
+import io.cutcheck.cluster.catalog.Lane;
+import io.cutcheck.cluster.catalog.QueueTable;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class JobStealerTest {
+  private static final int JOBS = 120;
+  private static final Duration JOB_TIME = Duration.ofSeconds(2);
+
+  /** Alone, the first node would need four minutes. */
+  @Test
+  void nodesThatJoinShareTheWaitingJobsAndNoneIsLost() {
+    SimulatedCluster.playMany(
+        100,
+        cluster -> {
+          SimulatedNode first = cluster.start("first", "");
+          Catalog catalog = first.catalog();
+          catalog.open();
+          for (int i = 0; i < JOBS; i++) {
+            var run =
+                new RunRecord(
+                    Sha256.of(new byte[i]), List.of(), List.of(), 1, 1, 1, true, "", 0, i);
+            var job = CheckRecord.pending(null, new JobClaim("first", Lane.BACKGROUND, 0, null));
+            catalog
+                .change(catalog.runs().read("r" + i))
+                .put(run)
+                .add(new CheckId("r" + i, "s"), job)
+                .commit();
+          }
+          cluster.zooKeeper().loseReplies(0.02);
+          for (int i = 0; i < 9; i++) {
+            cluster.start("n" + i, "");
+          }
+          cluster.nodes().forEach(JobStealerTest::work);
+          cluster.clock().sleep(JOB_TIME.multipliedBy(JOBS).dividedBy(5));
+
+          cluster.zooKeeper().loseReplies(0);
+          catalog.catchUp();
+          for (int i = 0; i < JOBS; i++) {
+            assertThat(
+                    catalog
+                        .checks()
+                        .read(new CheckId("r" + i, "s"))
+                        .orElseThrow()
+                        .record()
+                        .finished())
+                .as("r%d", i)
+                .isTrue();
+          }
+        });
+  }
+
+  /** Does the jobs in the node's queue one at a time, with the writes that a real node makes. */
+  private static void work(SimulatedNode node) {
+    Catalog catalog = node.catalog();
+    var jobs = new AtomicInteger();
+    new JobStealer(catalog, node.peers(), node.tasks(), jobs::get, 1).start();
+    node.tasks()
+        .repeat(
+            "work",
+            Duration.ofMillis(50),
+            () -> {
+              List<QueueTable.Queued> queue = catalog.queues().of(node.id());
+              jobs.set(queue.size());
+              if (!queue.isEmpty()
+                  && update(
+                      node,
+                      queue.getFirst().id(),
+                      job -> job.with(job.claim().withStrikes(1, null)))) {
+                node.tasks().clock().sleep(JOB_TIME);
+                update(node, queue.getFirst().id(), job -> job.with(null));
+              }
+            });
+  }
+
+  private static boolean update(SimulatedNode node, CheckId id, UnaryOperator<CheckRecord> change)
+      throws Unavailable {
+    RunEntry run = node.catalog().runs().read(id.run());
+    CheckEntry job = node.catalog().checks().read(id).orElseThrow();
+    return !job.record().finished()
+        && job.record().claim().owner().equals(node.id())
+        && node.catalog().change(run).update(job, change.apply(job.record())).commit();
+  }
+}

@@ -1,0 +1,135 @@
+package io.cutcheck.cluster.s3;
+
+import io.cutcheck.cluster.common.S3Location;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.store.HashedFile;
+import io.cutcheck.cluster.store.ReceivedUpload;
+import io.cutcheck.cluster.store.ScratchFolder;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+
+/**
+ * Fetches runs that already lie in a bucket, from the folders that the operator has allowed and no
+ * others.
+ */
+public final class SourceBuckets {
+  private static final int MOST_ENTRIES = 100_000;
+  private static final int DOWNLOADS_AT_ONCE = 16;
+
+  /** The operator has not allowed that place. */
+  public static final class NotAllowed extends IOException {
+    NotAllowed(S3Location location, List<S3Location> allowed) {
+      super(
+          location
+              + " is not in a --source-bucket of this node, which has "
+              + (allowed.isEmpty() ? "none" : allowed));
+    }
+  }
+
+  private final Optional<S3Service> service;
+  private final List<S3Location> allowed;
+  private final ScratchFolder scratch;
+
+  /** The service may be absent if nothing is allowed. */
+  public SourceBuckets(
+      Optional<S3Service> service, List<S3Location> allowed, ScratchFolder scratch) {
+    this.service = service;
+    this.allowed = allowed;
+    this.scratch = scratch;
+  }
+
+  /** See {@link S3Bucket#entries}. */
+  public List<String> entries(S3Location folder) throws IOException {
+    requireAllowed(folder);
+    List<String> entries = service.orElseThrow().open(folder).entries(MOST_ENTRIES + 1);
+    if (entries.size() > MOST_ENTRIES) {
+      throw new Unavailable(folder + " has more than " + MOST_ENTRIES + " entries");
+    }
+    return entries;
+  }
+
+  /** A tar, or a folder of logs packed as one. Empty if there is neither. */
+  public Optional<ReceivedUpload> fetch(S3Location run, long mostBytes)
+      throws IOException, RejectedRun {
+    requireAllowed(run);
+    Optional<ReceivedUpload> tar =
+        run.key().isEmpty()
+            ? Optional.empty()
+            : service
+                .orElseThrow()
+                .open(run.parent())
+                .get(run.name(), in -> scratch.upload(in, mostBytes));
+    return tar.isPresent() ? tar : fetchFolder(run, mostBytes);
+  }
+
+  private Optional<ReceivedUpload> fetchFolder(S3Location run, long mostBytes)
+      throws IOException, RejectedRun {
+    List<String> names =
+        entries(run).stream()
+            .filter(name -> !name.endsWith("/") && !name.matches("\\.{1,2}"))
+            .toList();
+    if (names.isEmpty()) {
+      return Optional.empty();
+    }
+    Path folder = Files.createDirectory(scratch.newPath());
+    Path tar = scratch.newPath();
+    try {
+      downloadAll(service.orElseThrow().open(run), names, folder, mostBytes);
+      try (var out = new BufferedOutputStream(Files.newOutputStream(tar))) {
+        Traces.writeTar(RunSource.of(run.name(), folder), out);
+      }
+      try (InputStream in = Files.newInputStream(tar)) {
+        return Optional.of(scratch.upload(in, mostBytes));
+      }
+    } finally {
+      Files.deleteIfExists(tar);
+      for (String name : names) {
+        Files.deleteIfExists(folder.resolve(name));
+      }
+      Files.delete(folder);
+    }
+  }
+
+  private void downloadAll(S3Bucket bucket, List<String> names, Path folder, long mostBytes)
+      throws IOException {
+    var bytesLeft = new AtomicLong(mostBytes);
+    Function<String, Path> download =
+        name -> {
+          try (HashedFile log =
+              bucket
+                  .get(name, in -> scratch.spool(in, bytesLeft.get()))
+                  .orElseThrow(
+                      () ->
+                          new Unavailable(
+                              bucket.location() + "/" + name + " has just been removed"))) {
+            bytesLeft.addAndGet(-log.blob().bytes());
+            return Files.move(log.file(), folder.resolve(name));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+    try {
+      names.stream().gather(Gatherers.mapConcurrent(DOWNLOADS_AT_ONCE, download)).toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private void requireAllowed(S3Location location) throws NotAllowed {
+    if (allowed.stream().noneMatch(folder -> folder.contains(location))) {
+      throw new NotAllowed(location, allowed);
+    }
+  }
+}
