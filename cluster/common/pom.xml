@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-log</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>

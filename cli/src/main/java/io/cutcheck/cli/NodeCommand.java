@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.WrongStore;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
 import io.cutcheck.cluster.coordination.CoordinationOptions;
 import io.cutcheck.cluster.search.SearchSettings;
@@ -125,6 +126,12 @@ final class NodeCommand implements Callable<Integer> {
       description = "How much of a long search a crash may cost" + DEFAULT)
   private Duration checkpointEvery;
 
+  @Option(
+      names = "--protocol-log",
+      paramLabel = "DIR",
+      description = "For tests: log the node's protocol here, to be checked by cutcheck itself.")
+  private Optional<Path> protocolLog = Optional.empty();
+
   /** For fault tests. */
   @Option(names = "--unit-traps", hidden = true)
   private Optional<Path> traps = Optional.empty();
@@ -184,6 +191,7 @@ final class NodeCommand implements Callable<Integer> {
       if (place.id().contains("/") || place.id().contains(",") || place.id().startsWith(".")) {
         NameRule.require(place.id());
       }
+      protocolLog.ifPresent(folder -> ProtocolLog.start(folder, place.id()));
       return new NodeSettings(
           data,
           place,

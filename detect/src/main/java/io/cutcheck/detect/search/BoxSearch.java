@@ -4,6 +4,7 @@ import io.cutcheck.detect.search.WorkerSession.Checkpoint;
 import io.cutcheck.detect.search.boxes.BoxExaminer;
 import io.cutcheck.detect.search.boxes.UnitRunner;
 import io.cutcheck.detect.search.ledger.SearchUnit;
+import io.cutcheck.detect.search.ledger.SearchedRange;
 import io.cutcheck.detect.search.ledger.UnitLedger;
 import io.cutcheck.detect.search.ledger.UnitResult;
 import io.cutcheck.detect.search.space.SearchSpace;
@@ -69,11 +70,15 @@ final class BoxSearch implements Workers.Task {
         running.add(small ? () -> run(bytes) : crew.submit(bytes));
         unsubmitted = unit.serial() + 1;
       }
-      ledger.receive(UnitResult.of(running.remove().get()));
+      UnitResult outcome = UnitResult.of(running.remove().get());
+      SearchedRange.of(ledger.openFrom(0).getFirst(), outcome).ifPresent(crew::searched);
+      ledger.receive(outcome);
       result = ledger.book(budget);
     }
     if (result.get() instanceof UnitLedger.OutOfBudget) {
       crew.suspend(this::checkpoint);
+    } else if (result.get() instanceof UnitLedger.AllCovered) {
+      crew.exhausted();
     }
     return result.get();
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search;
 
+import io.cutcheck.detect.search.ledger.SearchedRange;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -25,6 +26,12 @@ public interface WorkerSession extends AutoCloseable {
   /** Called often. A checkpoint can be had during the call, unless it would be too large. */
   default void passed(
       Supplier<SearchProgress> progress, Supplier<Optional<Checkpoint>> checkpoint) {}
+
+  /** A unit's result has arrived, and says that this range of the space has no witness. */
+  default void searched(SearchedRange range) {}
+
+  /** The search has concluded that no cut is a witness. */
+  default void exhausted() {}
 
   /** The budget has run out, and a larger one could go on from here. */
   default void suspend(Supplier<Optional<Checkpoint>> checkpoint) {}

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
@@ -119,6 +120,7 @@ public final class RunTable {
 
   /** Removes the run with its checks, jobs and places in batches, if it is still as it was read. */
   public boolean delete(RunEntry run) throws Unavailable {
+    ProtocolLog.released(run.name());
     String shard = CatalogPaths.shardOf(run.name());
     var all = new ArrayList<>(checks.of(run.name()));
     // A transaction has a size limit. Suites sort last, so they go together with the run.

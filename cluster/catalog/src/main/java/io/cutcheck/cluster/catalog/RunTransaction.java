@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
@@ -95,6 +96,7 @@ public final class RunTransaction {
       operations.add(znodes.delete(CatalogPaths.check(check.id()), check.version()));
       return this;
     }
+    ProtocolLog.released(run.name());
     JobClaim claim = old.finished() ? new JobClaim(owner, Lane.UPLOAD, 0, null) : old.claim();
     var record = new CheckRecord(old.question(), claim, null, old.statuses(), old.warned());
     operations.add(znodes.set(CatalogPaths.check(check.id()), record, check.version()));

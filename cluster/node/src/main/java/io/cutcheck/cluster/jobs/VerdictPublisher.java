@@ -1,5 +1,9 @@
 package io.cutcheck.cluster.jobs;
 
+import java.util.Map;
+import java.util.List;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -70,6 +74,7 @@ public final class VerdictPublisher {
       var record = new CheckRecord(check.record().question(), claim, file, statuses, warned);
       if (catalog.change(run).update(check, record).commit()) {
         CrashPoint.VERDICT_RECORDED.reach();
+        logFinal(id, trace, report, file);
         count(before, report);
         return;
       }
@@ -115,6 +120,23 @@ public final class VerdictPublisher {
     LOG.error("ALARM {}; the second is {}", message, second);
     metrics.counter("cutcheck.alarms").increment();
     catalog.checks().raiseAlarm(id, message);
+  }
+
+  private static void logFinal(CheckId id, Blob trace, Report report, Blob file) {
+    if (ProtocolLog.address() == null) {
+      return;
+    }
+    if (id.isSuite() && report.isFinal()) {
+      ProtocolLog.needed(id.run(), file);
+    }
+    for (Verdict verdict : report.verdicts()) {
+      if (verdict.status().isFinal()) {
+        Report alone = report.withVerdicts(List.of(verdict.withStats(Map.of()))).withStats(Map.of());
+        String question = "%s/%.12s/%s".formatted(id, trace.hash(), verdict.name());
+        String content = Sha256.of(alone.toBytes()).hash();
+        ProtocolLog.verdict(question, "%s %.12s".formatted(verdict.status().word(), content));
+      }
+    }
   }
 
   private void count(String before, Report report) {

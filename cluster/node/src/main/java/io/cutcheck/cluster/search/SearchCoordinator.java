@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.search;
 
+import io.cutcheck.detect.search.ledger.SearchedRange;
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.jobs.CheckpointStore;
@@ -27,6 +29,7 @@ final class SearchCoordinator implements WorkerSession {
   private static final long NANOS_ALONE_AN_EVENT = 1000;
 
   private final Task task;
+  private final String name;
   private final QuestionContext context;
   private final SearchSettings settings;
   private final UnitFailpoints failpoints;
@@ -68,6 +71,7 @@ final class SearchCoordinator implements WorkerSession {
     this.shownAtNanos = startedAtNanos;
     this.tasks = tasks;
     SearchInvitation invitation = SearchInvitation.to(context, task.fingerprint());
+    this.name = "%s/%.12s".formatted(invitation.run(), invitation.key());
     this.helpers = new HelperRecruiter(peers, tasks, units, invitation);
     this.checkpoints = new SearchCheckpoints(checkpoints, context, invitation.key());
     context.progress().accept("searching");
@@ -131,6 +135,18 @@ final class SearchCoordinator implements WorkerSession {
         throw cancelled();
       }
     }
+  }
+
+  @Override
+  public void searched(SearchedRange range) {
+    if (ProtocolLog.address() != null) {
+      ProtocolLog.searched(name, range.start(), range.end());
+    }
+  }
+
+  @Override
+  public void exhausted() {
+    ProtocolLog.exhausted(name, SearchedRange.WHOLE.start(), SearchedRange.WHOLE.end());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.upload;
 
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.CrashPoint;
@@ -63,6 +64,7 @@ public record UploadPipeline(
         CrashPoint.UPLOAD_VALIDATED.reach();
         Optional<RunEntry> run = recorder.create(upload, tar, valid.trace());
         run.ifPresent(_ -> CrashPoint.UPLOAD_RECORDED.reach());
+        run.ifPresent(entry -> ProtocolLog.acknowledged(entry.name(), entry.record().trace()));
         created.complete(run.isPresent());
         if (run.isPresent() && job != null) {
           job.compute(run.get(), valid.trace(), valid.permit());

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.upload;
 
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.JobClaim;
@@ -97,6 +98,7 @@ public record UploadRecorder(
       }
       store.confirmTrace(run, tar);
       if (renew(run, upload)) {
+        ProtocolLog.acknowledged(upload.run(), run.record().trace());
         return UploadReceipt.of(run.record().nonce() == upload.nonce() ? Kind.CREATED : Kind.SAME);
       }
     }

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import static io.cutcheck.cluster.store.DurableFiles.list;
 import static io.cutcheck.cluster.store.DurableFiles.sync;
 
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
@@ -114,6 +115,7 @@ public final class LocalReplicas {
     Files.createDirectories(file.getParent());
     DurableFiles.link(spool.file(), file);
     syncFolders(file);
+    ProtocolLog.synced(run, spool.blob());
     touch(run, spool.blob(), null);
   }
 
@@ -128,13 +130,18 @@ public final class LocalReplicas {
     }
     Path file = path(run, blob);
     if (!thorough) {
-      return Files.exists(file) && Files.size(file) == blob.bytes();
+      boolean found = Files.exists(file) && Files.size(file) == blob.bytes();
+      if (found) {
+ ProtocolLog.found(run, blob);
+ }
+ return found;
     }
     if (sound(run, blob).isEmpty()) {
       return false;
     }
     sync(file);
     syncFolders(file);
+    ProtocolLog.synced(run, blob);
     return true;
   }
 
@@ -206,6 +213,7 @@ public final class LocalReplicas {
           if (entry.stamp() != stamp) {
             return entry;
           }
+          entry.files().stream().filter(blob -> !needed.contains(blob)).forEach(blob -> ProtocolLog.removed(run, blob));
           Path folder = runs.resolve(run);
           try {
             List<Path> spared = needed.stream().map(blob -> path(run, blob)).toList();

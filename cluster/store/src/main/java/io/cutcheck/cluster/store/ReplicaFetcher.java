@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.store;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.NameRule;
@@ -28,10 +30,17 @@ public final class ReplicaFetcher {
    *
    * @param nodes those that have the files, or are asked to hold them too; the likeliest first
    * @param thorough whether files that it has already must be read through and synced
+   * @param replyTo the caller's name in the {@link ProtocolLog}, if it writes one
    */
-  public record Hold(String run, List<Blob> files, List<String> nodes, boolean thorough) {
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Hold(String run, List<Blob> files, List<String> nodes, boolean thorough, String replyTo) {
     public Hold {
       NameRule.require(run);
+    }
+
+    /** A request from this node. */
+    public Hold(String run, List<Blob> files, List<String> nodes, boolean thorough) {
+      this(run, files, nodes, thorough, ProtocolLog.address());
     }
 
     Hold byName() {
@@ -39,8 +48,14 @@ public final class ReplicaFetcher {
     }
   }
 
-  /** The answer to a {@link Hold}: the files that the node neither has nor could fetch. */
-  public record Held(List<Blob> missing) {}
+  /**
+   * The answer to a {@link Hold}.
+   *
+   * @param missing the files that the node neither has nor could fetch
+   * @param messageId this answer's id in the {@link ProtocolLog}, if both nodes write one
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Held(List<Blob> missing, String messageId) {}
 
   /** Asks a node to pass a {@link Hold} on to one that did not answer the caller. */
   public record Relay(String node, Hold request) {}
@@ -82,7 +97,7 @@ public final class ReplicaFetcher {
         missing.add(blob);
       }
     }
-    return new Held(missing);
+    return new Held(missing, ProtocolLog.sendConfirmation(request.replyTo()));
   }
 
   private void hold(Hold request, Blob blob) throws IOException, InterruptedException {

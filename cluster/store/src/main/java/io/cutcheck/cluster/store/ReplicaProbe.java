@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
@@ -127,6 +128,7 @@ final class ReplicaProbe {
   }
 
   private void heard(Member replica, Held held) {
+    ProtocolLog.receiveConfirmation(held.messageId());
     sound.add(replica);
     lost.retainAll(held.missing());
     complete &= held.missing().isEmpty();

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.common.ProtocolLog;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.RunEntry;
@@ -31,7 +32,7 @@ public final class Replicator {
   private static final Duration SPARE_FOR = Duration.ofSeconds(10);
   private static final Duration SECOND_TRY = Duration.ofSeconds(20);
 
-  private record Answer(Member node, Throwable failure) {}
+  private record Answer(Member node, Held held, Throwable failure) {}
 
   private final Peers peers;
   private final ReplicaFetcher copies;
@@ -165,6 +166,7 @@ public final class Replicator {
       if (answer != null) {
         pending.remove(answer.node());
         if (answer.failure() == null) {
+          ProtocolLog.receiveConfirmation(answer.held().messageId());
           confirmed.add(answer.node());
         } else {
           failures.add(answer.failure().getMessage());
@@ -175,11 +177,10 @@ public final class Replicator {
 
   private Answer answer(Member node, Hold request) {
     try {
-      ask(node, request);
-      return new Answer(node, null);
+      return new Answer(node, ask(node, request), null);
     } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError e) {
       repairs.lacking(request.run());
-      return new Answer(node, e);
+      return new Answer(node, null, e);
     }
   }
 }

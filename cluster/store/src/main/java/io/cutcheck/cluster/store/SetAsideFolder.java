@@ -2,6 +2,7 @@ package io.cutcheck.cluster.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.NameRule;
@@ -52,6 +53,7 @@ final class SetAsideFolder {
 
   /** Adds the manifest, and those of its files that this node has. */
   void add(RunManifest manifest) throws IOException {
+    ProtocolLog.released(manifest.run());
     link(manifest.run(), manifest.files());
     DurableFiles.write(fileOf(manifest), manifest);
     withManifests.add(manifest.run());
