@@ -33,8 +33,12 @@ public final class Detector {
   private final Planner planner;
 
   public Detector(Trace trace) {
+    this(trace, RuleTable.RULES);
+  }
+
+  Detector(Trace trace, List<RuleEntry<?>> rules) {
     this.trace = trace;
-    this.planner = new Planner(EventOrder.of(trace), RuleTable.RULES);
+    this.planner = new Planner(EventOrder.of(trace), rules);
   }
 
   /** Decides a question that only an interrupt can stop. */

@@ -52,7 +52,8 @@ class DetectorTest {
     "SEARCH, search never_held; schedule held; schedule avoidable"
   })
   void eachClassIsDecidedRightlyByItsMethod(QueryClass kind, String answers) {
-    Map<String, Integer> counts = compareWithBruteForce(queries -> queries.next(kind));
+    Map<String, Integer> counts =
+        compareWithBruteForce(Detectors::withoutJoins, queries -> queries.next(kind));
     if (Boolean.getBoolean("counts")) {
       System.out.println(kind + " " + counts);
     }
@@ -65,10 +66,11 @@ class DetectorTest {
 
   @Test
   void anyQueryIsDecidedRightly() {
-    assertThat(compareWithBruteForce(RandomQueries::next)).hasSizeGreaterThan(15);
+    assertThat(compareWithBruteForce(Detector::new, RandomQueries::next)).hasSizeGreaterThan(15);
   }
 
-  private static Map<String, Integer> compareWithBruteForce(Function<RandomQueries, String> next) {
+  private static Map<String, Integer> compareWithBruteForce(
+      Function<Trace, Detector> detectors, Function<RandomQueries, String> next) {
     Map<String, Integer> counts = new ConcurrentSkipListMap<>();
     LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
         .parallel()
@@ -77,7 +79,7 @@ class DetectorTest {
               RandomRun run = seed % 3 == 0 ? RandomRuns.small(seed) : RandomRuns.tiny(seed);
               Trace trace = run.trace();
               BruteForce truth = new BruteForce(trace);
-              Detector detector = new Detector(trace);
+              Detector detector = detectors.apply(trace);
               RandomQueries queries = new RandomQueries(seed);
               for (int i = 0; i < QUERIES_PER_RUN; i++) {
                 Query query = Queries.parse(next.apply(queries));

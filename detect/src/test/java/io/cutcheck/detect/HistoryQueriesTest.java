@@ -16,6 +16,7 @@ import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Queries about maps, earlier states and time, against brute force. */
@@ -44,10 +45,11 @@ class HistoryQueriesTest {
   }
 
   @Test
-  void anyQueryIsDecidedRightly() {
+  void anyQueryIsDecidedRightlyWithJoinsAndWithout() {
     forEachCase(
         (trace, query, _) ->
-            DetectorTest.compare(new Detector(trace), new BruteForce(trace), query));
+            Stream.of(new Detector(trace), Detectors.withoutJoins(trace))
+                .forEach(detector -> DetectorTest.compare(detector, new BruteForce(trace), query)));
   }
 
   private static void forEachCase(Check check) {

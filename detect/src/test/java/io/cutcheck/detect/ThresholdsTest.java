@@ -51,7 +51,7 @@ class ThresholdsTest {
               RandomRun run = seed % 4 == 0 ? RandomRuns.of(seed, 5, 22) : RandomRuns.small(seed);
               Trace trace = run.trace();
               BruteForce truth = new BruteForce(trace);
-              Detector detector = new Detector(trace);
+              Detector detector = Detectors.withoutJoins(trace);
               for (int threshold = 0; threshold < THRESHOLDS; threshold++) {
                 Query query = Queries.parse(template.replace("#", Integer.toString(threshold)));
                 try {

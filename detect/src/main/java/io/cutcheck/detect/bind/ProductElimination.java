@@ -2,15 +2,14 @@ package io.cutcheck.detect.bind;
 
 import static io.cutcheck.detect.bind.EventPolynomial.NO_EVENT;
 
+import io.cutcheck.detect.causality.ClusterClocks;
+import io.cutcheck.detect.causality.Reachability;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.formula.TermFactory;
-import io.cutcheck.detect.join.causality.GroupClockCache;
-import io.cutcheck.detect.join.causality.ProcessPartition;
-import io.cutcheck.detect.join.causality.Reachability;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.trace.Events;
@@ -124,8 +123,7 @@ final class ProductElimination {
   private boolean precedes(int earlier, int later) {
     if (reachability == null) {
       EventOrder order = EventOrder.of(trace);
-      var noGroups = new ProcessPartition(new GroupClockCache(order), List.of(), formulas.meter());
-      reachability = new Reachability(order, noGroups, formulas.meter());
+      reachability = new Reachability(order, new ClusterClocks(order), formulas.meter());
     }
     return reachability.isBefore(
         events.processOf(earlier),

@@ -48,6 +48,13 @@ public final class JoinQuery {
     return alternatives.stream().anyMatch(JoinQuery::suitsJoin);
   }
 
+  /** Whether it has {@code before}, whose meaning would change on any order but the run's. */
+  public boolean readsOrder() {
+    return alternatives.stream()
+        .flatMap(ConjunctiveQuery::parts)
+        .anyMatch(Scalar.HappensBefore.class::isInstance);
+  }
+
   StringCodes codes() {
     return codes;
   }

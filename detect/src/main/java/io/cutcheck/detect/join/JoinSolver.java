@@ -1,19 +1,19 @@
 package io.cutcheck.detect.join;
 
+import io.cutcheck.detect.causality.ClusterClocks;
+import io.cutcheck.detect.causality.CutBounds;
+import io.cutcheck.detect.causality.Reachability;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.Stability;
-import io.cutcheck.detect.join.causality.CutBounds;
-import io.cutcheck.detect.join.causality.GroupClockCache;
-import io.cutcheck.detect.join.causality.ProcessPartition;
-import io.cutcheck.detect.join.causality.Reachability;
 import io.cutcheck.detect.join.column.ColumnStore;
 import io.cutcheck.detect.join.scan.JoinContext;
 import io.cutcheck.detect.join.scan.JoinExecution;
 import io.cutcheck.detect.join.scan.StepAccount;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.MovingCut;
+import io.cutcheck.query.Modality;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
@@ -29,20 +29,20 @@ import java.util.Optional;
  *
  * <p>Names are bound one after another, from hash indexes, each narrowing the cuts to those in
  * which its member exists. What is left of a tuple is settled by branch and bound with interval
- * arithmetic. The order that narrows the cuts is a projection, onto a group of processes and onto
- * one chain of events, so a refutation is sound; a match is tested on the real order.
+ * arithmetic. The order that narrows the cuts is a projection, onto each cluster of processes and
+ * onto one chain of events, so a refutation is sound; a match is tested on the real order.
  *
  * <p>Cost: the rows of the tables plus the tuples that the equalities leave, for most invariants.
  * One solver serves all questions about an order, on any threads.
  */
 public final class JoinSolver {
   private final EventOrder order;
-  private final GroupClockCache clocks;
+  private final ClusterClocks clusters;
 
   /** The order must be a whole run's, not a slice. */
   public JoinSolver(EventOrder order) {
     this.order = order;
-    this.clocks = new GroupClockCache(order);
+    this.clusters = new ClusterClocks(order);
   }
 
   /** Looks at all consistent cuts. */
@@ -53,20 +53,33 @@ public final class JoinSolver {
   /** Looks at the consistent cuts between two of them. */
   public JoinResult solve(JoinQuery query, int[] least, int[] greatest, Meter meter) {
     List<Span> spans = new ArrayList<>();
-    int[] earliest = null;
+    JoinResult.Match earliest = null;
     boolean complete = true;
     for (ConjunctiveQuery alternative : query.alternatives()) {
       switch (solveOne(query, alternative, new CutRange(least, greatest), meter)) {
-        case JoinResult.Match(int[] cut) ->
-            earliest = earliest == null || size(cut) < size(earliest) ? cut : earliest;
+        case JoinResult.Match match ->
+            earliest =
+                earliest == null || size(match.cut()) < size(earliest.cut()) ? match : earliest;
         case JoinResult.NoMatch(List<Span> bound) -> spans.addAll(bound);
         case JoinResult.Unfinished _ -> complete = false;
       }
     }
     if (earliest != null) {
-      return new JoinResult.Match(earliest);
+      return earliest;
     }
     return complete ? new JoinResult.NoMatch(spans) : new JoinResult.Unfinished();
+  }
+
+  /** A match through whose cuts every schedule passes. That none is found proves nothing. */
+  public Optional<JoinResult.Match> unavoidableMatch(JoinQuery query, Meter meter) {
+    CutRange whole = new CutRange(order.least(), order.greatest());
+    for (ConjunctiveQuery alternative : query.alternatives()) {
+      if (join(query, alternative, Modality.DEFINITELY, whole, meter)
+          instanceof JoinResult.Match match) {
+        return Optional.of(match);
+      }
+    }
+    return Optional.empty();
   }
 
   /** What stays true once it is true is decided at the greatest cut, where all is known. */
@@ -88,24 +101,41 @@ public final class JoinSolver {
   }
 
   private JoinResult join(
-      JoinQuery query, ConjunctiveQuery alternative, CutRange whole, Meter meter) {
+      JoinQuery query, ConjunctiveQuery alternative, CutRange range, Meter meter) {
+    return join(query, alternative, Modality.POSSIBLY, range, meter);
+  }
+
+  private JoinResult join(
+      JoinQuery query,
+      ConjunctiveQuery alternative,
+      Modality modality,
+      CutRange whole,
+      Meter meter) {
     try {
       ColumnStore columns = new ColumnStore(order.trace(), query.codes(), meter);
-      Optional<CutRange> range = whole.narrowedBy(alternative, order, columns, meter);
+      Optional<CutRange> range =
+          modality == Modality.POSSIBLY
+              ? whole.narrowedBy(alternative, order, columns, meter)
+              : Optional.of(whole);
       if (range.isEmpty()) {
         return new JoinResult.NoMatch(List.of());
       }
-      ProcessPartition partition =
-          new ProcessPartition(clocks, ProcessGrouping.of(alternative, columns), meter);
-      Reachability reachability = new Reachability(order, partition, meter);
+
+      Reachability reachability = new Reachability(order, clusters, meter);
       CutBounds bounds =
-          new CutBounds(
-              order, partition, reachability, range.get().least(), range.get().greatest());
+          new CutBounds(order, clusters, reachability, range.get().least(), range.get().greatest());
       return resultOf(
           new JoinExecution(
               alternative,
+              modality,
               new JoinContext(
-                  order, query.codes(), columns, bounds, reachability, new StepAccount(meter))));
+                  order,
+                  query.codes(),
+                  columns,
+                  bounds,
+                  clusters,
+                  reachability,
+                  new StepAccount(meter))));
     } catch (OutOfSteps _) {
       return new JoinResult.Unfinished();
     }
@@ -119,7 +149,7 @@ public final class JoinSolver {
         closure.moveTo(process, needed[process]);
       }
       closure.settle();
-      return new JoinResult.Match(closure.cut());
+      return new JoinResult.Match(closure.cut(), needed, execution.allowedStates());
     }
     return execution.isComplete()
         ? new JoinResult.NoMatch(execution.order().stream().map(BoundName::span).toList())

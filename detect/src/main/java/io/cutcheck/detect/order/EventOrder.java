@@ -82,6 +82,13 @@ public final class EventOrder {
     return new EventOrder(trace, needs, trace.order());
   }
 
+  /** The cuts that the {@link #schedule} of a whole run passes: each event needs the one before. */
+  public EventOrder ofItsSchedule() {
+    int[] later = Arrays.copyOfRange(sweep, Math.min(1, sweep.length), sweep.length);
+    return new EventOrder(
+        trace, Edges.between(sweep.length, later, sweep, later.length), sweep.clone());
+  }
+
   /** The slice: those of these cuts that also obey the implications, if there is one. */
   public Optional<EventOrder> slice(Implications implications) {
     MovingCut low = frontier(true, implications);

@@ -17,6 +17,12 @@ import io.cutcheck.detect.rules.definitely.NeverTrueRule;
 import io.cutcheck.detect.rules.definitely.OneIntervalRule;
 import io.cutcheck.detect.rules.definitely.OverlapRule;
 import io.cutcheck.detect.rules.definitely.SufficientConditionRule;
+import io.cutcheck.detect.rules.join.JoinBottleneckRule;
+import io.cutcheck.detect.rules.join.JoinEndsRule;
+import io.cutcheck.detect.rules.join.JoinGoal;
+import io.cutcheck.detect.rules.join.JoinRule;
+import io.cutcheck.detect.rules.join.JoinScheduleRule;
+import io.cutcheck.detect.rules.join.RelationalFormRule;
 import io.cutcheck.detect.rules.possibly.AnyIntervalGoal;
 import io.cutcheck.detect.rules.possibly.AnyIntervalRule;
 import io.cutcheck.detect.rules.possibly.ConjunctionGoal;
@@ -54,6 +60,7 @@ import java.util.List;
 /** All rules. A goal is offered to those for its type in this order, which is cheapest first. */
 public final class RuleTable {
   private static final Class<SymbolicGoal> TEXT = SymbolicGoal.class;
+  private static final Class<JoinGoal> JOIN = JoinGoal.class;
   private static final Class<WholeFormulaGoal> WHOLE = WholeFormulaGoal.class;
   private static final Class<PossiblyGoal> POSSIBLY = PossiblyGoal.class;
   private static final Class<AnyIntervalGoal> INTERVALS = AnyIntervalGoal.class;
@@ -70,12 +77,27 @@ public final class RuleTable {
               "alternatives",
               new AlternativesRule(),
               "takes the operands of an \"or\" in turn"),
+          step(TEXT, "relational", RelationalFormRule.IF_SUITED, "restates it as a join"),
           step(TEXT, "write out", new WriteOutRule(), "writes the aggregates out for this run"),
           method(
               TEXT,
               "shallow",
               new RelaxationRule(),
               "leaves out the conditions that need a third nested process"),
+          step(TEXT, "relational", RelationalFormRule.OTHERWISE, "restates it as a join"),
+          method(
+              JOIN,
+              "ends",
+              new JoinEndsRule(),
+              "looks at the start and the end, which every schedule passes"),
+          method(
+              JOIN,
+              "join",
+              new JoinRule(),
+              "matches states, messages and keys by their equalities, and bounds each match"),
+          method(
+              JOIN, "join", new JoinBottleneckRule(), "finds a match that every schedule passes"),
+          method(JOIN, "join", new JoinScheduleRule(), "finds no match along one schedule"),
           method(
               WHOLE,
               "weaken",

@@ -64,7 +64,7 @@ class JoinSolverTest {
                     solver.solve(
                         JoinQuery.of(query.predicate(), trace).orElseThrow(), Meter.unlimited());
                 String where = run + ": " + query.text();
-                if (result instanceof JoinResult.Match(int[] cut)) {
+                if (result instanceof JoinResult.Match(int[] cut, _, _)) {
                   assertThat(truth.isWitness(query, cut)).as(where).isTrue();
                   matches.incrementAndGet();
                 } else {

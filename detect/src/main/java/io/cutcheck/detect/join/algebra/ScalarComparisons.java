@@ -28,15 +28,19 @@ final class ScalarComparisons {
     if (isCount(left) && right.equals(Scalar.TRUE)) {
       return Scalars.not(someMember((Scalar.Reduce) left, Scalar.TRUE));
     }
-    if (right instanceof Scalar.Reduce max
-        && max.reduction() == Scalar.Reduction.MAX
-        && !Scalars.hasAggregate(left)) {
-      return someMemberOrZero(max, value -> less(left, value));
+    if (isExtreme(right, Scalar.Reduction.MAX, left)) {
+      return someMemberOrZero((Scalar.Reduce) right, value -> less(left, value));
     }
-    if (left instanceof Scalar.Reduce min
-        && min.reduction() == Scalar.Reduction.MIN
-        && !Scalars.hasAggregate(right)) {
-      return someMemberOrZero(min, value -> less(value, right));
+    if (isExtreme(left, Scalar.Reduction.MIN, right)) {
+      return someMemberOrZero((Scalar.Reduce) left, value -> less(value, right));
+    }
+    if (isExtreme(left, Scalar.Reduction.MAX, right)) {
+      return Scalars.not(
+          someMemberOrZero((Scalar.Reduce) left, value -> Scalars.not(less(value, right))));
+    }
+    if (isExtreme(right, Scalar.Reduction.MIN, left)) {
+      return Scalars.not(
+          someMemberOrZero((Scalar.Reduce) right, value -> Scalars.not(less(left, value))));
     }
     return Scalars.apply(ScalarOperator.LESS, left, right);
   }
@@ -63,6 +67,12 @@ final class ScalarComparisons {
   private static Scalar someMember(Scalar.Reduce reduce, Scalar condition) {
     return Scalars.exists(
         reduce.names(), Stream.concat(reduce.conditions().stream(), Stream.of(condition)).toList());
+  }
+
+  private static boolean isExtreme(Scalar side, Scalar.Reduction reduction, Scalar otherSide) {
+    return side instanceof Scalar.Reduce reduce
+        && reduce.reduction() == reduction
+        && !Scalars.hasAggregate(otherSide);
   }
 
   private static boolean isCount(Scalar scalar) {

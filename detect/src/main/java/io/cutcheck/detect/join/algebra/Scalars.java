@@ -137,7 +137,8 @@ public final class Scalars {
     return required;
   }
 
-  private static Scalar withoutEntry(Scalar scalar, Scalar.OfEntry absent) {
+  /** What the scalar comes to if the map lacks the key. */
+  public static Scalar withoutEntry(Scalar scalar, Scalar.OfEntry absent) {
     return switch (scalar) {
       case Scalar.OfEntry entry when entry.isSameEntry(absent) -> Scalar.FALSE;
       case Scalar.Apply(ScalarOperator operator, List<Scalar> operands) ->

@@ -1,6 +1,6 @@
 package io.cutcheck.detect.join.interval;
 
-import io.cutcheck.detect.join.causality.Reachability;
+import io.cutcheck.detect.causality.Reachability;
 
 /** {@code before(a, b)}. It only gains from an earlier a or a later b, so two corners bound it. */
 public final class BeforeNode extends IntervalNode {

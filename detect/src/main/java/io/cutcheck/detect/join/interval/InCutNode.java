@@ -1,6 +1,6 @@
 package io.cutcheck.detect.join.interval;
 
-import io.cutcheck.detect.join.causality.CutBounds;
+import io.cutcheck.detect.causality.CutBounds;
 
 /** Whether the cut has reached a state: what makes an event or a message a member of its domain. */
 public final class InCutNode extends IntervalNode {

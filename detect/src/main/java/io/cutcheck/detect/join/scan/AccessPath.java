@@ -13,8 +13,15 @@ sealed interface AccessPath {
   /** An equality between a value of the name's rows and a value of names bound earlier. */
   record Link(Scalar condition, Scalar own, Scalar probe) {}
 
-  /** From a table, by its links, and by an entry of the name's map whose key is known. */
-  record Rows(RowTable table, List<Link> links, Optional<Scalar.OfEntry> neededEntry)
+  /**
+   * An entry of the name's map whose key is known, and without which a member does not match.
+   *
+   * @param unless what a match without the key would need of the names bound earlier; mostly false
+   */
+  record NeededEntry(Scalar.OfEntry entry, Scalar unless) {}
+
+  /** From a table, by its links or by a needed entry. */
+  record Rows(RowTable table, List<Link> links, Optional<NeededEntry> neededEntry)
       implements AccessPath {
     @Override
     public BoundName name() {

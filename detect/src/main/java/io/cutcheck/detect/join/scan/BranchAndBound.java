@@ -1,16 +1,18 @@
 package io.cutcheck.detect.join.scan;
 
+import io.cutcheck.detect.causality.CutBounds;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
-import io.cutcheck.detect.join.causality.CutBounds;
 import io.cutcheck.detect.join.interval.IntervalNode;
 import io.cutcheck.detect.join.interval.SplitCandidates;
+import io.cutcheck.query.Modality;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The last stage of a join. With all names bound, it halves the case until the conditions are false
  * throughout or true throughout. A case of the second kind that has a consistent cut is a match.
+ * For {@code definitely}, every schedule must also pass through it.
  */
 final class BranchAndBound implements Stage {
   private final CutBounds bounds;
@@ -18,11 +20,12 @@ final class BranchAndBound implements Stage {
   private final IntervalNode[] conditions;
   private final int[] costs;
   private final CaseSplitter splitter;
+  private final Modality modality;
   private final Stage onMatch;
   private SplitCandidates best = new SplitCandidates(0);
   private SplitCandidates proposed = new SplitCandidates(0);
 
-  BranchAndBound(NodeCompiler scope, List<Scalar> all, Stage onMatch) {
+  BranchAndBound(NodeCompiler scope, List<Scalar> all, Modality modality, Stage onMatch) {
     List<Scalar> atMost64 = new ArrayList<>(all.subList(0, Math.min(all.size(), Long.SIZE - 2)));
     atMost64.add(Scalars.and(all.subList(atMost64.size(), all.size())));
     this.bounds = scope.context().bounds();
@@ -31,6 +34,7 @@ final class BranchAndBound implements Stage {
     this.costs = atMost64.stream().mapToInt(it -> NodeCompiler.costOf(List.of(it))).toArray();
     this.splitter = new CaseSplitter(scope);
     this.onMatch = onMatch;
+    this.modality = modality;
   }
 
   @Override
@@ -55,6 +59,9 @@ final class BranchAndBound implements Stage {
         return false;
       }
       open &= conditions[index].isTrue() ? ~(1L << index) : -1L;
+    }
+    if (modality == Modality.DEFINITELY && !bounds.isUnavoidable()) {
+      return false;
     }
     if (open == 0) {
       return bounds.hasConsistentCut() && onMatch.run();

@@ -1,6 +1,6 @@
 package io.cutcheck.detect.join.scan;
 
-import io.cutcheck.detect.join.causality.CutBounds;
+import io.cutcheck.detect.causality.CutBounds;
 import io.cutcheck.detect.join.interval.NameCursor;
 import io.cutcheck.detect.join.interval.SplitCandidates;
 

@@ -1,18 +1,26 @@
 package io.cutcheck.detect.join.scan;
 
+import io.cutcheck.detect.causality.CutBounds;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.interval.IntervalNode;
 import io.cutcheck.detect.join.interval.KeyHistory;
 import io.cutcheck.detect.join.interval.NameCursor;
 import io.cutcheck.detect.join.interval.StateRange;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * Narrows a state to each stretch in which its map has one value for a key that the conditions
- * need. So the cost of a map follows its changes, never its keys times its states.
+ * need. So the cost of a map follows its changes, never its keys times its states. A key with many
+ * changes is halved first, so that the other conditions can drop long stretches of them.
  */
 final class EntryScan implements Stage {
+  private static final int MANY_CHANGES = 16;
+
   private final CaseSplitter splitter;
+  private final CutBounds bounds;
+  private final Stage again;
   private final NameCursor cursor;
   private final boolean current;
   private final StateRange state;
@@ -22,8 +30,17 @@ final class EntryScan implements Stage {
   private final StepAccount steps;
   private final EntrySelection selection;
 
-  /** An earlier stage evaluates the key. */
-  EntryScan(NodeCompiler scope, EntrySelection selection, IntervalNode key, Stage next) {
+  /**
+   * An earlier stage evaluates the key.
+   *
+   * @param filtered as for {@link ProbeResolver}, if any condition could drop a half
+   */
+  EntryScan(
+      NodeCompiler scope,
+      EntrySelection selection,
+      IntervalNode key,
+      Optional<UnaryOperator<Stage>> filtered,
+      Stage next) {
     Scalar.OfEntry entry = selection.entry();
     this.selection = selection;
     BoundName name = entry.state().name();
@@ -34,6 +51,12 @@ final class EntryScan implements Stage {
     this.history = scope.historyOf(entry);
     this.key = key;
     this.next = next;
+    this.bounds = scope.context().bounds();
+    Stage afterHalving = filtered.map(it -> it.apply(this)).orElse(null);
+    this.again =
+        afterHalving == null
+            ? null
+            : () -> (!scope.isOutermost() || bounds.propagate()) && afterHalving.run();
     this.steps = scope.context().steps();
   }
 
@@ -48,6 +71,13 @@ final class EntryScan implements Stage {
         end - history.firstSlot() <= 4
             ? history.firstSlot()
             : Math.max(history.firstSlot(), history.slotAt(state.from()));
+    if (again != null
+        && end - first > MANY_CHANGES
+        && history.stateOf(first + MANY_CHANGES) <= last) {
+      int middle = state.nameStateAt(history.stateOf((first + history.slotAt(last) + 1) >>> 1));
+      return splitter.within(current ? null : cursor, process, 0, middle - 1, again)
+          || splitter.within(current ? null : cursor, process, middle, Integer.MAX_VALUE, again);
+    }
     int slot = selection.next(first, end);
     while (slot < end && history.stateOf(slot) <= last) {
       int after = selection.endOfStretch(slot, end);

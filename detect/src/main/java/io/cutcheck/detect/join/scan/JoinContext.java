@@ -1,8 +1,9 @@
 package io.cutcheck.detect.join.scan;
 
+import io.cutcheck.detect.causality.ClusterClocks;
+import io.cutcheck.detect.causality.CutBounds;
+import io.cutcheck.detect.causality.Reachability;
 import io.cutcheck.detect.join.algebra.StringCodes;
-import io.cutcheck.detect.join.causality.CutBounds;
-import io.cutcheck.detect.join.causality.Reachability;
 import io.cutcheck.detect.join.column.ColumnStore;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.trace.Trace;
@@ -13,6 +14,7 @@ public record JoinContext(
     StringCodes codes,
     ColumnStore columns,
     CutBounds bounds,
+    ClusterClocks clusters,
     Reachability reachability,
     StepAccount steps) {
   Trace trace() {

@@ -1,12 +1,13 @@
 package io.cutcheck.detect.join.scan;
 
+import io.cutcheck.detect.causality.CutBounds;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
-import io.cutcheck.detect.join.causality.CutBounds;
 import io.cutcheck.detect.join.interval.IntervalNode;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.Modality;
 import io.cutcheck.query.meter.OutOfSteps;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,12 +21,15 @@ public final class JoinExecution {
 
   private static final int LEAST_STEPS_FOR_EARLIER = 1 << 20;
 
+  private final Modality modality;
   private final JoinContext context;
   private List<BoundName> order = List.of();
   private int[] neededStates;
+  private int[] allowedStates;
   private boolean complete;
 
-  public JoinExecution(ConjunctiveQuery query, JoinContext context) {
+  public JoinExecution(ConjunctiveQuery query, Modality modality, JoinContext context) {
+    this.modality = modality;
     this.context = context;
     try {
       pipelineOf(query).run();
@@ -48,6 +52,11 @@ public final class JoinExecution {
   /** For the earliest match found, states whose closure is the least cut that shows it. */
   public Optional<int[]> match() {
     return Optional.ofNullable(neededStates);
+  }
+
+  /** The greatest states that the match allows. */
+  public int[] allowedStates() {
+    return allowedStates;
   }
 
   /** The names in the order in which they were bound. */
@@ -85,12 +94,13 @@ public final class JoinExecution {
             });
     order = builder.order();
     return builder.endingIn(
-        new BranchAndBound(scope, builder.remainingConditions(), this::keepMatch));
+        new BranchAndBound(scope, builder.remainingConditions(), modality, this::keepMatch));
   }
 
   private boolean keepMatch() {
     CutBounds bounds = context.bounds();
     neededStates = bounds.neededStates();
+    allowedStates = bounds.allowedStates();
     bounds.allowOnlyEarlierCases();
     context.steps().charge(neededStates.length);
     context.steps().stopWithin(stepsForEarlierMatch(context.order()));

@@ -5,7 +5,6 @@ import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Chooses the order in which to bind names, and each one's {@link AccessPath}. From each possible
@@ -23,8 +23,11 @@ final class JoinOrder {
   private static final int UNCONNECTED = 3;
   private static final int MOST_STARTS = 8;
 
+  private final NodeCompiler scope;
   private final List<BoundName> names;
+  private final List<Scalar> conditions;
   private final List<Scalar> links;
+  private final List<Scalar.OfEntry> entries;
   private final List<Scalar.OfEntry> neededEntries;
   private final Map<BoundName, RowTable> tables = new HashMap<>();
 
@@ -34,15 +37,26 @@ final class JoinOrder {
       List<BoundName> names,
       List<Scalar> conditions,
       List<Scalar.OfEntry> neededEntries) {
+    this.scope = scope;
     this.names = names;
     this.links = conditions.stream().filter(ConjunctiveQuery::isLink).toList();
     this.neededEntries = neededEntries;
+    this.conditions = conditions;
+    this.entries =
+        Stream.concat(
+                neededEntries.stream(),
+                conditions.stream()
+                    .flatMap(Scalars::parts)
+                    .filter(Scalar.OfEntry.class::isInstance)
+                    .map(Scalar.OfEntry.class::cast))
+            .distinct()
+            .toList();
     for (BoundName name : names) {
       if (name.isMessage()) {
         tables.put(name, new MessageTable(scope.context(), name, conditions));
       } else if (name.isState()) {
         boolean counted = !scope.isOutermost() && name.sort() == BoundName.Sort.CURRENT_STATE;
-        boolean keyed = neededEntries.stream().anyMatch(entry -> isKeyedBy(entry, name));
+        boolean keyed = entries.stream().anyMatch(entry -> isKeyedBy(entry, name));
         tables.put(name, new StateTable(scope.context(), name, conditions, counted || keyed));
       }
     }
@@ -101,7 +115,8 @@ final class JoinOrder {
   }
 
   private AccessPath pathTo(BoundName name, List<BoundName> unbound) {
-    Predicate<Scalar> isKnown = scalar -> Collections.disjoint(Scalars.freeNames(scalar), unbound);
+    Predicate<BoundName> isBound = it -> !unbound.contains(it) && scope.cursorOf(it) != null;
+    Predicate<Scalar> isKnown = scalar -> Scalars.freeNames(scalar).stream().allMatch(isBound);
     List<AccessPath.Link> usable = new ArrayList<>();
     for (Scalar link : links) {
       for (int side = 0; side < 2; side++) {
@@ -114,10 +129,28 @@ final class JoinOrder {
       }
     }
     if (!name.isKey()) {
-      Optional<Scalar.OfEntry> needed =
-          neededEntries.stream()
+      Optional<AccessPath.NeededEntry> needed =
+          entries.stream()
               .filter(
                   entry -> name.isState() && isKeyedBy(entry, name) && isKnown.test(entry.key()))
+              .map(
+                  entry ->
+                      new AccessPath.NeededEntry(
+                          entry,
+                          neededEntries.contains(entry)
+                              ? Scalar.FALSE
+                              : Scalars.and(
+                                  conditions.stream()
+                                      .filter(
+                                          condition ->
+                                              Scalars.freeNames(condition).contains(name)
+                                                  && !Scalars.hasAggregate(condition))
+                                      .map(condition -> Scalars.withoutEntry(condition, entry))
+                                      .filter(isKnown)
+                                      .toList())))
+              .filter(
+                  entry ->
+                      !entry.unless().equals(Scalar.TRUE) && !Scalars.hasAggregate(entry.entry()))
               .findFirst();
       return new AccessPath.Rows(tables.get(name), usable, needed);
     }
@@ -130,7 +163,7 @@ final class JoinOrder {
             entry ->
                 entry.map() == name.map()
                     && isKey(entry.key(), name)
-                    && !unbound.contains(entry.state().name()))
+                    && isBound.test(entry.state().name()))
         .<AccessPath>map(entry -> new AccessPath.KeysOfState(name, entry.state()))
         .findFirst()
         .orElse(new AccessPath.EveryKey(name));

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -134,11 +135,17 @@ final class PipelineBuilder {
     for (Scalar.OfEntry entry : neededEntries.reversed()) {
       if (positionOf(entry) == position && isScanned(entry)) {
         IntervalNode key = scope.compile(entry.key());
+        List<Scalar> known =
+            knownAt(position).stream()
+                .filter(condition -> Scalars.freeNames(condition).contains(entry.state().name()))
+                .toList();
+        Optional<UnaryOperator<Stage>> filtered =
+            known.isEmpty() ? Optional.empty() : Optional.of(half -> filter(known, half));
         stage =
             resolving(
                 List.of(key),
                 position - 1,
-                new EntryScan(scope, selections.get(entry), key, stage));
+                new EntryScan(scope, selections.get(entry), key, filtered, stage));
       }
     }
     return stage;
@@ -159,12 +166,7 @@ final class PipelineBuilder {
   private Stage tableScan(AccessPath.Rows path, int position, Stage next) {
     List<IntervalNode> probes =
         scope.compile(path.links().stream().map(AccessPath.Link::probe).toList());
-    Optional<TableScan.NeededKey> neededKey =
-        path.neededEntry()
-            .map(
-                entry ->
-                    new TableScan.NeededKey(
-                        selections.get(entry), scope.historyOf(entry), scope.compile(entry.key())));
+    Optional<TableScan.NeededKey> neededKey = path.neededEntry().map(this::compile);
     List<Scalar> others =
         completedAt(position).stream()
             .filter(condition -> !linksAt(position).contains(condition))
@@ -183,12 +185,26 @@ final class PipelineBuilder {
         scan);
   }
 
+  private TableScan.NeededKey compile(AccessPath.NeededEntry needed) {
+    Scalar.OfEntry entry = needed.entry();
+    EntrySelection selection =
+        selections.computeIfAbsent(
+            entry, _ -> new EntrySelection(entry, List.of(), scope.context().steps()));
+    return new TableScan.NeededKey(
+        selection,
+        scope.historyOf(entry),
+        scope.compile(entry.key()),
+        scope.compile(needed.unless()));
+  }
+
+  private List<Scalar> knownAt(int position) {
+    return conditions.stream()
+        .filter(condition -> positionOf(condition) <= position && !Scalars.hasAggregate(condition))
+        .toList();
+  }
+
   private Stage resolving(List<IntervalNode> probes, int lastBound, Stage next) {
-    List<Scalar> known =
-        conditions.stream()
-            .filter(
-                condition -> positionOf(condition) <= lastBound && !Scalars.hasAggregate(condition))
-            .toList();
+    List<Scalar> known = knownAt(lastBound);
     return probes.isEmpty()
         ? next
         : new ProbeResolver(scope, probes, stage -> filter(known, stage), unresolved, next);

@@ -1,7 +1,7 @@
 package io.cutcheck.detect.join.scan;
 
+import io.cutcheck.detect.causality.CutBounds;
 import io.cutcheck.detect.join.algebra.BoundName;
-import io.cutcheck.detect.join.causality.CutBounds;
 import io.cutcheck.detect.join.interval.IntervalNode;
 import io.cutcheck.detect.join.interval.KeyHistory;
 import io.cutcheck.detect.join.interval.NameCursor;
@@ -21,8 +21,14 @@ final class TableScan implements Stage {
   private static final int SCANS_BEFORE_ZONES = 3;
   private static final int ROW_COST = 4;
 
-  /** A key that the name's map must have, and the node that has just evaluated it. */
-  record NeededKey(EntrySelection selection, KeyHistory history, IntervalNode value) {}
+  /** An {@link AccessPath.NeededEntry}, compiled. An earlier stage evaluates its key. */
+  record NeededKey(
+      EntrySelection selection, KeyHistory history, IntervalNode value, IntervalNode unless) {
+    boolean isNeeded() {
+      unless.evaluate();
+      return unless.isFalse();
+    }
+  }
 
   private final NodeCompiler scope;
   private final JoinContext context;
@@ -70,7 +76,7 @@ final class TableScan implements Stage {
     }
     int start = index.start(bucket);
     int end = index.start(bucket + 1);
-    if (neededKey != null) {
+    if (neededKey != null && neededKey.isNeeded()) {
       MapVariable map = neededKey.history().map();
       int key = neededKey.history().keyOf(neededKey.value().min());
       if (key < 0 || isRare(map, key, end - start)) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.Detector;
+import io.cutcheck.detect.Detectors;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Queries;
@@ -42,7 +43,7 @@ class RelaxedPredicateTest {
 
   @Test
   void threeLoopsTooLargeToWriteOutAreRuledOutByTheOuterTwo() {
-    Detector detector = new Detector(RandomRuns.of(1, 512, 20_000).trace());
+    Detector detector = Detectors.withoutJoins(RandomRuns.of(1, 512, 20_000).trace());
     String query =
         "possibly any(any(r.x == p.x + q.x for r in procs) and p.up > q.up + 1000"
             + " for p, q in pairs(procs))";

@@ -1,4 +1,4 @@
-package io.cutcheck.detect.join.causality;
+package io.cutcheck.detect.causality;
 
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Timeline;
@@ -22,7 +22,7 @@ public final class CutBounds {
 
   private final EventOrder order;
   private final Events events;
-  private final ProcessPartition partition;
+  private final ClusterClocks clusters;
   private final Reachability reachability;
   private final int[] baseLow;
   private final int[] baseHigh;
@@ -50,13 +50,13 @@ public final class CutBounds {
   /** Both bounds must be consistent cuts of the order. */
   public CutBounds(
       EventOrder order,
-      ProcessPartition partition,
+      ClusterClocks clusters,
       Reachability reachability,
       int[] least,
       int[] greatest) {
     this.order = order;
     this.events = order.events();
-    this.partition = partition;
+    this.clusters = clusters;
     this.reachability = reachability;
     this.baseLow = least;
     this.baseHigh = greatest;
@@ -193,6 +193,30 @@ public final class CutBounds {
     return true;
   }
 
+  /**
+   * Whether every schedule passes a cut of the case: each needed event precedes each excluded one.
+   */
+  public boolean isUnavoidable() {
+    for (int i = 0; i < assumed.size(); i++) {
+      int process = assumed.getInt(i);
+      for (int j = 0; j < assumed.size(); j++) {
+        int other = assumed.getInt(j);
+        if (high[other] < baseHigh[other]
+            && !reachability.isBefore(process, low[process], other, high[other] + 1)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** The greatest states that the assumptions allow. */
+  public int[] allowedStates() {
+    int[] states = baseHigh.clone();
+    assumed.forEach(process -> states[process] = high[process]);
+    return states;
+  }
+
   /** The least states that the assumptions need; the least cut of the case is their closure. */
   public int[] neededStates() {
     int[] states = baseLow.clone();
@@ -224,11 +248,11 @@ public final class CutBounds {
     if (low[process] == baseLow[process] && high[process] == baseHigh[process]) {
       return true;
     }
-    GroupClocks clocks = partition.clocksOf(process);
+    GroupClocks clocks = clusters.clocksOf(process);
     if (clocks == null) {
       return true;
     }
-    int member = partition.positionOf(process);
+    int member = clusters.positionOf(process);
     int[] members = clocks.members();
     for (int other = 0; other < members.length; other++) {
       int least = Math.max(low[members[other]], clocks.least(member, low[process], other));

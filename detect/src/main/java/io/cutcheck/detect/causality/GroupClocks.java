@@ -1,8 +1,7 @@
-package io.cutcheck.detect.join.causality;
+package io.cutcheck.detect.causality;
 
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
 import java.util.Arrays;
 
@@ -23,7 +22,7 @@ final class GroupClocks {
   /** Likewise, the greatest. */
   private final int[][] greatest;
 
-  GroupClocks(EventOrder order, int[] members, Meter meter) {
+  GroupClocks(EventOrder order, int[] members) {
     this.events = order.events();
     this.members = members;
     this.least = new int[members.length][];
@@ -37,11 +36,10 @@ final class GroupClocks {
     for (int member = 0; member < members.length; member++) {
       position[members[member]] = member;
     }
-    sweepForward(order, position, meter);
+    sweepForward(order, position);
     for (int member = 0; member < members.length; member++) {
       for (int other = 0; other < members.length; other++) {
         invert(member, other);
-        meter.poll(least[member].length / members.length);
       }
     }
   }
@@ -66,7 +64,7 @@ final class GroupClocks {
   }
 
   /** Advances each member until it waits for a send that has no clock yet, round after round. */
-  private void sweepForward(EventOrder order, int[] position, Meter meter) {
+  private void sweepForward(EventOrder order, int[] position) {
     int[] done = new int[members.length];
     for (boolean moved = true; moved; ) {
       moved = false;
@@ -77,7 +75,6 @@ final class GroupClocks {
           moved = true;
         }
       }
-      meter.poll(16L * members.length);
     }
   }
 

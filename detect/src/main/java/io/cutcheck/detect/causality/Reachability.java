@@ -1,4 +1,4 @@
-package io.cutcheck.detect.join.causality;
+package io.cutcheck.detect.causality;
 
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
@@ -19,7 +19,7 @@ public final class Reachability {
   private final EventOrder order;
   private final Events events;
   private final int[] ranks;
-  private final ProcessPartition partition;
+  private final ClusterClocks clusters;
   private final Meter meter;
 
   /** For a process: by event, how many of that process's events it has seen. Mostly null. */
@@ -34,11 +34,11 @@ public final class Reachability {
   private final int[] scanned;
   private final IntArrayList queue = new IntArrayList();
 
-  public Reachability(EventOrder order, ProcessPartition partition, Meter meter) {
+  public Reachability(EventOrder order, ClusterClocks clusters, Meter meter) {
     this.order = order;
     this.events = order.events();
     this.ranks = order.ranks();
-    this.partition = partition;
+    this.clusters = clusters;
     this.meter = meter;
     this.columns = new int[events.processCount()][];
     this.stepsWalked = new long[events.processCount()];
@@ -64,7 +64,7 @@ public final class Reachability {
     }
     Timeline timeline = order.timeline();
     return timeline.until(earlier) < timeline.since(later)
-        || partition.shows(process, state, laterProcess, laterState)
+        || clusters.leastBeside(laterProcess, laterState, process) >= state
         || search(timeline, process, earlier, later);
   }
 

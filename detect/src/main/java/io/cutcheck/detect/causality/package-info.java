@@ -1,2 +1,2 @@
 /** Sets of cuts given by bounds, and the happened-before tests that narrow them. */
-package io.cutcheck.detect.join.causality;
+package io.cutcheck.detect.causality;

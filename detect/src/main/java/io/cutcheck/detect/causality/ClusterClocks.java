@@ -1,0 +1,82 @@
+package io.cutcheck.detect.causality;
+
+import io.cutcheck.detect.order.EventOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
+/**
+ * The {@link GroupClocks} of each of a run's {@link ProcessClusters}, made when first needed and
+ * kept for all questions. They are not charged to any, so no verdict depends on which came first.
+ * Safe to share between threads.
+ */
+public final class ClusterClocks {
+  /** Eight bytes each. The narrowest clusters get their clocks first. */
+  private static final long MOST_ENTRIES = 32L << 20;
+
+  private static final int NONE = -1;
+
+  private final EventOrder order;
+  private final List<int[]> clusters = new ArrayList<>();
+  private final int[] clusterOf;
+  private final int[] positions;
+  private final AtomicReferenceArray<GroupClocks> clocks;
+
+  public ClusterClocks(EventOrder order) {
+    this.order = order;
+    this.clusterOf = new int[order.events().processCount()];
+    this.positions = new int[clusterOf.length];
+    Arrays.fill(clusterOf, NONE);
+    long entries = 0;
+    for (int[] members :
+        ProcessClusters.of(order.trace()).stream()
+            .sorted(Comparator.comparingInt(it -> it.length))
+            .toList()) {
+      entries += GroupClocks.sizeOf(order.events(), members);
+      if (entries <= MOST_ENTRIES) {
+        for (int position = 0; position < members.length; position++) {
+          clusterOf[members[position]] = clusters.size();
+          positions[members[position]] = position;
+        }
+        clusters.add(members);
+      }
+    }
+    this.clocks = new AtomicReferenceArray<>(clusters.size());
+  }
+
+  /** The clocks of the process's cluster, or null if it is in none. */
+  GroupClocks clocksOf(int process) {
+    int cluster = clusterOf[process];
+    if (cluster == NONE) {
+      return null;
+    }
+    if (clocks.get(cluster) == null) {
+      clocks.compareAndSet(cluster, null, new GroupClocks(order, clusters.get(cluster)));
+    }
+    return clocks.get(cluster);
+  }
+
+  int positionOf(int process) {
+    return positions[process];
+  }
+
+  /** No cut has the process in this state or a later one, and the other below the result. */
+  public int leastBeside(int process, int state, int other) {
+    return areClustered(process, other)
+        ? clocksOf(process).least(positions[process], state, positions[other])
+        : process == other ? state : 0;
+  }
+
+  /** No cut has the process in this state or an earlier one, and the other above the result. */
+  public int greatestBeside(int process, int state, int other) {
+    return areClustered(process, other)
+        ? clocksOf(process).greatest(positions[process], state, positions[other])
+        : process == other ? state : Integer.MAX_VALUE;
+  }
+
+  private boolean areClustered(int process, int other) {
+    return clusterOf[process] != NONE && clusterOf[process] == clusterOf[other];
+  }
+}

@@ -1,0 +1,33 @@
+package io.cutcheck.detect.rules.join;
+
+import io.cutcheck.detect.join.JoinResult;
+import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.query.Modality;
+import io.cutcheck.query.Span;
+import io.cutcheck.query.proof.Derivation;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Looks for members of the outer domains, and a cut, that make the predicate true. If there are
+ * none, it is never true, and so any schedule avoids it. {@link JoinSolver} has the method, why it
+ * is sound and what it costs.
+ */
+public final class JoinRule implements Rule<JoinGoal> {
+  @Override
+  public Optional<Finding> apply(JoinGoal goal, PlanningContext context) {
+    boolean possibly = goal.modality() == Modality.POSSIBLY;
+    return switch (goal.solver(context).solve(goal.query(), context.meter())) {
+      case JoinResult.Match match ->
+          Optional.of(Finding.witness(match.cut())).filter(_ -> possibly);
+      case JoinResult.NoMatch(List<Span> order) -> {
+        Derivation empty = new Derivation.Join(order);
+        yield Optional.of(
+            possibly ? Finding.refuted(empty) : Finding.neverTrue(goal.order(), empty));
+      }
+      case JoinResult.Unfinished _ -> Optional.empty();
+    };
+  }
+}
