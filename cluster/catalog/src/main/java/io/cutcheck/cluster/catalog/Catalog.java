@@ -127,6 +127,14 @@ public final class Catalog {
     listeners.add(listener);
   }
 
+  /**
+   * Changes whenever the catalog may have been restored or replaced, so it belongs in the key of a
+   * cache.
+   */
+  public long session() {
+    return znodes.tree().session();
+  }
+
   /** After this, reads see everything that any node had committed before it was called. */
   public void catchUp() throws Unavailable {
     barrier.pass();

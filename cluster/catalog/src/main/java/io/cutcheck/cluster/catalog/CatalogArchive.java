@@ -138,7 +138,8 @@ public final class CatalogArchive {
 
   private static boolean isBehind(CheckEntry known, CheckRecord saved) {
     return known == null
-        || !known.record().finished() && known.record().finalVerdicts() < saved.finalVerdicts();
+        || known.record().finalVerdicts() < saved.finalVerdicts()
+            && (!known.record().finished() || known.record().hasCancelledVerdicts());
   }
 
   private static CheckRecord ownedBy(String owner, CheckRecord check) {

@@ -11,6 +11,9 @@ import java.util.function.Consumer;
  * sees this session's own writes, and may lag behind those of others.
  */
 public interface ZnodeTree {
+  /** The session's id. Within one session the tree never goes back in time. */
+  long session();
+
   /** Reads in the order given. */
   List<Optional<Znode>> read(List<String> paths) throws Unavailable;
 

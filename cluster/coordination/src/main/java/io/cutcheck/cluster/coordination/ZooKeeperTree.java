@@ -48,6 +48,15 @@ record ZooKeeperTree(CuratorFramework curator) implements ZnodeTree {
   }
 
   @Override
+  public long session() {
+    try {
+      return curator.getZookeeperClient().getZooKeeper().getSessionId();
+    } catch (Exception none) {
+      return 0;
+    }
+  }
+
+  @Override
   public List<Optional<Znode>> read(List<String> paths) throws Unavailable {
     return many(paths.stream().map(path -> Op.getData(full(path))).toList()).stream()
         .map(

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.upload.UploadForwarder.Offer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -57,6 +58,8 @@ public record PeerRoutes(RunStore store, NodeServices jobs) {
               out.write(buffer, 0, count);
             }
           });
+    } catch (NoSuchFileException removedMeanwhile) {
+      throw HttpProblem.notFound("such file here");
     }
   }
 

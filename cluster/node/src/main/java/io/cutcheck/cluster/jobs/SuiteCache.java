@@ -9,17 +9,22 @@ import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
 import java.util.Optional;
 
-/** The parsed suites. A suite never changes, so a node reads it once. */
+/**
+ * The parsed suites. A suite never changes, unless the catalog is restored, so a node reads it once
+ * a session.
+ */
 public final class SuiteCache {
   private static final int CACHED_CHARACTERS = 2 << 20;
+
+  private record Key(long session, String name) {}
 
   private record Parsed(Suite suite, int characters) {}
 
   private final Catalog catalog;
-  private final Cache<String, Parsed> cache =
+  private final Cache<Key, Parsed> cache =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_CHARACTERS)
-          .<String, Parsed>weigher((_, parsed) -> parsed.characters())
+          .<Key, Parsed>weigher((_, parsed) -> parsed.characters())
           .build();
 
   public SuiteCache(Catalog catalog) {
@@ -28,7 +33,8 @@ public final class SuiteCache {
 
   /** Empty only if no node has acknowledged a suite of this name. */
   public Optional<Suite> suite(String name) throws Unavailable {
-    Parsed parsed = cache.getIfPresent(name);
+    var key = new Key(catalog.session(), name);
+    Parsed parsed = cache.getIfPresent(key);
     if (parsed == null) {
       catalog.catchUp();
       Optional<String> text = catalog.suites().read(name);
@@ -36,7 +42,7 @@ public final class SuiteCache {
         return Optional.empty();
       }
       parsed = new Parsed(parse(text.get()), text.get().length());
-      cache.put(name, parsed);
+      cache.put(key, parsed);
     }
     return Optional.of(parsed.suite());
   }

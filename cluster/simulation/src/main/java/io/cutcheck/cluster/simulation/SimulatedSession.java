@@ -115,6 +115,11 @@ final class SimulatedSession implements ZnodeTree, Membership {
   }
 
   @Override
+  public long session() {
+    return self.incarnation();
+  }
+
+  @Override
   public List<Optional<Znode>> read(List<String> paths) throws Unavailable {
     travel();
     return paths.stream().map(path -> ensemble.tree().read(path, seen)).toList();
