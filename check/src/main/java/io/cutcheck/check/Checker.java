@@ -33,12 +33,14 @@ public final class Checker {
   private final SkewAwareDetector detector;
   private final Verifier verifier;
   private final Certifier certifier;
+  private final ReasonFinder reasons;
 
   public Checker(Trace trace) {
     this.trace = trace;
     this.fitter = new Fitter(trace);
     this.detector = new SkewAwareDetector(trace);
     this.verifier = new Verifier(trace);
+    this.reasons = new ReasonFinder(trace);
     this.certifier = new Certifier(trace, verifier);
   }
 
@@ -123,7 +125,9 @@ public final class Checker {
     Verdict verdict = Verdict.of(question, confirmed(question, decision, options), warnings);
     verdict = certifier.complete(verdict, question, decision, options);
     if (decision instanceof Decision.Held held && verdict.isUnexpected()) {
-      return verdict.withDetail(Reason.DETAIL, Reason.of(trace, question.query(), held.witness()));
+      return verdict.withDetail(
+          Reason.DETAIL,
+          reasons.find(question.query(), question.skew(), held.witness(), options.safePoint()));
     }
     return verdict;
   }

@@ -1,30 +1,39 @@
 package io.cutcheck.check;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.JsonReader;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * Why a predicate is true at its witness, small enough to read whatever the size of the run. The
- * terminal, the report and the page all render this one record.
+ * terminal, the report and the page all render this one record. In each list the most important
+ * entries come first.
  *
- * @param key what makes it true, in a few words, for grouping a batch's failures
+ * @param key the failure's cause in a few words, which are the same in all runs that have it
  * @param sentences the reason in words
- * @param values the deciding processes' variables, the most important first
- * @param messages the deciding messages in flight, the most important first
+ * @param bindings what the query's names stand for
+ * @param values the deciding variables and map entries
+ * @param messages the deciding messages
+ * @param leadUp other events on the way to the failure, in causal order
  */
-public record Reason(String key, List<String> sentences, List<Value> values, List<Message> messages)
+public record Reason(
+    String key,
+    List<String> sentences,
+    List<Binding> bindings,
+    List<Value> values,
+    List<Message> messages,
+    List<LeadUpEvent> leadUp)
     implements Json {
   /** The key of a verdict's details under which its reason lies. */
   public static final String DETAIL = "reason";
@@ -35,23 +44,57 @@ public record Reason(String key, List<String> sentences, List<Value> values, Lis
    * An event, by its number in its process's log. The number 0, with line 0, is the state before
    * any event.
    */
-  public record Place(String process, int event, String file, long line) {}
+  public record Place(String process, int event, String file, long line) {
+    static Place of(Trace trace, int process, int number) {
+      long line = number == 0 ? 0 : trace.lineOf(trace.events().event(process, number));
+      return new Place(trace.processNames().get(process), number, trace.fileOf(process), line);
+    }
 
-  /** A variable's value, spelled as in a query, and the event that gave it that value. */
-  public record Value(Place since, String variable, String value) {}
+    static Place of(Trace trace, int event) {
+      return of(trace, trace.events().processOf(event), trace.events().numberOf(event));
+    }
+  }
 
-  /** A message in flight, with the fields that the query reads, as in {@code credits = 40}. */
-  public record Message(Place sent, String to, boolean lost, String fields) {}
+  /**
+   * One name of the query, and what it stands for.
+   *
+   * @param kind "process", "state", "message" or "key"
+   * @param value in words; a key is spelled as in a query
+   * @param place the event that leads to the state, or that sends the message. A key has none
+   */
+  public record Binding(String name, String kind, String value, Optional<Place> place) {}
+
+  /**
+   * A value, spelled as in a query, and the event that gave it that value.
+   *
+   * @param variable a variable's name, or a form such as {@code txn["t17"]}, {@code len(txn)} or
+   *     {@code ts}
+   * @param state the number of the state that was read, if that is not the one at the cut
+   */
+  public record Value(Place since, String variable, String value, OptionalInt state) {}
+
+  /**
+   * A message, with the fields that the query reads, as in {@code credits = 40}.
+   *
+   * @param received its receive, if the cut has that
+   */
+  public record Message(
+      Place sent, String to, boolean lost, String fields, Optional<Place> received) {}
+
+  /** An event on the way to the failure, with its label and the kinds of message that it sends. */
+  public record LeadUpEvent(Place place, String description) {}
 
   public Reason {
     sentences = List.copyOf(sentences);
+    bindings = List.copyOf(bindings);
     values = List.copyOf(values);
     messages = List.copyOf(messages);
+    leadUp = List.copyOf(leadUp);
   }
 
   /** The query must fit the run, and be true at the cut. */
-  public static Reason of(Trace trace, Query query, int[] witness) {
-    return new Reasoner(trace, query, witness).reason();
+  public static Reason of(Trace trace, Query query, ClockSkew skew, int[] witness) {
+    return new ReasonFinder(trace).find(query, skew, witness, SafePoint.ON_INTERRUPT);
   }
 
   /** The reason that a verdict carries, whether it was made here or read from JSON. */
@@ -61,7 +104,7 @@ public record Reason(String key, List<String> sentences, List<Value> values, Lis
       return Optional.ofNullable((Reason) detail);
     }
     try {
-      return Optional.of(JsonReader.parse(detail.toBytes(), Reason::read));
+      return Optional.of(JsonReader.parse(detail.toBytes(), ReasonJson::read));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -72,79 +115,16 @@ public record Reason(String key, List<String> sentences, List<Value> values, Lis
     return switch (type) {
       case INTEGER -> Long.toString(value);
       case BOOLEAN -> Boolean.toString(value != 0);
-      case STRING -> {
-        String text = trace.strings().get(value);
-        yield Json.quote(
-            text.length() > LONGEST_STRING ? text.substring(0, LONGEST_STRING) + "..." : text);
-      }
+      case STRING -> Json.quote(shorten(trace.strings().get(value)));
     };
+  }
+
+  static String shorten(String text) {
+    return text.length() > LONGEST_STRING ? text.substring(0, LONGEST_STRING) + "..." : text;
   }
 
   @Override
   public void write(JsonGenerator json) throws IOException {
-    json.writeStartObject();
-    json.writeStringField("key", key);
-    json.writeFieldName("sentences");
-    json.writeArray(sentences.toArray(String[]::new), 0, sentences.size());
-    json.writeArrayFieldStart("values");
-    for (Value value : values) {
-      startAt(value.since(), json);
-      json.writeStringField("variable", value.variable());
-      json.writeStringField("value", value.value());
-      json.writeEndObject();
-    }
-    json.writeEndArray();
-    json.writeArrayFieldStart("messages");
-    for (Message message : messages) {
-      startAt(message.sent(), json);
-      json.writeStringField("to", message.to());
-      json.writeBooleanField("lost", message.lost());
-      json.writeStringField("fields", message.fields());
-      json.writeEndObject();
-    }
-    json.writeEndArray();
-    json.writeEndObject();
-  }
-
-  private static void startAt(Place place, JsonGenerator json) throws IOException {
-    json.writeStartObject();
-    json.writeStringField("process", place.process());
-    json.writeNumberField("event", place.event());
-    json.writeStringField("file", place.file());
-    json.writeNumberField("line", place.line());
-  }
-
-  private static Reason read(JsonReader json) throws IOException {
-    Map<String, String> scalars = new HashMap<>();
-    List<String> sentences = new ArrayList<>();
-    List<Value> values = new ArrayList<>();
-    List<Message> messages = new ArrayList<>();
-    json.object(
-        key -> {
-          switch (key) {
-            case "sentences" -> sentences.addAll(json.list(JsonReader::string));
-            case "values" -> values.addAll(json.list(Reason::readValue));
-            case "messages" -> messages.addAll(json.list(Reason::readMessage));
-            default -> scalars.put(key, json.scalar());
-          }
-        });
-    return new Reason(json.required(scalars.get("key"), "key"), sentences, values, messages);
-  }
-
-  private static Value readValue(JsonReader json) throws IOException {
-    Map<String, String> keys = json.map(JsonReader::scalar);
-    return new Value(place(keys), keys.get("variable"), keys.get("value"));
-  }
-
-  private static Message readMessage(JsonReader json) throws IOException {
-    Map<String, String> keys = json.map(JsonReader::scalar);
-    boolean lost = Boolean.parseBoolean(keys.get("lost"));
-    return new Message(place(keys), keys.get("to"), lost, keys.get("fields"));
-  }
-
-  private static Place place(Map<String, String> keys) {
-    int event = Integer.parseInt(keys.get("event"));
-    return new Place(
-        keys.get("process"), event, keys.get("file"), Long.parseLong(keys.get("line")));
+    ReasonJson.write(this, json);
   }
 }

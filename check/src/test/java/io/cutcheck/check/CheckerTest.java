@@ -79,7 +79,9 @@ class CheckerTest {
       if (verdict.outcome() instanceof Outcome.Held held) {
         int[] cut = held.witness().cut();
         assertThat(truth.isWitness(question.query(), cut)).as(what).isTrue();
-        assertThat(Reason.of(trace, question.query(), cut).sentences()).as(what).isNotEmpty();
+        assertThat(Reason.of(trace, question.query(), question.skew(), cut).sentences())
+            .as(what)
+            .isNotEmpty();
       }
       if (verdict.outcome() instanceof Outcome.Avoidable avoidable) {
         var schedule = avoidable.schedule().orElseThrow().turns();

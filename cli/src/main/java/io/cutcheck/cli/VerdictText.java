@@ -24,7 +24,7 @@ final class VerdictText {
       case Outcome.Held held -> {
         List<String> lines = new ArrayList<>(List.of(query));
         Reason.in(verdict)
-            .ifPresent(reason -> lines.addAll(reason(reason, held.witness(), excerpts)));
+            .ifPresent(reason -> lines.addAll(ReasonText.of(reason, held.witness(), excerpts)));
         lines.add("witness: " + cut(held.witness()));
         yield lines;
       }
@@ -47,35 +47,6 @@ final class VerdictText {
       case Outcome.Cancelled _ ->
           List.of(query, "Cancelled, so this is NOT a pass. Submit it again to resume.");
     };
-  }
-
-  private static List<String> reason(Reason reason, Outcome.Witness witness, LogExcerpts excerpts) {
-    List<String> lines = new ArrayList<>(reason.sentences());
-    List<Reason.Place> places = new ArrayList<>();
-    List<String> facts = new ArrayList<>();
-    for (Reason.Value value : reason.values()) {
-      places.add(value.since());
-      facts.add(value.since().process() + ": " + value.variable() + " = " + value.value());
-    }
-    for (Reason.Message message : reason.messages()) {
-      places.add(message.sent());
-      String route = message.sent().process() + " -> " + message.to();
-      String fields = message.fields().isEmpty() ? "" : ": " + message.fields();
-      facts.add(route + (message.lost() ? " (lost)" : "") + fields);
-    }
-    int width = facts.stream().mapToInt(String::length).max().orElse(0);
-    for (int index = 0; index < facts.size(); index++) {
-      Reason.Place place = places.get(index);
-      String where = place.event() == 0 ? "from the start" : place.file() + ":" + place.line();
-      String excerpt =
-          place.event() == 0 || places.indexOf(place) < index
-              ? ""
-              : excerpts.of(witness.processes().indexOf(place.process()), place.event());
-      lines.add(
-          ("  " + TextFormat.padded(facts.get(index), width) + "  " + where + "  " + excerpt)
-              .stripTrailing());
-    }
-    return lines;
   }
 
   private static String cut(Outcome.Witness witness) {

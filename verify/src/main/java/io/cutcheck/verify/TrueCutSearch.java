@@ -14,7 +14,7 @@ import io.cutcheck.verify.ground.QueryRelaxation;
 import io.cutcheck.verify.join.CheckedPredicate;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.rules.GroundChecker;
-import io.cutcheck.verify.term.TooLarge;
+import io.cutcheck.verify.term.CheckerLimitReached;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -73,7 +73,7 @@ record TrueCutSearch(JoinChecker joins, GroundChecker ground, ClockSkew skew, Me
   private Optional<int[]> either(Attempt first, Attempt second) {
     try {
       return first.apply(meter.share(meter.remaining() / 3 * 2));
-    } catch (OutOfSteps | TooLarge | ArithmeticException _) {
+    } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
       return second.apply(meter);
     }
   }

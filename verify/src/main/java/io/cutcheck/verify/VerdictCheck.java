@@ -13,7 +13,7 @@ import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.rules.GroundChecker;
 import io.cutcheck.verify.rules.InvalidStep;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.TooLarge;
+import io.cutcheck.verify.term.CheckerLimitReached;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -61,7 +61,7 @@ final class VerdictCheck {
       return Finding.refused(invalid.getMessage());
     } catch (OutOfSteps _) {
       return unfinished(outcome, "the checker's steps ran out");
-    } catch (TooLarge tooLarge) {
+    } catch (CheckerLimitReached tooLarge) {
       return unfinished(outcome, tooLarge.getMessage());
     } catch (ArithmeticException _) {
       return unfinished(outcome, "the checker's arithmetic would pass 64 bits");

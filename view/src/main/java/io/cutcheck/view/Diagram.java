@@ -40,7 +40,8 @@ public final class Diagram {
       kind = "witness";
       cut = held.witness().cut();
       times = Times.around(trace, cut);
-      reason = Reason.in(verdict).or(() -> Optional.of(Reason.of(trace, query, cut)));
+      reason =
+          Reason.in(verdict).or(() -> Optional.of(Reason.of(trace, query, verdict.skew(), cut)));
     } else {
       var schedule =
           verdict.outcome() instanceof Outcome.Avoidable avoidable

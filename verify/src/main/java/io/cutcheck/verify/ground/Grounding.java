@@ -11,12 +11,12 @@ import io.cutcheck.verify.ground.LoopPlan.Condition;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.term.CheckerLimitReached;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.Operation.Basic;
 import io.cutcheck.verify.term.TermBuilder;
-import io.cutcheck.verify.term.TooLarge;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -264,7 +264,8 @@ public final class Grounding {
   }
 
   private static boolean isString(Optional<ValueType> type) {
-    return type.orElseThrow(() -> new TooLarge("the type of a name that the run lacks is unknown"))
+    return type.orElseThrow(
+            () -> new CheckerLimitReached("the type of a name that the run lacks is unknown"))
         == ValueType.STRING;
   }
 

@@ -7,7 +7,7 @@ import io.cutcheck.verify.interval.MapRead;
 import io.cutcheck.verify.interval.QuantifiedName;
 import io.cutcheck.verify.interval.SplitHint;
 import io.cutcheck.verify.run.MapChanges;
-import io.cutcheck.verify.term.TooLarge;
+import io.cutcheck.verify.term.CheckerLimitReached;
 
 /**
  * The nested loops of a {@link BindingPlan}. They cover every binding of the names exactly once,
@@ -114,7 +114,8 @@ abstract class BindingLoop {
 
   private void descend() {
     if (++depth > MOST_DEPTH) {
-      throw new TooLarge("the checker's cases would nest more than " + MOST_DEPTH + " deep");
+      throw new CheckerLimitReached(
+          "the checker's cases would nest more than " + MOST_DEPTH + " deep");
     }
   }
 

@@ -6,7 +6,7 @@ import io.cutcheck.verify.interval.IntervalNode;
 import io.cutcheck.verify.interval.LogicNodes.ConnectiveNode;
 import io.cutcheck.verify.interval.QuantifiedName;
 import io.cutcheck.verify.interval.SeriesRead;
-import io.cutcheck.verify.term.TooLarge;
+import io.cutcheck.verify.term.CheckerLimitReached;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -73,7 +73,7 @@ final class BindingPlan {
     rest.sort(Comparator.comparingInt(it -> it.readsCut() ? 2 : it.narrows() ? 0 : 1));
     int room = MOST_CONJUNCTS - arranged.size();
     if (room < 1) {
-      throw new TooLarge("an aggregate binds more names than the checker can join");
+      throw new CheckerLimitReached("an aggregate binds more names than the checker can join");
     }
     if (rest.size() > room) {
       List<IntervalNode> surplus = rest.subList(room - 1, rest.size());

@@ -22,8 +22,8 @@ import java.util.Optional;
 /**
  * Settles claims about any predicate of the language, for one run. Given steps enough, every answer
  * is exact. Each method may throw {@link io.cutcheck.query.meter.OutOfSteps}, {@link
- * io.cutcheck.verify.term.TooLarge} or, on overflow, {@link ArithmeticException}. Safe to share
- * between threads.
+ * io.cutcheck.verify.term.CheckerLimitReached} or, on overflow, {@link ArithmeticException}. Safe
+ * to share between threads.
  */
 public final class JoinChecker {
   private final Run run;
@@ -41,7 +41,7 @@ public final class JoinChecker {
 
   /** Evaluates the predicate, and parts of it, at one consistent cut. */
   public CutEvaluator at(CheckedPredicate predicate, int[] cut, Meter meter) {
-    return new CutEvaluator(context(predicate, null, cut, cut, meter), predicate);
+    return new CutEvaluator(context(predicate, null, cut, cut, meter), predicate.expr());
   }
 
   /** Why this is no consistent cut at which the predicate is true, if it is none. */

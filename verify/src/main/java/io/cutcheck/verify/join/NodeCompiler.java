@@ -54,6 +54,10 @@ final class NodeCompiler {
     return nodes > LARGE;
   }
 
+  boolean isText(Expr expr, NameScope scope) {
+    return reads.isText(expr, scope);
+  }
+
   IntervalNode compile(Expr expr, NameScope scope) {
     noteWork();
     if (scope.replacements().containsKey(expr)) {

@@ -4,10 +4,10 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.term.CheckerLimitReached;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.RelevantEvents;
 import io.cutcheck.verify.term.Restriction;
-import io.cutcheck.verify.term.TooLarge;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -63,7 +63,7 @@ final class AvoidanceSearch {
         }
       }
       if (seen.size() * (run.processes() + 24L) > MAX_STORED) {
-        throw new TooLarge("there are too many schedules for the checker to try");
+        throw new CheckerLimitReached("there are too many schedules for the checker to try");
       }
     }
     return false;

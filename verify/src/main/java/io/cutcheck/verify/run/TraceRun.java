@@ -6,6 +6,7 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.function.IntToLongFunction;
 public final class TraceRun implements Run {
   private final Trace trace;
   private final Map<String, Long> foreignCodes = new HashMap<>();
+  private final List<String> foreignTexts = new ArrayList<>();
 
   public TraceRun(Trace trace) {
     this.trace = trace;
@@ -131,14 +133,18 @@ public final class TraceRun implements Run {
   @Override
   public synchronized long code(String text) {
     int code = trace.strings().codeOf(text);
-    return code != Strings.ABSENT
-        ? code
-        : foreignCodes.computeIfAbsent(text, _ -> -1L - foreignCodes.size());
+    return code != Strings.ABSENT ? code : foreignCodes.computeIfAbsent(text, this::newForeignCode);
+  }
+
+  /** A string that the run does not have gets a negative code. */
+  private long newForeignCode(String text) {
+    foreignTexts.add(text);
+    return -foreignTexts.size();
   }
 
   @Override
-  public String text(long code) {
-    return trace.strings().get(code);
+  public synchronized String text(long code) {
+    return code >= 0 ? trace.strings().get(code) : foreignTexts.get((int) (-1 - code));
   }
 
   @Override

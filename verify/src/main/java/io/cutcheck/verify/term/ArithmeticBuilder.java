@@ -68,7 +68,7 @@ public class ArithmeticBuilder {
     meter.charge(TERM_STEPS + entries);
     size += TERM_SIZE + entries;
     if (size > MAX_SIZE) {
-      throw new TooLarge("the query is too large for the checker once it is expanded");
+      throw new CheckerLimitReached("the query is too large for the checker once it is expanded");
     }
   }
 

@@ -28,11 +28,14 @@ function sentences(verdict) {
 }
 
 /** The reason's facts, as the terminal has them. Each leads to its event once that is drawn. */
-function facts({ values, messages }, marks = [], goTo) {
+function facts({ bindings = [], values, messages, lead_up: leadUp = [] }, marks = [], goTo) {
+  const state = (value) => (value.state === undefined ? '' : ` #${value.state}`);
   const rows = [
-    ...values.map((value) => [`${value.process}: ${value.variable} = ${value.value}`, value]),
+    ...bindings.filter(({ kind }) => kind === 'state').map((one) => [`${one.name} = ${one.value}`, one]),
+    ...values.map((value) => [`${value.process}${state(value)}: ${value.variable} = ${value.value}`, value]),
     ...messages.map((sent) => [`${sent.process} -> ${sent.to}${sent.lost ? ' (lost)' : ''}`
       + (sent.fields && `: ${sent.fields}`), sent]),
+    ...leadUp.map((event) => [`on the way, ${event.process}: ${event.description}`, event]),
   ].map(([fact, { process, event, file, line }]) => {
     const mark = marks.find((one) => one.process === process && one.event === event);
     const place = event === 0 ? 'from the start' : `${file}:${line}`;

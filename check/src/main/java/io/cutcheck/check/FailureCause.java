@@ -1,0 +1,160 @@
+package io.cutcheck.check;
+
+import io.cutcheck.check.DecidingFacts.StateRead;
+import io.cutcheck.check.EventDescriptions.EventSort;
+import io.cutcheck.trace.Field;
+import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.ValueType;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Names a failure's cause so that the runs with one bug get one name: what the query read, from
+ * which roles, and the sort of event on the way that is rarest in the run. A bug is mostly a path
+ * that the code seldom takes, while the common events on the way differ from seed to seed.
+ */
+final class FailureCause {
+  private static final int MOST_NAMES = 4;
+  private static final int MOST_SHOWN = 12;
+
+  /** A sort of event is no cause if more than one event in so many is of that sort. */
+  private static final int RARITY = 100;
+
+  private final Trace trace;
+  private final DecidingFacts facts;
+  private final EventDescriptions descriptions;
+  private final Map<Integer, EventSort> candidates = new HashMap<>();
+  private final Set<Integer> shown = new TreeSet<>();
+
+  FailureCause(Trace trace, int[] cut, DecidingFacts facts, EventDescriptions descriptions) {
+    this.trace = trace;
+    this.facts = facts;
+    this.descriptions = descriptions;
+    if (facts.crowd) {
+      return;
+    }
+    var search = new LeadUpSearch(trace, cut, facts);
+    shown.addAll(search.commonSources());
+    shown.addAll(search.changesBetweenReads());
+    keyField(search).ifPresent(field -> addKeyEvents(search, field));
+    boolean byKey = !candidates.isEmpty();
+    Stream.concat(shown.stream(), byKey ? Stream.empty() : search.deciding().stream())
+        .forEach(event -> candidates.putIfAbsent(event, descriptions.sortOf(event, _ -> false)));
+    if (byKey) {
+      shown.addAll(candidates.keySet());
+    }
+  }
+
+  /**
+   * The field in which the deciding messages, and those of the deciding maps, carry the key most.
+   */
+  private Optional<Field> keyField(LeadUpSearch search) {
+    Set<String> read = names().collect(Collectors.toSet());
+    List<Integer> messages = new ArrayList<>(facts.fields.keySet());
+    for (int event : search.changesToKeys(read::contains)) {
+      Messages all = trace.messages();
+      IntStream.range(all.firstSent(event), all.firstSent(event + 1)).forEach(messages::add);
+      IntStream.range(all.firstReceipt(event), all.firstReceipt(event + 1))
+          .map(all::received)
+          .forEach(messages::add);
+    }
+    ToLongFunction<Field> carriers =
+        field -> messages.stream().filter(it -> carriesKey(field, it)).count();
+    return trace.fields().values().stream()
+        .max(Comparator.comparingLong(carriers))
+        .filter(field -> carriers.applyAsLong(field) > 0);
+  }
+
+  /** Adds the events that both record something under the key and tell others about it. */
+  private void addKeyEvents(LeadUpSearch search, Field field) {
+    for (int event : search.changesToKeys(_ -> true)) {
+      EventSort sort = descriptions.sortOf(event, message -> carriesKey(field, message));
+      if (!sort.kinds().isEmpty()) {
+        candidates.put(event, sort);
+      }
+    }
+  }
+
+  private boolean carriesKey(Field field, int message) {
+    long value = field.valueOf(message);
+    return value != 0
+        && field.type() != ValueType.BOOLEAN
+        && facts.keys.contains(
+            field.type() == ValueType.STRING ? trace.strings().get(value) : Long.toString(value));
+  }
+
+  private Stream<String> names() {
+    return facts.reads.values().stream().flatMap(Set::stream).map(StateRead::name);
+  }
+
+  /** As in {@code term, voted_for on replica, after "restart"}. */
+  String key() {
+    List<String> parts = new ArrayList<>();
+    if (!facts.reads.isEmpty()) {
+      String names = listed(names());
+      String roles =
+          listed(facts.reads.keySet().stream().map(descriptions::roleOf).flatMap(Optional::stream));
+      String who = facts.crowd ? "many processes" : roles;
+      parts.add(
+          names.isEmpty()
+              ? who.isEmpty() ? "processes" : who
+              : names + (who.isEmpty() ? "" : " on " + who));
+    }
+    if (!facts.fields.isEmpty()) {
+      String names = listed(facts.fields.values().stream().flatMap(Collection::stream));
+      String kinds =
+          facts.crowd
+              ? ""
+              : listed(
+                  facts.fields.keySet().stream()
+                      .map(descriptions::kindOf)
+                      .flatMap(Optional::stream));
+      parts.add(
+          (names.isEmpty() ? "" : names + " of ")
+              + (kinds.isEmpty() ? "" : kinds + " ")
+              + "messages");
+    }
+    String read =
+        parts.isEmpty() ? "no process or message in particular" : String.join("; ", parts);
+    return read + rarest().map(sort -> ", after " + descriptions.describe(sort)).orElse("");
+  }
+
+  private static String listed(Stream<String> names) {
+    return String.join(", ", names.distinct().sorted().limit(MOST_NAMES).toList());
+  }
+
+  /** Of sorts that are equally rare, the later event's is taken. */
+  private Optional<EventSort> rarest() {
+    return candidates.entrySet().stream()
+        .sorted(Comparator.comparingInt(entry -> -trace.ranks()[entry.getKey()]))
+        .map(Map.Entry::getValue)
+        .filter(sort -> !sort.label().isEmpty() || !sort.kinds().isEmpty())
+        .min(Comparator.comparingInt(descriptions::count))
+        .filter(
+            sort -> descriptions.count(sort) <= Math.max(RARITY, trace.events().count()) / RARITY);
+  }
+
+  List<Reason.LeadUpEvent> leadUp() {
+    return shown.stream()
+        .sorted(Comparator.comparingInt(event -> trace.ranks()[event]))
+        .skip(Math.max(0, shown.size() - MOST_SHOWN))
+        .map(
+            event ->
+                new Reason.LeadUpEvent(
+                    Reason.Place.of(trace, event),
+                    descriptions.describe(descriptions.sortOf(event, _ -> true))))
+        .toList();
+  }
+}
