@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * window on a cut may have it, and from which it must. Each takes one pass, however long the chain
  * is.
  */
-public final class ChainWindows {
+public final class ChainWindows implements Windows {
   private final CutInterval cuts;
   private final HappenedBefore order;
   private final int[] chain;
@@ -117,6 +117,7 @@ public final class ChainWindows {
     }
   }
 
+  @Override
   public int size() {
     return chain.length + 1;
   }
@@ -129,12 +130,12 @@ public final class ChainWindows {
     return occupied;
   }
 
-  /** The first window in which the process may have got to this state; {@link #size} if none. */
+  @Override
   public int mayReach(int process, int state) {
     return firstWindow(mayFrom, process, state, 0);
   }
 
-  /** The first window in which the process must have got to this state; {@link #size} if none. */
+  @Override
   public int mustReach(int process, int state) {
     return firstWindow(mustFrom, process, state, size());
   }

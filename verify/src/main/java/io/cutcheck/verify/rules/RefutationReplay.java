@@ -6,9 +6,11 @@ import io.cutcheck.query.proof.Flow;
 import io.cutcheck.query.proof.SumBound;
 import io.cutcheck.verify.order.ChainWindows;
 import io.cutcheck.verify.order.CutInterval;
+import io.cutcheck.verify.order.DirectWindows;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.WindowCache;
 import io.cutcheck.verify.rules.OpenCase.Stage;
+import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.sums.InequalityWeakening;
 import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.sums.SumBoundCheck;
@@ -21,6 +23,7 @@ import io.cutcheck.verify.term.TermBuilder;
 import io.cutcheck.verify.term.WindowBounds;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -64,6 +67,7 @@ final class RefutationReplay {
       case Derivation.Conjuncts it -> hasHints(it.rest());
       case Derivation.Projected it -> hasHints(it.rest());
       case Derivation.MutualExclusion _,
+          Derivation.DirectMessages _,
           Derivation.TimeSplit _,
           Derivation.SumSplit _,
           Derivation.SumBounds _,
@@ -91,6 +95,8 @@ final class RefutationReplay {
               .ofThinned(it.starts(), meter)
               .map(windows -> refuter.byWindows(open, windows))
               .orElse(List.of(open));
+      case Derivation.DirectMessages it ->
+          isFalseThroughout(open.term(), it.process()) ? List.of() : List.of(open);
       case Derivation.TimeSplit it -> timeSplit(it, open, facts);
       case Derivation.SumSplit it -> sumSplit(it, open, facts);
       case Derivation.SumBounds it -> {
@@ -119,6 +125,17 @@ final class RefutationReplay {
         yield term.max() == 0 ? List.of() : List.of(open.with(term));
       }
     };
+  }
+
+  private boolean isFalseThroughout(GroundTerm term, int pivot) {
+    Run run = windowCache.whole().run();
+    if (pivot < 0 || pivot >= run.processes()) {
+      return false;
+    }
+    var windows = new DirectWindows(run, pivot, meter);
+    BitSet all = new BitSet();
+    all.set(0, windows.size());
+    return new WindowBounds(run, windows, meter).possible(term, all).isEmpty();
   }
 
   private void requireWellFormed(Flow flow) {

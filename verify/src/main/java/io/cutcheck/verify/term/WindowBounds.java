@@ -1,7 +1,7 @@
 package io.cutcheck.verify.term;
 
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.verify.order.ChainWindows;
+import io.cutcheck.verify.order.Windows;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
@@ -11,19 +11,19 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 
 /**
- * Bounds on terms in all the windows of a chain. A piece of a local, or a message in flight, is
- * possible in one stretch of windows. So each adds only the changes of its bound from one window to
- * the next, and a sum costs its pieces plus the windows, not their product.
+ * Bounds on terms in a list of windows. A piece of a local, or a message in flight, is possible in
+ * one stretch of windows. So each adds only the changes of its bound from one window to the next,
+ * and a sum costs its pieces plus the windows, not their product.
  */
 public final class WindowBounds extends RangeBounds {
   private final Run run;
-  private final ChainWindows windows;
+  private final Windows windows;
 
   // A sliding maximum: the pieces that may yet be the best, and the window in which each is gone.
   private long[] best = new long[16];
   private int[] gone = new int[16];
 
-  public WindowBounds(Run run, ChainWindows windows, Meter meter) {
+  public WindowBounds(Run run, Windows windows, Meter meter) {
     super(windows.size(), meter);
     this.run = run;
     this.windows = windows;
