@@ -1,0 +1,114 @@
+package io.cutcheck.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.check.Checker;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Suite;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.testkit.BruteForce;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Traces;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Each recipe in a block tagged {@code example=NAME} passes on {@code examples/NAME}, and fails
+ * once its bug is planted there.
+ */
+class CookbookTest {
+  /** Each line is an edit: the recipe, the process, a text in its log, and what replaces it. */
+  private static final String BUGS =
+      """
+      election_safety       | n3 | "label":"restart" | "set":{"role":"leader"}
+      leader_append_only    | n2 | "set":{"applied":2, | "set":{"log_hash":{"1":null},"applied":2,
+      log_matching          | n3 | "1":101 | "1":666
+      leader_completeness   | n2 | "set":{"role":"leader"} | "set":{"role":"leader","log_term":null,"log_hash":null}
+      state_machine_safety  | n1 | "state_hash":71 | "state_hash":66
+      term_goes_back        | n3 | "label":"restart" | "set":{"term":0}
+      votes_twice           | n3 | "label":"restart" | "set":{"voted_for":"n1"}
+      atomicity             | bank-b | "t2":"aborted" | "t2":"committed"
+      commit_without_votes  | coordinator | ["yes1a","yes1b"] | ["yes1a"]
+      decision_changes      | coordinator | "label":"restart" | "set":{"decision":null}
+      left_in_doubt         | bank-b | "t2":"aborted" | "t2":"prepared"
+      applied_twice         | bank-b | "ignore duplicate" | "apply"
+      acknowledged_but_lost | bank-a | {"t2":"aborted"} | {"t1":null,"t2":"aborted"}
+      duplicates_were_tried | bank-b | "recv_again":["commit1b"], | "meta":0,
+      bank_total            | bank-b | "label":"ignore duplicate" | "set":{"balance":160}
+      answered_late         | client | "ts":180 | "ts":1141
+      never_answered        | client | "recv":["result2"] | "label":"gave up"
+      in_doubt_too_long     | bank-b | "ts":165 | "ts":1152
+      two_timed_leases      | backup | "ts":270 | "ts":260
+      stale_read            | primary | "r1","key":"x","version":1 | "r1","key":"x","version":0
+      reads_go_back         | backup | "version":1 | "version":0
+      """;
+
+  record Entry(String example, Question question) {
+    @Override
+    public String toString() {
+      return question.name();
+    }
+  }
+
+  static List<Entry> recipes() throws Exception {
+    List<Entry> recipes = new ArrayList<>();
+    for (Document.Block block : Document.read("docs/cookbook.md").blocks()) {
+      if (block.value("example").orElse(null) instanceof String example) {
+        Suite.parse(block.text()).questions().forEach(it -> recipes.add(new Entry(example, it)));
+      }
+    }
+    assertThat(recipes).hasSize((int) BUGS.lines().count());
+    return recipes;
+  }
+
+  @ParameterizedTest
+  @MethodSource("recipes")
+  void theExamplePassesWithoutAWarning(Entry recipe) throws Exception {
+    Verdict verdict = check(logsOf(recipe), recipe.question);
+    assertThat(verdict.status()).isEqualTo(recipe.question.expect());
+    assertThat(verdict.warnings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("recipes")
+  void aPlantedBugIsFound(Entry recipe) throws Exception {
+    String[] bug =
+        BUGS.lines()
+            .filter(line -> line.startsWith(recipe + " "))
+            .findAny()
+            .orElseThrow()
+            .split(" *\\| ");
+    Map<String, String> logs = logsOf(recipe);
+    logs.compute(bug[1] + ".jsonl", (_, log) -> log.replace(bug[2], bug[3]));
+    assertThat(check(logs, recipe.question).isUnexpected()).isTrue();
+  }
+
+  private static Verdict check(Map<String, String> logs, Question question) throws Exception {
+    Trace trace = Traces.read(RunSource.ofLogs("example", logs));
+    Verdict verdict = new Checker(trace).check(question, CheckOptions.DEFAULT);
+    assertThat(verdict.status())
+        .isEqualTo(new BruteForce(trace, question.skew()).status(question.query()));
+    return verdict;
+  }
+
+  private static Map<String, String> logsOf(Entry recipe) throws IOException {
+    Map<String, String> logs = new TreeMap<>();
+    try (Stream<Path> files =
+        Files.list(Ran.REPOSITORY.resolve("examples").resolve(recipe.example))) {
+      for (Path file : files.toList()) {
+        logs.put(file.getFileName().toString(), Files.readString(file));
+      }
+    }
+    return logs;
+  }
+}
