@@ -30,6 +30,11 @@ final class IntervalEvaluator {
     this.termsLeft = TERMS_FOR_ANY_RUN + TERMS_PER_ITEM * items;
   }
 
+  /** Counts other work as one term. */
+  void charge() {
+    termsLeft--;
+  }
+
   /** Whether it has evaluated as many terms as one query may. Searches then give up. */
   boolean isExhausted() {
     return termsLeft < 0;

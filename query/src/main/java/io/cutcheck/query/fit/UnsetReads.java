@@ -68,6 +68,7 @@ final class UnsetReads {
     solver.anySubject(
         chooser,
         subject -> {
+          evaluator.charge();
           chooser.subject = subject;
           int process = ScopedName.process(read.state(), scope, trace);
           if (lacking.get(process) && !reached.get(process) && solver.maySatisfy()) {
