@@ -42,3 +42,21 @@ A reason walks the predicate as the user wrote it, at the witness, with the inde
 method explain itself would have given a dozen explanations, of rewritten formulas that the user never saw. It is made only
 for verdicts that held against expectation, and from the trace alone, so a passing night pays nothing and a cluster's
 report equals the local one. The text of log lines is fetched only by whoever displays it.
+
+## What 2.0 added
+
+- **States, messages and maps are references, not values.** The parser knows from the `for` clause which of them a name is, so
+  `p == m` or `p + 1` is a syntax error with advice, and every later stage sees only integers, booleans and strings.
+- **Names that 1.0 had are not hidden** by a bound name: `any(name(name) == "a" for name in procs)` was legal, and stays so. The new
+  ones are hidden, as in Python.
+- **What the run lacks becomes a literal.** `p.txn[p.mood]` reads the key `""` or `"0"`, depending on a type that only the suite's
+  `unset` knows. Fitting replaces such reads by their zeros, so the engine needs only the run.
+- **"No value yet" is a warning only in imported runs.** In our own format a missing value is its type's zero by definition, and
+  many healthy logs rely on that. An import can't know.
+- **"True at the empty cut" costs nothing.** The first rule for `definitely` evaluates that cut anyway, and makes it the witness.
+- **Time.** The search for a member that passes a filter is bounded by 8 terms for each event and message. Messages are numbered by
+  sender, so it visits them with a large stride: otherwise a kind that only the last processes send is found last. A column is scanned
+  for a string only until the string shows. The 49 payments questions are fitted to 2 million events in 0.33 s of CPU in a cold JVM,
+  of which 0.11 s is the one pass that checks `skew`; the aim was 0.2 s. They get no warning, and neither does the yardstick's suite.
+
+Jazzer ran 1.5 million inputs through the new parser and fit in three minutes, and found nothing.
