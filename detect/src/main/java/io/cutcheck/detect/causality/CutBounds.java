@@ -20,6 +20,8 @@ public final class CutBounds {
 
   private static final int ENTRY = 4;
 
+  private static final int EVENTS_PER_NARROWING = 128;
+
   private final EventOrder order;
   private final Events events;
   private final ClusterClocks clusters;
@@ -45,6 +47,7 @@ public final class CutBounds {
   private final IntArrayList assumed = new IntArrayList();
 
   private final int[] assumptions;
+  private final int[] narrowings;
   private int rankLimit = Integer.MAX_VALUE;
 
   /** Both bounds must be consistent cuts of the order. */
@@ -63,6 +66,7 @@ public final class CutBounds {
     this.low = least.clone();
     this.high = greatest.clone();
     this.assumptions = new int[least.length];
+    this.narrowings = new int[least.length];
   }
 
   public int low(int process) {
@@ -246,6 +250,11 @@ public final class CutBounds {
 
   private boolean narrowGroup(int process) {
     if (low[process] == baseLow[process] && high[process] == baseHigh[process]) {
+      return true;
+    }
+    // Clocks cost a pass over their cluster, which a few cases do not repay.
+    if (narrowings[process] < events.countOf(process) / EVENTS_PER_NARROWING) {
+      narrowings[process]++;
       return true;
     }
     GroupClocks clocks = clusters.clocksOf(process);

@@ -5,6 +5,7 @@ import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.ScalarTranslator;
 import io.cutcheck.detect.join.algebra.StringCodes;
+import io.cutcheck.detect.join.algebra.SymmetryBreaking;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
@@ -35,7 +36,10 @@ public final class JoinQuery {
     }
     StringCodes codes = new StringCodes(trace);
     Scalar scalar = ScalarTranslator.translate(predicate, trace, codes);
-    return Optional.of(new JoinQuery(codes, ConjunctiveQuery.alternativesOf(scalar)));
+    return Optional.of(
+        new JoinQuery(
+            codes,
+            ConjunctiveQuery.alternativesOf(scalar).stream().map(SymmetryBreaking::of).toList()));
   }
 
   /**

@@ -27,6 +27,12 @@ sealed interface AccessPath {
     public BoundName name() {
       return table.name;
     }
+
+    /** Whether every row that is found this way meets the condition. */
+    boolean guarantees(Scalar condition) {
+      return table.guarantees(condition)
+          || links.stream().anyMatch(link -> link.condition().equals(condition));
+    }
   }
 
   /** The one key that equals a known value. */

@@ -10,6 +10,7 @@ import io.cutcheck.detect.join.column.ColumnStore;
 import io.cutcheck.detect.join.interval.BeforeNode;
 import io.cutcheck.detect.join.interval.ColumnNode;
 import io.cutcheck.detect.join.interval.EntryNode;
+import io.cutcheck.detect.join.interval.FieldNode;
 import io.cutcheck.detect.join.interval.FullCutNode;
 import io.cutcheck.detect.join.interval.InCutNode;
 import io.cutcheck.detect.join.interval.IntervalNode;
@@ -91,7 +92,7 @@ final class NodeCompiler {
       case Scalar.Apply apply -> OperatorNodes.of(apply.operator(), compile(apply.operands()));
       case Scalar.OfState read -> attribute(read);
       case Scalar.OfPosition read -> position(read);
-      case Scalar.OfMessage read -> new MemberNode(cursorOf(read.message()), attribute(read));
+      case Scalar.OfMessage read -> attribute(read);
       case Scalar.OfKey(BoundName key, boolean asText) ->
           new MemberNode(cursorOf(key), asText ? key.map()::keyCode : key.map()::keyInteger);
       case Scalar.OfEntry read ->
@@ -174,13 +175,16 @@ final class NodeCompiler {
     };
   }
 
-  private IntToLongFunction attribute(Scalar.OfMessage read) {
+  private IntervalNode attribute(Scalar.OfMessage read) {
     Messages messages = context.trace().messages();
+    NameCursor cursor = cursorOf(read.message());
     return switch (read.attribute()) {
-      case FIELD -> read.field()::valueOf;
-      case NUMBER -> message -> message;
-      case LOST -> message -> messages.receiveEvent(message) == Messages.LOST ? 1 : 0;
-      case DELIVERIES -> messages::deliveries;
+      case FIELD -> new FieldNode(cursor, read.field());
+      case NUMBER -> new MemberNode(cursor, message -> message);
+      case LOST ->
+          new MemberNode(
+              cursor, message -> messages.receiveEvent(message) == Messages.LOST ? 1 : 0);
+      case DELIVERIES -> new MemberNode(cursor, messages::deliveries);
     };
   }
 

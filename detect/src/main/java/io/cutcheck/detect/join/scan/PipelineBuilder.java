@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -56,8 +57,7 @@ final class PipelineBuilder {
 
   private boolean isGuaranteed(Scalar condition) {
     return paths.stream()
-            .anyMatch(
-                path -> path instanceof AccessPath.Rows rows && rows.table().guarantees(condition))
+            .anyMatch(path -> path instanceof AccessPath.Rows rows && rows.guarantees(condition))
         || neededEntries.stream()
             .anyMatch(entry -> isScanned(entry) && selections.get(entry).readsOnlyEntry(condition));
   }
@@ -83,10 +83,13 @@ final class PipelineBuilder {
   Stage endingIn(Stage last) {
     Stage stage = last;
     for (int position = paths.size() - 1; position >= 0; position--) {
-      if (scope.isOutermost() || position < paths.size() - 1) {
-        stage = filter(completedAt(position), stage);
-      }
-      stage = scan(position, entryScans(position, stage));
+      Map<Boolean, List<Scalar>> byEntries =
+          completedAt(position).stream()
+              .collect(Collectors.partitioningBy(PipelineBuilder::readsEntry));
+      // The last stage of an aggregate tests everything anyway.
+      boolean filters = scope.isOutermost() || position < paths.size() - 1;
+      stage = entryScans(position, filters ? filter(byEntries.get(true), stage) : stage);
+      stage = scan(position, filters ? filter(byEntries.get(false), stage) : stage);
     }
     return stage;
   }
@@ -96,19 +99,14 @@ final class PipelineBuilder {
     return Scalars.freeNames(scalar).stream().mapToInt(order()::indexOf).max().orElse(-1);
   }
 
-  /** The links of the index come last, since they are nearly always true. */
   private List<Scalar> completedAt(int position) {
-    List<Scalar> links = linksAt(position);
-    return conditions.stream()
-        .filter(condition -> positionOf(condition) == position && !Scalars.hasAggregate(condition))
-        .sorted(Comparator.comparing(links::contains))
+    return knownAt(position).stream()
+        .filter(condition -> positionOf(condition) == position)
         .toList();
   }
 
-  private List<Scalar> linksAt(int position) {
-    return paths.get(position) instanceof AccessPath.Rows rows
-        ? rows.links().stream().map(AccessPath.Link::condition).toList()
-        : List.of();
+  private static boolean readsEntry(Scalar condition) {
+    return Scalars.parts(condition).anyMatch(Scalar.OfEntry.class::isInstance);
   }
 
   private Stage filter(List<Scalar> tests, Stage next) {
@@ -167,17 +165,14 @@ final class PipelineBuilder {
     List<IntervalNode> probes =
         scope.compile(path.links().stream().map(AccessPath.Link::probe).toList());
     Optional<TableScan.NeededKey> neededKey = path.neededEntry().map(this::compile);
-    List<Scalar> others =
-        completedAt(position).stream()
-            .filter(condition -> !linksAt(position).contains(condition))
-            .toList();
+
     Stage scan =
         new TableScan(
             scope,
             path,
             probes,
             neededKey.orElse(null),
-            new ZoneFilter(scope, path.name(), others),
+            new ZoneFilter(scope, path.name(), completedAt(position)),
             next);
     return resolving(
         Stream.concat(probes.stream(), neededKey.map(TableScan.NeededKey::value).stream()).toList(),

@@ -80,7 +80,7 @@ final class TableScan implements Stage {
       MapVariable map = neededKey.history().map();
       int key = neededKey.history().keyOf(neededKey.value().min());
       if (key < 0 || isRare(map, key, end - start)) {
-        return key >= 0 && scanProcessesWith(map, key);
+        return key >= 0 && scanProcessesWith(map, key, bucket);
       }
     }
     if (end - start > LARGE_BUCKET
@@ -104,7 +104,7 @@ final class TableScan implements Stage {
             && map.process(map.changeAt(last)) - map.process(map.changeAt(first)) < rows;
   }
 
-  private boolean scanProcessesWith(MapVariable map, int key) {
+  private boolean scanProcessesWith(MapVariable map, int key, int bucket) {
     int end = map.firstOfKey(key + 1);
     EntrySelection selection = neededKey.selection();
 
@@ -112,7 +112,7 @@ final class TableScan implements Stage {
       int process = map.process(map.changeAt(slot));
       int row = ((StateTable) table).rowOf(process);
       context.steps().charge(3L * ROW_COST);
-      if (row >= 0 && visit(row)) {
+      if (row >= 0 && index.bucketOfRow(row) == bucket && visit(row)) {
         return true;
       }
       slot =
