@@ -62,7 +62,7 @@ class BrowserTest {
   void goesFromABatchToAWitnessAndGivesTheTerminalsReason() {
     open("");
     browser.find("a[href='#/batches/night']").click();
-    browser.awaitText(".groups li", "holds_lease on a, b");
+    browser.awaitText(".groups li", "holds_lease");
     assertThat(browser.texts(".tile")).contains("3runs", "2failed", "0passed");
     assertThat(browser.texts(".tally h3").getFirst()).isEqualTo("two_leases");
     assertThat(browser.texts(".groups .badge"))

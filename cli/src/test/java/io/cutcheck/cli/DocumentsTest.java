@@ -111,7 +111,7 @@ class DocumentsTest {
     try {
       assertThat(bash(commands))
           .contains(
-              "FAIL  two_leases", "\"run\":\"r1\"", "holds_lease on a, b", "holds_lease on a\"")
+              "FAIL  two_leases", "\"run\":\"r1\"", "`holds_lease`", "\"key\":\"holds_lease\"")
           .doesNotContain("\"status\":4", "\"status\":5", "running");
     } finally {
       LocalCluster.read(cluster).down();

@@ -78,14 +78,14 @@ class PageCallsTest {
     assertThat(hurried.get("failed").asInt()).isEqualTo(1);
     assertThat(hurried.get("ungrouped").asInt()).isEqualTo(1);
     assertThat(other.get(path).json().at("/queries/0/groups/0/key").asText())
-        .isEqualTo("holds_lease on a, b");
+        .isEqualTo("holds_lease");
     assertThat(other.get(path + "?wait=0").json().get("ungrouped").asInt()).isZero();
   }
 
   @Test
   void theDigestCommandLinksToThePage() {
     assertThat(cutcheck("digest", "night", "--server", cluster.url(0)).out())
-        .contains("**1 failed**", "`holds_lease on a, b`")
+        .contains("**1 failed**", "`holds_lease`")
         .contains("(" + cluster.url(0) + "/#/runs/leases/checks/suite/two_leases)");
     assertThat(cutcheck("digest", "none", "--server", cluster.url(0)).exit()).isEqualTo(2);
   }

@@ -27,7 +27,8 @@ class AttachmentTest {
     String noise = ("{\"label\":\"" + "<".repeat(300) + "\"}\n").repeat(100);
     String log = noise + "{\"set\":{\"x\":1}}\n" + noise;
     RunSource usual = RunSource.ofLogs("usual", Map.of("a.jsonl", log));
-    RunSource rare = RunSource.ofLogs("rare", Map.of("b.jsonl", log));
+    RunSource rare =
+        RunSource.ofLogs("rare", Map.of("a.jsonl", "{\"init\":{\"role\":\"spare\"}}\n" + log));
     Attachment attachment = new Attachment(suite, Limits.DEFAULT);
     Report report = report(usual, suite);
     for (int run = 0; run < 5000; run++) {
