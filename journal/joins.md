@@ -1,0 +1,104 @@
+# Invariants as joins
+
+Figures are single runs on one core of a busy machine, at 512 processes and 2 million events, for the engine alone.
+"Steps" are the meter's, and are the same on every machine; one takes 4 to 8 ns.
+
+## The problem
+
+1.0 writes every quantifier out, and then solves on the whole run. For "same shard, same index, different hash" that is
+170,000 pairs of processes. With maps it would be those pairs times every key, and with `sent` and `events` millions
+squared. Thirty of the 49 payments questions have this shape: *there is* a replica, a key, a message or an earlier state
+such that something holds. On them 1.0 took minutes, or could not be asked.
+
+The trials before this work showed where the time goes. Cutting the run into 112 shards, and giving each to 1.0, took six
+invariants from 157 s to 5.2 s. An index by key answered "committed here and aborted there" in 0.1 s, with 46 suspects of
+which 45 were real. A self-join of messages took 0.02 s along one schedule, and "only each reader's least cut matters"
+0.09 s. But each trial was a program for one question.
+
+## What was built
+
+One mechanism covers them all, in `detect.join`:
+
+1. The outer `any`s become one list of names and one list of conditions. `not all`, `count(…) > 0` and `max(…) > x` are
+   the same thing, and `for k in p.txn` is any key with the condition `k in p.txn`.
+2. Names are bound one after another, from tables hashed on their equalities, or from the processes that have a key.
+   Binding a name narrows the cuts: a message in flight needs its send and forbids its receive.
+3. Every expression evaluates to an interval over the cuts that are left. A tuple is dropped once a condition is surely
+   false. If it is neither that nor surely true, it is halved at a change of some value that it reads.
+4. Only a case that is surely true is tested against the real order.
+
+So a name stands for a *range* of states, and is split only as far as the answer needs. That was the decision that mattered.
+The alternative, a row for each stretch in which all that is read stays the same, is simpler, but for `i <= p.commit_index
+for i in p.log` it is keys times states. I did not build it. Rows are still cut eagerly where that can't multiply: at the
+values that are hashed.
+
+I also meant to hand a tuple's leftover formula, such as a quorum's count, to the solvers for written-out formulas. Halving
+turned out to be enough, and keeps the derivation a single leaf. A case that comes to depend on more than 20 processes is
+given up, and the whole question is written out instead.
+
+## Which order
+
+Vector clocks for the whole run would take 4 GB. Any order with fewer edges is sound for refuting, so the question is only
+which cheap one prunes enough.
+
+My first choice was the design's: clocks for each group of processes that the query ties by an equality, over the messages
+within the group, and the run's timeline (one chain, two labels an event) for the rest. That is exact enough for Raft. To
+see how general it was, I wrote a run in which the three members of each of 140 groups talk only through a router, and one
+key takes half of each group's traffic. There the groups have no messages of their own, and the timeline's chain seldom
+passes by.
+
+| millions of steps | groups from the query (`dd9c10c`) | clusters from the traffic (`9b2b0ab`) |
+| --- | --- | --- |
+| a member lags by two versions | 266 | 85 |
+| two owners in a group | 320 | 31 |
+| a quorum of the group | over 3,000 | 367 |
+| two writes to a key in flight | 1,939 | 246 |
+| the spread of a group's versions | 1,113 | 239 |
+| payments: `committed_on_quorum` | 143 | 143 |
+
+Clusters come from a sample of the messages and ignore the query, so a whole suite shares them, and the code that looked
+for groups in the query went. On payments they cost what the shards' clocks did. Their weakness is the same as before, one
+level up: members that talk through *any* of many routers form no cluster. Then the run is well mixed, which is when the
+timeline is sharp; I have no run that defeats both.
+
+The exact test is a walk back from the later event, cut off by rank and by the timeline. I had planned to collect suspects
+and test them in one pass of full clocks, as in the trial (0.35 to 0.65 s a question). A walk is needed anyway for `before`
+inside an aggregate, where the answer can't wait, and then the pass had nothing left to do.
+
+## Hot keys
+
+A bucket of more than 24 rows is sorted by time, and gets a tree of minima and maxima of whatever the conditions read from
+it. The same interval evaluator then rules out whole zones. No operator has code of its own: `src(m) != src(n)` among the
+appends of one term is one test at the root, and "a later message has a smaller commit index" takes 154 million steps for
+708,000 messages.
+
+## What each later change gained
+
+| change | question | before | after |
+| --- | --- | --- | --- |
+| test an entry's own conditions once for each change of the map | `atomicity` | 93 | 11 |
+| skip the changes of a key whose value nobody reads | an account on two shards | 683 | 5 |
+| take what all sides of an `or` share out of it | two votes before each commit | not planned as a join | 27 |
+| halve a hot key's changes before listing them | a replica behind an acknowledged version | over 3,000 | 63 |
+| go to a key's holders if a process without it can't match *this* tuple | a quorum by key | over 2,000 | 36 |
+| read `x <= max(…)` as an `any` too | a stale write | over 3,000 | 270 |
+| look at each pair once, and trust the buckets | `log_matching` | 73 | 69 |
+
+The last was a wrong guess: I expected half. Rejecting the mirror image of a pair costs nearly what comparing it did.
+
+## Two wrong answers, found by brute force before the join was used
+
+- The index hashed `ts(prev(prev(e))) - ts(e) < 2` by evaluating it over a row's range. The row had one value, but interval
+  arithmetic could not see that, and the row went to the wrong bucket. It showed after some 2,000 random runs.
+- An event of the timeline's own chain lies *after* its last tick, so a zone took it to be before itself. That needed a
+  bucket of 25 messages, and showed once in tens of thousands of tiny runs. The tests now include long runs of two or three
+  processes, which have such buckets all the time.
+
+Both would have been a false `never_held`. The checker's join was written separately, from a description.
+
+## What is left
+
+- An equality between two entries at different keys (`p.owner[k] == q.owner[j]`) is tested, not hashed.
+- A count over a whole map or channel is left to the written-out form, which updates it event by event.
+- A count of the messages in flight for each hot key is linear, but dear: 1.2 to 1.6 billion steps on the router run.
+- For `definitely`, the join finds a single tuple that every schedule passes, or tries one schedule. It does not steer.
