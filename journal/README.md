@@ -33,6 +33,8 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [scheduling](scheduling.md) | who checks what and when; the cluster against its bars |
 | | [object-store](object-store.md) | runs in a bucket, against replicated disks |
 | | [simulation](simulation.md) | the cluster's blocking code on virtual threads, in virtual time |
+| | [sharing-a-node](sharing-a-node.md) | classes of work, shares, turns and cancelling |
+| | [http-router](http-router.md) | paths are matched by Jetty |
 | | [faults](faults.md) | the audit from outside, and each bug that it found |
 | | [stored-form](stored-form.md) | runs are stored as they were uploaded |
 | speed | [start-up-and-memory](start-up-and-memory.md) | the JVM's settings, and the launcher |

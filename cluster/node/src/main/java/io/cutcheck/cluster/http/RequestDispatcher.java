@@ -7,16 +7,12 @@ import io.cutcheck.cluster.security.Role;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
-import org.eclipse.jetty.util.URIUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +22,7 @@ final class RequestDispatcher extends Handler.Abstract {
   private static final int MOST_CLIENT_CALLS = 4096;
   private static final Duration WAIT_FOR_CATCH_UP = Duration.ofSeconds(3);
 
-  private final List<Route> routes;
+  private final Router router;
   private final Optional<Credentials> credentials;
   private final HostGuard hosts;
   private final Readiness readiness;
@@ -41,7 +37,7 @@ final class RequestDispatcher extends Handler.Abstract {
       HostGuard hosts,
       Readiness readiness,
       MeterRegistry metrics) {
-    this.routes = routes.all();
+    this.router = new Router(routes);
     this.credentials = credentials;
     this.hosts = hosts;
     this.readiness = readiness;
@@ -60,7 +56,7 @@ final class RequestDispatcher extends Handler.Abstract {
         if (credentials.isEmpty()) {
           hosts.check(request);
         }
-        Route route = route(request, call);
+        Route route = router.route(request, call);
         pattern = route.method() + " " + route.pattern();
         authorize(route, call);
         run(route, call);
@@ -79,31 +75,6 @@ final class RequestDispatcher extends Handler.Abstract {
         .timer("cutcheck.http.requests", "route", pattern, "status", "" + response.getStatus())
         .record(Duration.ofNanos(System.nanoTime() - start));
     return true;
-  }
-
-  private Route route(Request request, HttpCall call) {
-    String[] segments = request.getHttpURI().getPath().split("/", -1);
-    for (int i = 0; i < segments.length; i++) {
-      // Else what follows a semicolon would be dropped, and a bad name pass for a good one.
-      segments[i] = URIUtil.decodePath(segments[i].replace(";", "%3B"));
-    }
-    String method = request.getMethod().equals("HEAD") ? "GET" : request.getMethod();
-    var allowed = new TreeSet<String>();
-    for (Route route : routes) {
-      Optional<Map<String, String>> values = route.match(segments);
-      if (values.isPresent()) {
-        if (route.method().equals(method)) {
-          call.bind(values.get());
-          return route;
-        }
-        allowed.add(route.method());
-      }
-    }
-    if (allowed.isEmpty()) {
-      throw HttpProblem.notFound("such call; /openapi.json lists them");
-    }
-    call.header("Allow", String.join(", ", allowed));
-    throw new HttpProblem(405, "this path takes " + String.join(" or ", allowed));
   }
 
   private void authorize(Route route, HttpCall call) {

@@ -4,10 +4,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.security.Role;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -22,20 +19,7 @@ public final class Routes {
    * @param pattern a path, in which {@code {key}} stands for one segment
    * @param role what the caller's token must allow, where the cluster has tokens; null for none
    */
-  public record Route(String method, String pattern, Role role, Handler handler) {
-    Optional<Map<String, String>> match(String[] segments) {
-      String[] wanted = pattern.split("/", -1);
-      var values = new HashMap<String, String>();
-      for (int i = 0; i < wanted.length && wanted.length == segments.length; i++) {
-        if (wanted[i].startsWith("{")) {
-          values.put(wanted[i].substring(1, wanted[i].length() - 1), segments[i]);
-        } else if (!wanted[i].equals(segments[i])) {
-          return Optional.empty();
-        }
-      }
-      return wanted.length == segments.length ? Optional.of(values) : Optional.empty();
-    }
-  }
+  public record Route(String method, String pattern, Role role, Handler handler) {}
 
   private static final int LISTING_WAIT_SECONDS = 5;
 
