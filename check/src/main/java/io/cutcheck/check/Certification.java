@@ -33,4 +33,9 @@ public final class Certification {
       throw new UncheckedIOException(e);
     }
   }
+
+  /** Whether the checker examined the verdict, and took some of it on trust. */
+  public static boolean isPartial(Verdict verdict) {
+    return in(verdict).filter(words -> !words.equals("confirmed in full")).isPresent();
+  }
 }

@@ -115,7 +115,11 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--certify",
-      description = "Have the independent checker confirm every verdict, not just witnesses.")
+      negatable = true,
+      fallbackValue = "true",
+      description =
+          "Have the independent checker confirm every verdict, as by default. With --no-certify it"
+              + " checks only witnesses.")
   private boolean certify = CheckOptions.DEFAULT.certify();
 
   @Option(

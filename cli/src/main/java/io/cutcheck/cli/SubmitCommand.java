@@ -73,6 +73,8 @@ final class SubmitCommand implements Callable<Integer> {
       description = "A TOML file of queries. It is stored under the file's name.")
   private Path suiteFile;
 
+  @Mixin private SkewOption skew;
+
   @Option(names = "--batch", paramLabel = "NAME", description = "The batch that the runs join.")
   private String batch;
 
@@ -110,7 +112,7 @@ final class SubmitCommand implements Callable<Integer> {
     try (ClusterClient client = servers.connect(servers.urls(), patience)) {
       cluster = client;
       String stem = suiteFile.getFileName().toString().replaceFirst("\\.toml$", "");
-      suite = cluster.putSuiteNamedAfter(stem, Files.readString(suiteFile));
+      suite = cluster.putSuiteNamedAfter(stem, suiteText());
       err.println("cutcheck: the suite is stored under the name \"" + suite + "\"");
       uploaders = pool(parallel > 0 ? parallel : usualParallel());
       var items = new ArrayDeque<Item>();
@@ -155,7 +157,7 @@ final class SubmitCommand implements Callable<Integer> {
     if (runs.isEmpty() && batch == null) {
       throw new UsageError("cutcheck: give runs to upload, or the --batch to ask");
     }
-    InputFiles.suite(suiteFile);
+    InputFiles.suite(suiteFile, skew.skew());
     var names =
         new ArrayList<>(
             runs.stream()
@@ -168,6 +170,13 @@ final class SubmitCommand implements Callable<Integer> {
         throw new UsageError(name + ": on a cluster, a name must match " + NameRule.RULE);
       }
     }
+  }
+
+  /** As it was written, with its comments, unless the command line changes it. */
+  private String suiteText() throws IOException {
+    return skew.skew().isEmpty()
+        ? Files.readString(suiteFile)
+        : InputFiles.suite(suiteFile, skew.skew()).toToml();
   }
 
   private int usualParallel() throws IOException, InterruptedException {
@@ -203,7 +212,7 @@ final class SubmitCommand implements Callable<Integer> {
             out,
             spec.commandLine().getErr(),
             items.size(),
-            InputFiles.suite(suiteFile),
+            InputFiles.suite(suiteFile, skew.skew()),
             TraceLoader.ADMITTED);
     while (!items.isEmpty()) {
       Item item = items.remove();

@@ -89,6 +89,31 @@ class HttpApiTest {
   }
 
   @Test
+  void plainLogsAreStoredCompressedAndComeBackByteForByte() throws Exception {
+    Sample run = Sample.of(folder, "plain", Recipe.of(3, 8, 100_000).compressed(false));
+    run.upload(a).assertIntact(b);
+    JsonNode stored = c.get("/v1/runs/plain").is(200).json();
+    assertThat(stored.get("bytes").asLong()).isLessThan(run.bytes().length / 3);
+    c.put(run.uploadPath(), run.bytes()).is(200);
+    a.get(run.reportPath() + "/diagram").is(200);
+
+    Path copy = Files.copy(run.tar(), folder.resolve("plain-sent"));
+    Ran sent =
+        Ran.cutcheck(
+            "submit",
+            copy,
+            "--suite",
+            run.suite(),
+            "--wait",
+            "--json",
+            "--server",
+            cluster.servers());
+    assertThat(reports(sent).getFirst().get("verdicts"))
+        .isEqualTo(run.localReport().get("verdicts"));
+    assertThat(c.get("/v1/runs/plain-sent/logs").bytes()).isEqualTo(run.bytes());
+  }
+
+  @Test
   void ofConflictingUploadsAtOnceExactlyOneWins() throws Exception {
     var samples = new ArrayList<Sample>();
     var puts = new ArrayList<Callable<Answer>>();
@@ -208,6 +233,44 @@ class HttpApiTest {
   private static String placeOfQuestion(String moreKeys) throws Exception {
     String body = ("{'query': 'possibly true'" + moreKeys + "}").replace('\'', '"');
     return a.post("/v1/runs/respelled/queries?wait=100", body).is(200).header("Location");
+  }
+
+  @Test
+  void aSkewIsKeptExactBesideAQueryAndInSubmit() throws Exception {
+    Path logs = Files.createDirectory(folder.resolve("timed"));
+    Files.writeString(
+        logs.resolve("a.jsonl"),
+        "{\"ts\":0,\"set\":{\"on\":true}}\n{\"ts\":1,\"set\":{\"on\":false}}");
+    Files.writeString(logs.resolve("b.jsonl"), "{\"ts\":3,\"set\":{\"on\":true}}");
+    String query = "possibly all(p.on for p in procs)";
+    Path suite = Files.writeString(folder.resolve("timed.toml"), "[q]\nquery = '" + query + "'");
+    Ran submitted =
+        Ran.cutcheck(
+            "submit",
+            logs,
+            "--suite",
+            suite,
+            "--skew=1.5",
+            "--wait",
+            "--json",
+            "--server",
+            cluster.servers());
+    assertThat(reports(submitted))
+        .isEqualTo(reports(Ran.cutcheck("check", logs, "--suite", suite, "--skew=1.5", "--json")));
+    assertThat(submitted.exit()).isZero();
+
+    String path = "/v1/runs/timed/queries?wait=100";
+    String body = "{\"query\": \"" + query + "\", \"skew\": %s}";
+    assertThat(status(a.post(path, body.formatted("1.99999999999999999999"))))
+        .isEqualTo("never_held");
+    assertThat(status(a.post(path, body.formatted("\"inf\"")))).isEqualTo("held");
+    Answer two = a.post(path, body.formatted("2"));
+    assertThat(status(two)).isEqualTo("held");
+    assertThat(b.post(path, body.formatted("20e-1")).header("Location"))
+        .isEqualTo(two.header("Location"));
+    for (String bad : List.of("-1", "true", "[1]", "1e999999999")) {
+      a.post(path, body.formatted(bad)).is(422);
+    }
   }
 
   @Test

@@ -1,6 +1,8 @@
 package io.cutcheck.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cutcheck.cluster.common.Blob;
+import java.util.List;
 
 /**
  * One run against one suite or ad-hoc query. A search's checkpoint is kept as a finished record
@@ -12,11 +14,25 @@ import io.cutcheck.cluster.common.Blob;
  *     every copy was lost and it is being computed again
  * @param statuses a letter for each verdict in that file, so that summaries need not open it
  * @param warned whether the run itself has warnings
+ * @param partlyConfirmed the places of the verdicts that the checker did not confirm in full
  */
 public record CheckRecord(
-    String question, JobClaim claim, Blob file, String statuses, boolean warned) {
+    String question,
+    JobClaim claim,
+    Blob file,
+    String statuses,
+    boolean warned,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> partlyConfirmed) {
   /** The letter of a cancelled verdict, which the file shows as running. */
   public static final char CANCELLED = 'c';
+
+  public CheckRecord {
+    partlyConfirmed = partlyConfirmed == null ? List.of() : List.copyOf(partlyConfirmed);
+  }
+
+  public CheckRecord(String question, JobClaim claim, Blob file, String statuses, boolean warned) {
+    this(question, claim, file, statuses, warned, List.of());
+  }
 
   public static CheckRecord pending(String question, JobClaim claim) {
     return new CheckRecord(question, claim, null, "", false);
@@ -41,10 +57,10 @@ public record CheckRecord(
   }
 
   public CheckRecord withStatuses(String letters) {
-    return new CheckRecord(question, claim, file, letters, warned);
+    return new CheckRecord(question, claim, file, letters, warned, partlyConfirmed);
   }
 
   public CheckRecord with(JobClaim changed) {
-    return new CheckRecord(question, changed, file, statuses, warned);
+    return new CheckRecord(question, changed, file, statuses, warned, partlyConfirmed);
   }
 }

@@ -98,7 +98,9 @@ public final class RunTransaction {
     }
     ProtocolLog.released(run.name());
     JobClaim claim = old.finished() ? new JobClaim(owner, Lane.UPLOAD, 0, null) : old.claim();
-    var record = new CheckRecord(old.question(), claim, null, old.statuses(), old.warned());
+    var record =
+        new CheckRecord(
+            old.question(), claim, null, old.statuses(), old.warned(), old.partlyConfirmed());
     operations.add(znodes.set(CatalogPaths.check(check.id()), record, check.version()));
     if (old.finished()) {
       enqueue(check.id(), record);

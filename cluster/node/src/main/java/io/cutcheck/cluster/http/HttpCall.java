@@ -3,6 +3,7 @@ package io.cutcheck.cluster.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.ObjectReader;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.peer.PeerEndpoint;
@@ -131,8 +132,12 @@ public final class HttpCall implements PeerEndpoint.Request {
 
   @Override
   public <T> T json(Class<T> type, int mostBytes) throws IOException {
+    return json(HttpJson.MAPPER.readerFor(type), mostBytes);
+  }
+
+  <T> T json(ObjectReader reader, int mostBytes) throws IOException {
     try {
-      return Optional.ofNullable(HttpJson.MAPPER.readValue(bytes(mostBytes), type))
+      return Optional.ofNullable(reader.<T>readValue(bytes(mostBytes)))
           .orElseThrow(() -> new HttpProblem(400, "the body is null"));
     } catch (JacksonException e) {
       throw new HttpProblem(400, "the body is not the JSON that this call takes: " + brief(e));

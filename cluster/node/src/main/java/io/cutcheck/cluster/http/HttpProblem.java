@@ -2,6 +2,8 @@ package io.cutcheck.cluster.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.peer.HttpJson;
+import io.cutcheck.query.QueryError;
+import java.util.Map;
 import org.eclipse.jetty.http.HttpStatus;
 
 /** An error answer, as RFC 9457 has it. A handler throws one. */
@@ -25,6 +27,13 @@ public final class HttpProblem extends RuntimeException {
 
   public static HttpProblem notFound(String what) {
     return new HttpProblem(404, "there is no " + what);
+  }
+
+  static HttpProblem pointingAt(QueryError e) {
+    return new HttpProblem(422, e.getMessage())
+        .with(
+            "error",
+            Map.of("message", e.getMessage(), "position", e.span().start(), "end", e.span().end()));
   }
 
   /** Adds a key of our own. */

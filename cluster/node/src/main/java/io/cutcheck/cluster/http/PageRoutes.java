@@ -2,17 +2,13 @@ package io.cutcheck.cluster.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.jobs.JobSubmitter;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
-import io.cutcheck.query.Suite;
-import io.cutcheck.query.SuiteError;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.view.Digest;
 import io.cutcheck.view.Page;
@@ -86,16 +82,11 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
   }
 
   private void plan(HttpCall call) throws IOException, InterruptedException {
-    String suite =
-        CheckRoutes.question(
-            lookup, call.json(JsonNode.class, 4 * JobSubmitter.MAX_QUESTION_BYTES));
+    Question question = AdHocQuestion.read(call, lookup).question();
     try {
-      Question question = Suite.parse(suite).questions().getFirst();
       call.reply(200, jobs.views().plan(lookup.run(call), question, call::clientHasGone));
-    } catch (SuiteError e) {
-      throw new HttpProblem(422, e.getMessage());
     } catch (QueryError e) {
-      throw CheckRoutes.pointingAt(e);
+      throw HttpProblem.pointingAt(e);
     }
   }
 

@@ -1,9 +1,6 @@
 package io.cutcheck.cluster.jobs;
 
-import java.util.Map;
-import java.util.List;
-import io.cutcheck.cluster.common.Sha256;
-import io.cutcheck.cluster.common.ProtocolLog;
+import io.cutcheck.check.Certification;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -12,6 +9,8 @@ import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.ProtocolLog;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
@@ -19,7 +18,10 @@ import io.cutcheck.query.Verdict;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,7 +73,13 @@ public final class VerdictPublisher {
               ? RetryPolicy.afterProgress(check.record().claim())
               : null;
       boolean warned = !report.warnings().isEmpty();
-      var record = new CheckRecord(check.record().question(), claim, file, statuses, warned);
+      List<Integer> partial =
+          IntStream.range(0, statuses.length())
+              .filter(at -> Certification.isPartial(report.verdicts().get(at)))
+              .boxed()
+              .toList();
+      var record =
+          new CheckRecord(check.record().question(), claim, file, statuses, warned, partial);
       if (catalog.change(run).update(check, record).commit()) {
         CrashPoint.VERDICT_RECORDED.reach();
         logFinal(id, trace, report, file);
@@ -131,7 +139,8 @@ public final class VerdictPublisher {
     }
     for (Verdict verdict : report.verdicts()) {
       if (verdict.status().isFinal()) {
-        Report alone = report.withVerdicts(List.of(verdict.withStats(Map.of()))).withStats(Map.of());
+        Report alone =
+            report.withVerdicts(List.of(verdict.withStats(Map.of()))).withStats(Map.of());
         String question = "%s/%.12s/%s".formatted(id, trace.hash(), verdict.name());
         String content = Sha256.of(alone.toBytes()).hash();
         ProtocolLog.verdict(question, "%s %.12s".formatted(verdict.status().word(), content));

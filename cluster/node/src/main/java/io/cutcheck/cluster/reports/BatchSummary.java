@@ -33,21 +33,26 @@ public record BatchSummary(
     String suite,
     int runs,
     int finished,
-    List<Tally> queries,
+    List<QuerySummary> queries,
     List<String> unchecked,
     List<String> setAside,
     List<String> warned,
     List<Rejected> rejected) {
 
-  /** One query: by status, how many runs have it and which. Statuses that none has are left out. */
-  public record Tally(
+  /**
+   * One query: by status, how many runs have it and which. Statuses that none has are left out. The
+   * verdicts that are {@code partlyConfirmed} are among those counts.
+   */
+  public record QuerySummary(
       String name,
       String query,
       String expect,
       Map<String, Integer> counts,
       Map<String, List<String>> runs,
       int warnings,
-      List<String> warned) {}
+      List<String> warned,
+      int partlyConfirmed,
+      List<String> partlyConfirmedRuns) {}
 
   /** Names at most {@code limit} runs for each query and status. The counts are always whole. */
   public static BatchSummary of(Catalog catalog, String batch, String name, Suite suite, int limit)
@@ -76,23 +81,27 @@ public record BatchSummary(
         warned.add(run);
       }
     }
-    var queries = new ArrayList<Tally>();
+    var queries = new ArrayList<QuerySummary>();
     for (Question question : suite.questions()) {
-      queries.add(tally(question, queries.size(), checked, limit));
+      queries.add(summarize(question, queries.size(), checked, limit));
     }
     List<Rejected> rejected = catalog.batches().rejected(batch, runs);
     return new BatchSummary(
         batch, name, runs.size(), finished, queries, unchecked, setAside, warned, rejected);
   }
 
-  private static Tally tally(
+  private static QuerySummary summarize(
       Question question, int index, Map<String, CheckRecord> checked, int limit) {
     var byStatus = new EnumMap<Status, List<String>>(Status.class);
     var warned = new ArrayList<String>();
+    var partial = new ArrayList<String>();
     checked.forEach(
         (run, record) -> {
           Status status = StatusLetters.status(record.statuses(), index);
           byStatus.computeIfAbsent(status, _ -> new ArrayList<>()).add(run);
+          if (record.partlyConfirmed().contains(index)) {
+            partial.add(run);
+          }
           if (StatusLetters.warned(record.statuses(), index)) {
             warned.add(run);
           }
@@ -104,13 +113,15 @@ public record BatchSummary(
           counts.put(status.word(), names.size());
           runs.put(status.word(), names.stream().limit(limit).toList());
         });
-    return new Tally(
+    return new QuerySummary(
         question.name(),
         question.query().text(),
         question.expect().word(),
         counts,
         runs,
         warned.size(),
-        warned.stream().limit(limit).toList());
+        warned.stream().limit(limit).toList(),
+        partial.size(),
+        partial.stream().limit(limit).toList());
   }
 }

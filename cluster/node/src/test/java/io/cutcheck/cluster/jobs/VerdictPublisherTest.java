@@ -85,6 +85,24 @@ class VerdictPublisherTest {
   }
 
   @Test
+  void aVerdictThatWasConfirmedOnlyInPartShowsInTheRecord() throws Exception {
+    Report plain = report(NEVER, NEVER);
+    Verdict whole =
+        plain
+            .verdicts()
+            .get(0)
+            .withDetail("certified", json -> json.writeString("confirmed in full"));
+    Verdict part =
+        plain
+            .verdicts()
+            .get(1)
+            .withDetail("certified", json -> json.writeString("confirmed in part: out of steps"));
+    publisher.publish(ID, trace, plain.withVerdicts(List.of(whole, part)));
+
+    assertThat(check().record().partlyConfirmed()).containsExactly(1);
+  }
+
+  @Test
   void aResultForEarlierLogsOfThatNameIsDropped() throws Exception {
     publisher.publish(ID, node.keep("run", "earlier logs"), report(NEVER, NEVER));
     assertThat(check().record().finished()).isFalse();
