@@ -3,6 +3,7 @@ package io.cutcheck.trace;
 import static io.cutcheck.trace.TarHeader.BLOCK;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,10 +13,12 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 
 /**
- * An index of a tar file. Nothing is extracted, so no path in it can reach the disk.
+ * An index of a tar file, which {@link TarCompression} may have compressed. Nothing is extracted,
+ * so no path in it can reach the disk.
  *
  * <p>General tar readers take a missing end marker, or a zeroed header, for the end of the archive.
  * Here that would silently give a shorter run, so the marker must be there, and only zeros after
@@ -33,7 +36,9 @@ final class TarArchive implements Archive {
   private static final byte[] ZEROS = new byte[1 << 14];
 
   private final FileChannel channel;
+  private final Optional<SeekableZstd> frames;
   private final long fileSize;
+  private final List<Long> boundaries = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
   private final Map<String, Entry> byPath = new HashMap<>();
   private long position;
@@ -42,7 +47,8 @@ final class TarArchive implements Archive {
 
   private TarArchive(FileChannel channel) throws IOException {
     this.channel = channel;
-    this.fileSize = channel.size();
+    this.frames = SeekableZstd.of(channel);
+    this.fileSize = frames.isPresent() ? frames.get().size() : channel.size();
   }
 
   static TarArchive open(Path file) throws IOException, RejectedRun {
@@ -80,8 +86,9 @@ final class TarArchive implements Archive {
   }
 
   private boolean isCompressed() throws IOException {
-    String start = HexFormat.of().formatHex(new FileSlice(channel, 0, fileSize).readNBytes(4));
-    return start.startsWith("1f8b") || start.equals("28b52ffd");
+    String start =
+        HexFormat.of().formatHex(new FileSlice(channel, 0, channel.size()).readNBytes(4));
+    return frames.isEmpty() && (start.startsWith("1f8b") || start.equals("28b52ffd"));
   }
 
   /** Reads a header with the extensions before it; false at the first block of the end marker. */
@@ -136,7 +143,8 @@ final class TarArchive implements Archive {
               normalise(extended.getOrDefault("linkpath", header.linkTarget())), entry);
       entry = new Entry(path, target.size(), target.content());
     } else if (!sparse && "07\0".indexOf(header.type()) >= 0) {
-      entry = new Entry(path, size, () -> new FileSlice(channel, start, size));
+      entry = new Entry(path, size, () -> slice(start, size));
+      boundaries.addAll(List.of(start, start + size));
     }
     contentBytes += entry.size();
     entries.add(entry);
@@ -171,7 +179,22 @@ final class TarArchive implements Archive {
   private byte[] read(int size) throws IOException {
     long start = position;
     skip(size);
-    return new FileSlice(channel, start, size).readNBytes(size);
+    return slice(start, size).readNBytes(size);
+  }
+
+  private InputStream slice(long start, long size) {
+    return frames.isPresent()
+        ? frames.get().slice(start, size)
+        : new FileSlice(channel, start, size);
+  }
+
+  boolean isSeekableZstd() {
+    return frames.isPresent();
+  }
+
+  /** The positions in the tar at which the entries' contents start and end. */
+  List<Long> boundaries() {
+    return boundaries;
   }
 
   private void skip(long size) {

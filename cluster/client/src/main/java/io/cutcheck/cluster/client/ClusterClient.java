@@ -13,15 +13,11 @@ import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.trace.RejectedRun;
-import io.cutcheck.trace.RunSource;
-import io.cutcheck.trace.Traces;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -76,20 +72,11 @@ public final class ClusterClient implements AutoCloseable {
   /** Uploads a folder or a tar. The suite and the batch may be null. */
   public UploadResult upload(String run, Path logs, String suite, String batch)
       throws IOException, InterruptedException {
-    if (!Files.isDirectory(logs)) {
-      return put(run, ofFile(logs), null, suite, batch);
-    }
-    Path tar = Files.createTempFile("cutcheck-", ".tar");
-    try {
-      try (var out = new BufferedOutputStream(Files.newOutputStream(tar), 1 << 16)) {
-        Traces.writeTar(RunSource.of(logs), out);
-      }
-      return put(run, ofFile(tar), null, suite, batch);
+    try (PackedRun packed = PackedRun.of(logs)) {
+      return put(run, ofFile(packed.file()), null, suite, batch);
     } catch (RejectedRun e) {
       byte[] report = new Rejection(run, e.problems()).toBytes();
       return new UploadResult.Rejected((ObjectNode) JSON.readTree(report));
-    } finally {
-      Files.deleteIfExists(tar);
     }
   }
 

@@ -17,6 +17,7 @@ import io.cutcheck.cluster.upload.UploadReceipt;
 import io.cutcheck.cluster.upload.UploadRequest;
 import io.cutcheck.cluster.upload.UploadRouter;
 import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.TarCompression;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ public final class RunRoutes {
   /** Each holds a buffer and a scratch file. */
   private static final int MOST_UPLOADS = 1024;
 
+  private static final String TAR = "application/x-tar";
   private static final int PAGE = 1000;
 
   private final Catalog catalog;
@@ -190,7 +192,11 @@ public final class RunRoutes {
         run,
         tar,
         file -> {
-          call.stream("application/x-tar", tar.bytes(), out -> Sha256.copyChecked(file, tar, out));
+          // Each compressed frame has a checksum of its own, which is checked before it is sent.
+          if (!TarCompression.decompress(
+              file, (size, in) -> call.stream(TAR, size, in::transferTo))) {
+            call.stream(TAR, tar.bytes(), out -> Sha256.copyChecked(file, tar, out));
+          }
           return null;
         });
   }

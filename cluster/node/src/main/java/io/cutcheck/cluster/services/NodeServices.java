@@ -24,6 +24,7 @@ import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.search.SearchService;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.upload.UploadCompressor;
 import io.cutcheck.cluster.upload.UploadPipeline;
 import io.cutcheck.cluster.upload.UploadRecorder;
 import io.cutcheck.cluster.upload.UploadRouter;
@@ -73,7 +74,13 @@ public record NodeServices(
     var submitter = new JobSubmitter(catalog, owners, settings.querySpaceBytes(), clock);
     var validator = new UploadValidator(scheduler, loader, settings.limits());
     var recorder = new UploadRecorder(catalog, peers, store, validator, submitter, clock);
-    var pipeline = new UploadPipeline(validator, recorder, dispatcher, tasks);
+    var pipeline =
+        new UploadPipeline(
+            validator,
+            new UploadCompressor(store.scratch(), scheduler),
+            recorder,
+            dispatcher,
+            tasks);
     var onDemand = new OnDemandWork(scheduler, loader, settings.options(), clock);
     var proofs = new ProofService(suites, publisher, onDemand);
     var digests = new DigestBuilder(catalog, publisher, clock);

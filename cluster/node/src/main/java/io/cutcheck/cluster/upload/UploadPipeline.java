@@ -1,9 +1,9 @@
 package io.cutcheck.cluster.upload;
 
-import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobDispatcher;
 import io.cutcheck.cluster.jobs.JobDispatcher.Reservation;
@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 public record UploadPipeline(
     UploadValidator validator,
+    UploadCompressor compressor,
     UploadRecorder recorder,
     JobDispatcher dispatcher,
     BackgroundTasks tasks) {
@@ -62,7 +63,7 @@ public record UploadPipeline(
       try (ValidatedRun valid =
           validator.validate(TraceLoader.logs(upload.run(), tar.file()), estimate, queued)) {
         CrashPoint.UPLOAD_VALIDATED.reach();
-        Optional<RunEntry> run = recorder.create(upload, tar, valid.trace());
+        Optional<RunEntry> run = record(upload, tar, valid);
         run.ifPresent(_ -> CrashPoint.UPLOAD_RECORDED.reach());
         run.ifPresent(entry -> ProtocolLog.acknowledged(entry.name(), entry.record().trace()));
         created.complete(run.isPresent());
@@ -75,6 +76,21 @@ public record UploadPipeline(
         LoggerFactory.getLogger(UploadPipeline.class)
             .warn("the first check of {} is put off", upload.run(), e);
       }
+    }
+  }
+
+  private Optional<RunEntry> record(UploadRequest upload, HashedFile tar, ValidatedRun valid)
+      throws IOException, InterruptedException {
+    try (HashedFile stored = compressor.storedForm(tar, valid.permit())) {
+      return recorder.create(upload, stored, valid.trace());
+    }
+  }
+
+  /** Answers an upload whose name is taken. */
+  UploadReceipt repeat(UploadRequest upload, HashedFile tar)
+      throws RejectedRun, IOException, InterruptedException {
+    try (HashedFile stored = compressor.storedForm(tar)) {
+      return recorder.repeat(upload, stored);
     }
   }
 }

@@ -115,7 +115,7 @@ public final class UploadRouter {
       throws RejectedRun, IOException, InterruptedException {
     RunEntry run = catalog.runs().read(upload.run());
     if (run.exists()) {
-      return pipeline.recorder().repeat(upload, arrival.hashed());
+      return pipeline.repeat(upload, arrival.hashed());
     }
     long estimate = pipeline.validator().estimate(RunSource.of(upload.run(), arrival.file()));
     if (!promise(estimate, backlog -> backlog < UploadForwarder.PASS_ON_FROM)) {
@@ -163,7 +163,7 @@ public final class UploadRouter {
     try (HashedFile file = tar.get()) {
       return pipeline.create(upload, file, estimate, settle)
           ? UploadReceipt.of(UploadReceipt.Kind.CREATED)
-          : pipeline.recorder().repeat(upload, file);
+          : pipeline.repeat(upload, file);
     } finally {
       settle.run();
     }

@@ -21,6 +21,11 @@ import java.util.stream.Stream;
 public final class ScratchFolder {
   private static final long CHECK_ROOM_EVERY_BYTES = 1 << 20;
 
+  /** Writes a file's content. */
+  public interface Writer {
+    void write(OutputStream out) throws IOException;
+  }
+
   private interface Filler<T> {
     T fill(Path file, OutputStream out) throws IOException;
   }
@@ -93,6 +98,16 @@ public final class ScratchFolder {
   public HashedFile spool(InputStream in, long maxBytes) throws IOException {
     return fill(
         reserveBytes / 2, (file, out) -> new HashedFile(file, Sha256.copy(in, out, maxBytes)));
+  }
+
+  /** Takes in another form of a new run. */
+  public HashedFile write(Writer writer) throws IOException {
+    return fill(
+        reserveBytes / 2,
+        (file, out) -> {
+          writer.write(out);
+          return new HashedFile(file, Sha256.of(file));
+        });
   }
 
   /** The same file under a second name, so that each can be closed by itself. */

@@ -1,0 +1,41 @@
+package io.cutcheck.cluster.upload;
+
+import io.cutcheck.cluster.jobs.TraceLoader;
+import io.cutcheck.cluster.scheduling.Permit;
+import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.scheduling.WorkClass;
+import io.cutcheck.cluster.scheduling.WorkerThread;
+import io.cutcheck.cluster.store.HashedFile;
+import io.cutcheck.cluster.store.ScratchFolder;
+import io.cutcheck.trace.TarCompression;
+import java.io.IOException;
+import java.time.Duration;
+
+/** Compresses an upload of plain logs before it is stored, since they take six times the space. */
+public record UploadCompressor(ScratchFolder scratch, Scheduler scheduler) {
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(90);
+
+  /** The file to store, which the caller closes as well as the tar. Computes under this permit. */
+  HashedFile storedForm(HashedFile tar, Permit permit) throws IOException, InterruptedException {
+    return TarCompression.isWorthwhile(tar.file()) ? compress(tar, permit) : scratch.duplicate(tar);
+  }
+
+  /** The same, for a caller that has no permit. */
+  HashedFile storedForm(HashedFile tar) throws IOException, InterruptedException {
+    if (!TarCompression.isWorthwhile(tar.file())) {
+      return scratch.duplicate(tar);
+    }
+    try (Permit permit =
+        scheduler.request(WorkClass.UPLOAD, 0, TraceLoader.cost(tar.blob().bytes() / 4))) {
+      permit.requireAdmission(LONGEST_WAIT);
+      return compress(tar, permit);
+    }
+  }
+
+  private HashedFile compress(HashedFile tar, Permit permit)
+      throws IOException, InterruptedException {
+    return WorkerThread.call(
+        permit,
+        () -> scratch.write(out -> TarCompression.compress(tar.file(), out, permit::reach)));
+  }
+}
