@@ -72,7 +72,7 @@ record TrueCutSearch(JoinChecker joins, GroundChecker ground, ClockSkew skew, Me
 
   private Optional<int[]> either(Attempt first, Attempt second) {
     try {
-      return first.apply(meter.share(meter.remaining() / 3 * 2));
+      return first.apply(meter.share(meter.remaining() / 8 * 7));
     } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
       return second.apply(meter);
     }

@@ -10,10 +10,12 @@ import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.verify.join.CheckedPredicate;
 import io.cutcheck.verify.join.JoinChecker;
+import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.rules.GroundChecker;
 import io.cutcheck.verify.rules.InvalidStep;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.CheckerLimitReached;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -150,7 +152,16 @@ final class VerdictCheck {
   private boolean isUnavoidable(Derivation steps) {
     return joins.at(predicate, new int[run.processes()], meter).isTrue()
         || joins.at(predicate, run.fullCut(), meter).isTrue()
+        || steps instanceof Derivation.Bottleneck it
+            && it.inside() instanceof Derivation.Join
+            && isTrueThroughout(ground.inside(it, meter))
         || ground.isUnavoidable(predicate.expr(), steps, meter);
+  }
+
+  private boolean isTrueThroughout(CutInterval cuts) {
+    int[] lower = Arrays.copyOf(cuts.lower(), run.processes());
+    int[] upper = Arrays.copyOf(cuts.upper(), run.processes());
+    return joins.trueCutIn(predicate.negated(), lower, upper, meter).isEmpty();
   }
 
   /** No verdict is called false on the word of the rewriting alone. */

@@ -77,9 +77,15 @@ public final class ChainWindows implements Windows {
     narrowed.sweep(false, constraint, meter);
     int[] may = narrowed.mayFrom.labels;
     int[] must = narrowed.mustFrom.labels;
+    // A window is empty if its cuts must have an event that they may not have.
+    int[] emptyUntil = new int[narrowed.size() + 1];
     for (int place = 0; place < may.length; place++) {
-      if (must[place] < may[place]) {
-        narrowed.empty.set(must[place], may[place]);
+      emptyUntil[must[place]] = Math.max(emptyUntil[must[place]], may[place]);
+    }
+    for (int window = 0, until = 0; window < narrowed.size(); window++) {
+      until = Math.max(until, emptyUntil[window]);
+      if (window < until) {
+        narrowed.empty.set(window);
       }
     }
     return narrowed;

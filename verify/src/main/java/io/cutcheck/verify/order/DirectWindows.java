@@ -19,6 +19,8 @@ public final class DirectWindows implements Windows {
   /** Each has a send in its high half, and the pivot's first state that needs it in the low. */
   private long[] sends;
 
+  private int lastPlace;
+
   public DirectWindows(Run run, int pivot, Meter meter) {
     this.run = run;
     this.pivot = pivot;
@@ -90,9 +92,18 @@ public final class DirectWindows implements Windows {
         : size();
   }
 
-  /** No link has state 0, so the key is never found. */
-  private static int firstFrom(int event, long[] links) {
-    return -Arrays.binarySearch(links, (long) event << 32) - 1;
+  /** The first link of this event or a later one. Events are mostly asked about in order. */
+  private int firstFrom(int event, long[] links) {
+    int place = Math.min(lastPlace, links.length);
+    for (int steps = 0; steps < 4 && place < links.length && event(links[place]) < event; steps++) {
+      place++;
+    }
+    if (place > 0 && event(links[place - 1]) >= event
+        || place < links.length && event(links[place]) < event) {
+      // No link has state 0, so the key is never found.
+      place = -Arrays.binarySearch(links, (long) event << 32) - 1;
+    }
+    return lastPlace = place;
   }
 
   private static int event(long link) {

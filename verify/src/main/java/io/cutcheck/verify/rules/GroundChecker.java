@@ -6,6 +6,7 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.verify.ground.Grounding;
 import io.cutcheck.verify.ground.GroundingCache;
+import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.WindowCache;
 import io.cutcheck.verify.sums.LinearForms;
@@ -46,6 +47,15 @@ public final class GroundChecker {
     return replay.shows(term, derivation)
         || replay.shows(term, new Derivation.IntermediateValue(derivation))
         || !AvoidanceSearch.canAvoid(term, windowCache.whole(), meter);
+  }
+
+  /**
+   * The cuts of a bottleneck.
+   *
+   * @throws InvalidStep if a schedule can miss it
+   */
+  public CutInterval inside(Derivation.Bottleneck step, Meter meter) {
+    return BottleneckCheck.inside(step, windowCache.whole(), meter);
   }
 
   /** Why this is not a way from the empty cut to the full one through consistent cuts. */

@@ -182,14 +182,18 @@ final class RefutationReplay {
 
   /** The refutations of the cases with just these processes, or else of those with more. */
   private List<Derivation> naming(int[] processes, List<Derivation.Case> cases) {
-    meter.charge((long) cases.size() * (1 + processes.length));
+    meter.charge(4L * cases.size() + processes.length);
     List<Derivation.Case> covering =
-        cases.stream()
-            .filter(
-                it ->
-                    IntStream.of(processes)
-                        .allMatch(p -> Arrays.binarySearch(it.processes(), p) >= 0))
-            .toList();
+        cases.stream().filter(it -> Arrays.equals(it.processes(), processes)).toList();
+    if (covering.isEmpty()) {
+      covering =
+          cases.stream()
+              .filter(
+                  it ->
+                      IntStream.of(processes)
+                          .allMatch(p -> Arrays.binarySearch(it.processes(), p) >= 0))
+              .toList();
+    }
     int fewest = covering.stream().mapToInt(it -> it.processes().length).min().orElse(0);
     return covering.stream()
         .filter(it -> it.processes().length == fewest)

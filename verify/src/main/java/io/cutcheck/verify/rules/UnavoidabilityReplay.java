@@ -3,7 +3,6 @@ package io.cutcheck.verify.rules;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.verify.order.CutInterval;
-import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.sums.LinearForm;
 import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.term.GroundTerm;
@@ -46,7 +45,10 @@ final class UnavoidabilityReplay {
     }
     return switch (step) {
       case Derivation.Bottleneck it ->
-          refutations.counterexample(terms.not(term), inside(it), it.inside()).isEmpty();
+          refutations
+              .counterexample(
+                  terms.not(term), BottleneckCheck.inside(it, whole, meter), it.inside())
+              .isEmpty();
       case Derivation.IntermediateValue it ->
           term.disjuncts().stream()
               .flatMap(disjunct -> IntermediateValueRule.goal(disjunct, forms, meter).stream())
@@ -78,38 +80,6 @@ final class UnavoidabilityReplay {
                 IntStream.of(new RelevantEvents(disjunct, whole, meter).processes())
                     .allMatch(process -> Arrays.binarySearch(processes, process) >= 0))
         .toList();
-  }
-
-  /**
-   * The cuts of the bottleneck. When each entry happens strictly before each exit, any schedule is
-   * inside just after the last entry (Garg and Waldecker 1996).
-   */
-  private CutInterval inside(Derivation.Bottleneck step) {
-    HappenedBefore order = whole.order();
-    if (!IntStream.concat(IntStream.of(step.after()), IntStream.of(step.before()))
-        .allMatch(order::isEvent)) {
-      throw new InvalidStep("the proof names an event that the run lacks");
-    }
-    CutInterval entered = whole.with(meter, step.after()).orElseThrow();
-    // No entry is in this cut, so every path from an entry to an exit lies wholly outside it.
-    int[] start =
-        new CutInterval(order, whole.lower(), entered.lower())
-            .without(meter, step.after())
-            .orElseThrow()
-            .upper();
-    for (int exit : step.before()) {
-      int[] past =
-          new CutInterval(order, start, whole.upper()).with(meter, exit).orElseThrow().lower();
-      meter.charge(step.after().length);
-      for (int entry : step.after()) {
-        if (entry == exit || !order.isIn(entry, past)) {
-          throw new InvalidStep(
-              "a schedule can miss the proof's bottleneck: %s need not come before %s"
-                  .formatted(order.describe(entry), order.describe(exit)));
-        }
-      }
-    }
-    return entered.without(meter, step.before()).orElseThrow();
   }
 
   /** The goal starts false, so when it is first true, one of its conjuncts has just become so. */

@@ -92,23 +92,28 @@ public final class SumBoundCheck {
     }
     List<List<Multiple>> mixes =
         mix.isEmpty() ? wanted.stream().limit(MOST_GUESSES).map(List::of).toList() : List.of(mix);
-    ChainWindows windows = mixes.isEmpty() ? null : windows(bound.chain()).orElse(null);
+    ChainWindows windows =
+        mixes.isEmpty() ? null : windowCache.of(bound.chain(), meter).orElse(null);
     for (int i = 0; windows != null && i < mixes.size(); i++) {
-      var ceiling =
-          new SumCeiling(total(mixes.get(i)), slice, new ArcCheck(cuts, slice, meter), meter);
-      facts =
-          facts.and(mixes.get(i), ceiling.over(windows, bound.windows(), bound.most(), cuts.run()));
+      facts = facts.and(mixes.get(i), ceiling(total(mixes.get(i)), windows, bound));
     }
     return facts;
   }
 
-  private Optional<ChainWindows> windows(int[] chain) {
+  /** Narrowing the windows to the slice costs two passes, so it is done only where it is needed. */
+  private long ceiling(GroundTerm sum, ChainWindows windows, SumBound bound) {
     if (slice == null) {
       slice = new ConjunctSlice(term, meter);
     }
-    return windowCache
-        .of(chain, meter)
-        .map(all -> cuts.isWhole() && slice.isTrivial() ? all : all.narrowed(cuts, slice, meter));
+    var ceiling = new SumCeiling(sum, slice, new ArcCheck(cuts, slice, meter), meter);
+    if (cuts.isWhole()) {
+      long most = ceiling.over(windows, bound.windows(), bound.most(), cuts.run());
+      if (most <= bound.most() || slice.isTrivial()) {
+        return most;
+      }
+    }
+    return ceiling.over(
+        windows.narrowed(cuts, slice, meter), bound.windows(), bound.most(), cuts.run());
   }
 
   private GroundTerm total(List<Multiple> mix) {
