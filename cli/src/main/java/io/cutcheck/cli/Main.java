@@ -52,6 +52,9 @@ public final class Main {
           SubmitCommand.class,
           CancelCommand.class,
           DigestCommand.class,
+          ListCommand.class,
+          PinCommand.class,
+          DeleteCommand.class,
           NightCommand.class,
           ClusterCommand.class,
 

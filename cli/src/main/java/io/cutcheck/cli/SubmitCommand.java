@@ -3,8 +3,11 @@ package io.cutcheck.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.client.BatchUploader;
+import io.cutcheck.cluster.client.BatchUploader.NamedResult;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.ClusterException;
+import io.cutcheck.cluster.client.UploadOptions;
 import io.cutcheck.cluster.client.UploadResult;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
@@ -50,6 +53,7 @@ import picocli.CommandLine.Spec;
     })
 final class SubmitCommand implements Callable<Integer> {
   private static final int MOST_UPLOADS = 64;
+  private static final int LONGEST_SUITE_NAME = 100;
   private static final int REPORTS_AT_ONCE = 16;
 
   /** A run on its way. Its logs are absent if it was stored before. */
@@ -70,13 +74,21 @@ final class SubmitCommand implements Callable<Integer> {
       names = "--suite",
       required = true,
       paramLabel = "FILE",
-      description = "A TOML file of queries. It is stored under the file's name.")
+      description =
+          "A TOML file of queries. It is stored under the file's name, as a new version if it has"
+              + " changed.")
   private Path suiteFile;
 
   @Mixin private SkewOption skew;
 
-  @Option(names = "--batch", paramLabel = "NAME", description = "The batch that the runs join.")
+  @Option(
+      names = "--batch",
+      paramLabel = "NAME",
+      description =
+          "The batch that the runs join. A run whose name another batch has is stored as RUN@NAME.")
   private String batch;
+
+  @Mixin private TagOption tags;
 
   @Option(names = "--wait", description = "Wait for the verdicts, and exit as check does.")
   private boolean await;
@@ -112,36 +124,12 @@ final class SubmitCommand implements Callable<Integer> {
     try (ClusterClient client = servers.connect(servers.urls(), patience)) {
       cluster = client;
       String stem = suiteFile.getFileName().toString().replaceFirst("\\.toml$", "");
-      suite = cluster.putSuiteNamedAfter(stem, suiteText());
+      boolean usable =
+          NameRule.isValid(stem) && stem.length() <= LONGEST_SUITE_NAME && !stem.contains("@v");
+      suite = cluster.addSuiteVersion(usable ? stem : "suite", suiteText());
       err.println("cutcheck: the suite is stored under the name \"" + suite + "\"");
       uploaders = pool(parallel > 0 ? parallel : usualParallel());
-      var items = new ArrayDeque<Item>();
-      for (String argument : runs) {
-        if (S3Location.isOne(argument)) {
-          for (S3Location run : BucketRuns.expand(argument, cluster)) {
-            items.add(
-                item(
-                    run.name(),
-                    Optional.empty(),
-                    uploaders.submit(() -> cluster.upload(run.name(), run, suite, batch)),
-                    readers));
-          }
-          continue;
-        }
-        Path path = Path.of(argument);
-        RunSource logs = InputFiles.run(path);
-        Future<UploadResult> upload =
-            uploaders.submit(() -> cluster.upload(logs.name(), path, suite, batch));
-        items.add(item(logs.name(), Optional.of(logs), upload, readers));
-      }
-      if (runs.isEmpty()) {
-        JsonNode names = cluster.get("/v1/batches/" + batch).path("runs");
-        cluster.checkBatch(batch, suite);
-        Future<UploadResult> stored =
-            CompletableFuture.completedFuture(new UploadResult.Stored(false));
-        names.forEach(name -> items.add(item(name.asText(), Optional.empty(), stored, readers)));
-      }
-      return print(items);
+      return print(runs.isEmpty() ? recheck(readers) : upload(uploaders, readers));
     } catch (ClusterException e) {
       if (e.isRefusal()) {
         throw new UsageError("cutcheck: " + e.getMessage());
@@ -153,9 +141,52 @@ final class SubmitCommand implements Callable<Integer> {
     }
   }
 
+  private Queue<Item> upload(ExecutorService uploaders, ExecutorService readers)
+      throws IOException, InterruptedException {
+    var uploader = new BatchUploader(cluster, new UploadOptions(suite, batch, tags.tags()));
+    var items = new ArrayDeque<Item>();
+    for (String argument : runs) {
+      if (S3Location.isOne(argument)) {
+        for (S3Location run : BucketRuns.expand(argument, cluster)) {
+          items.add(
+              item(
+                  run.name(),
+                  Optional.empty(),
+                  uploaders.submit(() -> uploader.upload(run)),
+                  readers));
+        }
+      } else {
+        Path path = Path.of(argument);
+        RunSource logs = InputFiles.run(path);
+        items.add(
+            item(
+                logs.name(),
+                Optional.of(logs),
+                uploaders.submit(() -> uploader.upload(logs.name(), path)),
+                readers));
+      }
+    }
+    return items;
+  }
+
+  private Queue<Item> recheck(ExecutorService readers) throws IOException, InterruptedException {
+    JsonNode names = cluster.get("/v1/batches/" + batch).path("runs");
+    cluster.checkBatch(batch, suite);
+    var items = new ArrayDeque<Item>();
+    for (JsonNode name : names) {
+      var stored = new NamedResult(name.asText(), new UploadResult.Stored(false));
+      items.add(
+          item(stored.run(), Optional.empty(), CompletableFuture.completedFuture(stored), readers));
+    }
+    return items;
+  }
+
   private void checkUsage() throws IOException {
     if (runs.isEmpty() && batch == null) {
       throw new UsageError("cutcheck: give runs to upload, or the --batch to ask");
+    }
+    if (!tags.tags().isEmpty() && runs.isEmpty()) {
+      throw new UsageError("cutcheck: --tag needs runs to upload");
     }
     InputFiles.suite(suiteFile, skew.skew());
     var names =
@@ -185,8 +216,9 @@ final class SubmitCommand implements Callable<Integer> {
   }
 
   private Item item(
-      String name, Optional<RunSource> logs, Future<UploadResult> upload, ExecutorService readers) {
-    return new Item(name, logs, readers.submit(() -> result(name, upload.get())));
+      String name, Optional<RunSource> logs, Future<NamedResult> upload, ExecutorService readers) {
+    return new Item(
+        name, logs, readers.submit(() -> result(upload.get().run(), upload.get().result())));
   }
 
   private RunResult result(String run, UploadResult upload)

@@ -5,11 +5,12 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The processes that a run should have, each with its number of events. */
-record Manifest(SortedMap<String, Long> events) {
+/** The processes that a run should have, each with its number of events, and the run's tags. */
+record Manifest(SortedMap<String, Long> events, Map<String, String> tags) {
   static final String FILE = "manifest.json";
 
   static Manifest read(Archive.Entry entry, Limits limits) throws IOException, RejectedRun {
@@ -37,11 +38,50 @@ record Manifest(SortedMap<String, Long> events) {
   private static Manifest parse(byte[] line) {
     var json = new JsonCursor();
     json.start(line, 0);
-    var events = new TreeMap<String, Long>();
-    BadLogException oneKey = BadLogException.malformed("a manifest has one key, \"processes\"");
-    if (!json.openObject("the manifest") || !json.key().toString().equals("processes")) {
-      throw oneKey;
+    SortedMap<String, Long> events = null;
+    Map<String, String> tags = null;
+    BadLogException keys =
+        BadLogException.malformed(
+            "a manifest has the key \"processes\", and perhaps \"tags\", once each");
+    for (boolean more = json.openObject("the manifest"); more; more = json.more('}')) {
+      String key = json.key().toString();
+      if (key.equals("processes") && events == null) {
+        events = processes(json);
+      } else if (key.equals("tags") && tags == null) {
+        tags = tags(json);
+      } else {
+        throw keys;
+      }
     }
+    if (events == null) {
+      throw keys;
+    }
+    json.endLine();
+    return new Manifest(events, tags == null ? Map.of() : tags);
+  }
+
+  private static Map<String, String> tags(JsonCursor json) {
+    var tags = new TreeMap<String, String>();
+    for (boolean more = json.openObject("\"tags\""); more; more = json.more('}')) {
+      String key = json.key().toString();
+      String value =
+          switch (json.typeOfNext()) {
+            case STRING -> json.string("a tag").toString();
+            case INTEGER -> Long.toString(json.integer("a tag"));
+            case BOOLEAN -> Boolean.toString(json.truth());
+          };
+      if (tags.put(key, value) != null) {
+        throw BadLogException.repeatedKey(key);
+      }
+      if (RunTags.fault(tags).orElse(null) instanceof String fault) {
+        throw BadLogException.malformed(fault);
+      }
+    }
+    return tags;
+  }
+
+  private static SortedMap<String, Long> processes(JsonCursor json) {
+    var events = new TreeMap<String, Long>();
     for (boolean more = json.openObject("\"processes\""); more; more = json.more('}')) {
       String process = json.key().toString();
       if (!RunFiles.isProcessName(process)) {
@@ -55,11 +95,7 @@ record Manifest(SortedMap<String, Long> events) {
             "too many processes", "on a manifest's entries", Archive.MOST_ENTRIES);
       }
     }
-    if (json.more('}')) {
-      throw oneKey;
-    }
-    json.endLine();
-    return new Manifest(events);
+    return events;
   }
 
   /** The logs that are missing, and those that should not be there. */

@@ -23,6 +23,9 @@ import io.cutcheck.cluster.http.RunRoutes;
 import io.cutcheck.cluster.http.SearchRoutes;
 import io.cutcheck.cluster.http.SourceRoutes;
 import io.cutcheck.cluster.http.SuiteRoutes;
+import io.cutcheck.cluster.http.UploadRoutes;
+import io.cutcheck.cluster.jobs.RunHousekeeping;
+import io.cutcheck.cluster.jobs.SuiteVersions;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.peer.Peers;
@@ -118,13 +121,17 @@ public final class Node implements AutoCloseable {
 
   private void addRoutes() {
     var sources = new SourceBuckets(s3, settings.s3().sources(), store.scratch());
-    var lookup = new ResourceLookup(catalog, jobs.suites(), settings.jobs().maxBudget());
+    var lookup =
+        new ResourceLookup(
+            catalog, jobs.suites(), new SuiteVersions(catalog), settings.jobs().maxBudget());
     new SuiteRoutes(catalog, lookup).addTo(routes);
     new SourceRoutes(sources).addTo(routes);
-    new RunRoutes(lookup, store, sources, jobs.uploads(), settings.jobs().limits().logBytes())
+    var housekeeping = new RunHousekeeping(catalog, store);
+    new RunRoutes(lookup, store, housekeeping).addTo(routes);
+    new UploadRoutes(lookup, store, sources, jobs.uploads(), settings.jobs().limits().logBytes())
         .addTo(routes);
     new CheckRoutes(lookup, jobs.submitter(), jobs.canceller(), jobs.reports()).addTo(routes);
-    new BatchRoutes(lookup, jobs.submitter(), jobs.canceller()).addTo(routes);
+    new BatchRoutes(lookup, jobs.submitter(), jobs.canceller(), housekeeping).addTo(routes);
     new PageRoutes(lookup, jobs, settings.place().url()).addTo(routes);
     new PeerRoutes(store, jobs).addTo(routes);
 

@@ -108,9 +108,10 @@ public final class CatalogArchive {
     long clock = Math.min(catalog.clock().now(), manifest.record().clock());
     RunRecord record = run.exists() ? run.record() : manifest.record().withClock(clock);
     for (String batch : manifest.record().batches()) {
-      record = record.renewed(clock, batch);
+      record = record.hasJoined(batch) ? record : record.renewed(clock, batch);
     }
-    boolean grows = !run.exists() || !record.batches().equals(run.record().batches());
+    record = record.with(record.annotations().restoredFrom(manifest.record().annotations()));
+    boolean grows = !run.exists() || !record.equals(run.record());
     RunTransaction change = catalog.change(run).put(record).withoutNotice();
     List<CheckId> ids =
         manifest.checks().keySet().stream()

@@ -52,7 +52,7 @@ public record RunManifest(
   public boolean isCoveredBy(RunManifest other) {
     return record.trace().equals(other.record.trace())
         && !deletedBefore.contains(other.record.nonce())
-        && other.record.batches().containsAll(record.batches())
+        && record.batches().stream().allMatch(other.record::hasJoined)
         && checks.keySet().stream().allMatch(name -> hasAsMuch(other, name));
   }
 

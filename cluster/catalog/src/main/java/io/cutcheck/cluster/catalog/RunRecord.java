@@ -25,20 +25,103 @@ public record RunRecord(
     boolean sealed,
     String uploaded,
     long clock,
-    long nonce) {
+    long nonce,
+    RunAnnotations annotations) {
   public RunRecord {
+    annotations = annotations == null ? RunAnnotations.NONE : annotations;
     replicas = List.copyOf(replicas);
     batches = List.copyOf(batches);
   }
 
+  public RunRecord(
+      Blob trace,
+      List<String> replicas,
+      List<String> batches,
+      int processes,
+      int events,
+      long memoryBytes,
+      boolean sealed,
+      String uploaded,
+      long clock,
+      long nonce) {
+    this(
+        trace,
+        replicas,
+        batches,
+        processes,
+        events,
+        memoryBytes,
+        sealed,
+        uploaded,
+        clock,
+        nonce,
+        RunAnnotations.NONE);
+  }
+
+  public RunRecord with(RunAnnotations changed) {
+    return new RunRecord(
+        trace,
+        replicas,
+        batches,
+        processes,
+        events,
+        memoryBytes,
+        sealed,
+        uploaded,
+        clock,
+        nonce,
+        changed);
+  }
+
+  public RunRecord without(String batch) {
+    var rest = batches.stream().filter(name -> !name.equals(batch)).toList();
+    return new RunRecord(
+        trace,
+        replicas,
+        rest,
+        processes,
+        events,
+        memoryBytes,
+        sealed,
+        uploaded,
+        clock,
+        nonce,
+        annotations.leaving(batch));
+  }
+
+  /** Whether it is in the batch, or was until that was deleted. */
+  boolean hasJoined(String batch) {
+    return batches.contains(batch) || annotations.leftBatches().contains(batch);
+  }
+
   public RunRecord withReplicas(List<String> nodes) {
     return new RunRecord(
-        trace, nodes, batches, processes, events, memoryBytes, sealed, uploaded, clock, nonce);
+        trace,
+        nodes,
+        batches,
+        processes,
+        events,
+        memoryBytes,
+        sealed,
+        uploaded,
+        clock,
+        nonce,
+        annotations);
   }
 
   RunRecord withClock(long time) {
     return new RunRecord(
-        trace, replicas, batches, processes, events, memoryBytes, sealed, uploaded, time, nonce);
+        trace,
+        replicas,
+        batches,
+        processes,
+        events,
+        memoryBytes,
+        sealed,
+        uploaded,
+        time,
+        nonce,
+        annotations);
   }
 
   /** Acknowledged once more: retention starts anew, and the batch, unless null, is joined. */
@@ -46,6 +129,16 @@ public record RunRecord(
     var all = Stream.concat(batches.stream(), Stream.ofNullable(batch)).distinct().toList();
     long latest = Math.max(clock, now);
     return new RunRecord(
-        trace, replicas, all, processes, events, memoryBytes, sealed, uploaded, latest, nonce);
+        trace,
+        replicas,
+        all,
+        processes,
+        events,
+        memoryBytes,
+        sealed,
+        uploaded,
+        latest,
+        nonce,
+        annotations);
   }
 }

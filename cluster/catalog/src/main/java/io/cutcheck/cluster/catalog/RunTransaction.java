@@ -35,7 +35,7 @@ public final class RunTransaction {
     }
   }
 
-  /** Creates the run, or replaces its record. Batches can be joined but not left. */
+  /** Creates the run, or replaces its record. It joins and leaves batches as the record says. */
   public RunTransaction put(RunRecord record) {
     putsRecord = true;
     String path = CatalogPaths.run(run.name());
@@ -48,6 +48,11 @@ public final class RunTransaction {
       if (!run.exists() || !run.record().batches().contains(batch)) {
         batchesUsed.add(batch);
         operations.add(znodes.create(CatalogPaths.member(batch, run.name()), null));
+      }
+    }
+    for (String batch : run.exists() ? run.record().batches() : List.<String>of()) {
+      if (!record.batches().contains(batch)) {
+        operations.add(znodes.delete(CatalogPaths.member(batch, run.name()), -1));
       }
     }
     return this;

@@ -38,6 +38,10 @@ public final class SuiteTable {
     return znodes.read(path(name)).map(znode -> znode.as(String.class));
   }
 
+  public int count() throws Unavailable {
+    return znodes.countChildren(CatalogPaths.SUITES);
+  }
+
   public List<String> names() throws Unavailable {
     return znodes.children(CatalogPaths.SUITES).stream().sorted().toList();
   }

@@ -8,10 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
-import io.cutcheck.cluster.common.Sha256;
-import io.cutcheck.query.Rejection;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
 import java.net.URI;
@@ -21,8 +18,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.StringJoiner;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -53,37 +50,24 @@ public final class ClusterClient implements AutoCloseable {
     json(servers.send("PUT", "/v1/suites/" + escape(suite), ofString(toml)));
   }
 
-  /** Stores the suite under this name or, if other content has it, with its hash added. */
-  public String putSuiteNamedAfter(String wish, String toml)
+  /**
+   * Makes the text the suite's newest version, unless it is already. Returns that version's name.
+   */
+  public String addSuiteVersion(String suite, String toml)
       throws IOException, InterruptedException {
-    String name = NameRule.isValid(wish) && wish.length() <= 100 ? wish : "suite";
-    try {
-      putSuite(name, toml);
-    } catch (ClusterException e) {
-      if (e.status() != 409) {
-        throw e;
-      }
-      name += "-" + Sha256.of(toml.getBytes(UTF_8)).hash().substring(0, 12);
-      putSuite(name, toml);
-    }
-    return name;
+    return json(servers.send("POST", "/v1/suites/" + escape(suite) + "/versions", ofString(toml)))
+        .path("suite")
+        .asText();
   }
 
   /** Uploads a folder or a tar. The suite and the batch may be null. */
   public UploadResult upload(String run, Path logs, String suite, String batch)
       throws IOException, InterruptedException {
     try (PackedRun packed = PackedRun.of(logs)) {
-      return put(run, ofFile(packed.file()), null, suite, batch);
+      return put(run, ofFile(packed.file()), null, new UploadOptions(suite, batch, Map.of()));
     } catch (RejectedRun e) {
-      byte[] report = new Rejection(run, e.problems()).toBytes();
-      return new UploadResult.Rejected((ObjectNode) JSON.readTree(report));
+      return UploadResult.rejected(run, e);
     }
-  }
-
-  /** Has the cluster fetch a tar or a folder of logs from a bucket. */
-  public UploadResult upload(String run, S3Location logs, String suite, String batch)
-      throws IOException, InterruptedException {
-    return put(run, noBody(), logs, suite, batch);
   }
 
   /**
@@ -97,19 +81,17 @@ public final class ClusterClient implements AutoCloseable {
         .toList();
   }
 
-  private UploadResult put(
-      String run, BodyPublisher tar, S3Location from, String suite, String batch)
+  /**
+   * Sends the tar, or has the cluster fetch the logs {@code from} a bucket, if that is not null.
+   */
+  UploadResult put(String run, BodyPublisher tar, S3Location from, UploadOptions options)
       throws IOException, InterruptedException {
-    var parameters = new StringJoiner("&", "?", "").setEmptyValue("");
-    if (from != null) {
-      parameters.add("from=" + escape(from.toString()));
-    }
-    if (suite != null) {
-      parameters.add("suite=" + escape(suite));
-    }
-    if (batch != null) {
-      parameters.add("batch=" + escape(batch));
-    }
+    var parameters =
+        new QueryString()
+            .add("from", from)
+            .add("suite", options.suite())
+            .add("batch", options.batch())
+            .addTags(options.tags());
     var response = servers.send("PUT", runPath(run) + parameters, tar);
     if (response.statusCode() == 409) {
       return new UploadResult.Conflict(detail(response));
@@ -241,6 +223,23 @@ public final class ClusterClient implements AutoCloseable {
             noBody()));
   }
 
+  /**
+   * Returns how many runs were {@code deleted}, how many are {@code in_other_batches}, and the
+   * {@code pinned} ones.
+   */
+  public ObjectNode deleteBatch(String batch) throws IOException, InterruptedException {
+    return json(servers.send("DELETE", "/v1/batches/" + escape(batch), noBody()));
+  }
+
+  public void deleteSuite(String suite) throws IOException, InterruptedException {
+    json(servers.send("DELETE", "/v1/suites/" + escape(suite), noBody()));
+  }
+
+  /** A pinned run is kept beyond the retention time. */
+  public void setPinned(String run, boolean pinned) throws IOException, InterruptedException {
+    json(servers.send(pinned ? "PUT" : "DELETE", runPath(run) + "/pin", noBody()));
+  }
+
   /** Any call that answers with a JSON object, such as {@code /v1/cluster}. */
   public ObjectNode get(String path) throws IOException, InterruptedException {
     return json(servers.send("GET", path, noBody()));
@@ -263,7 +262,7 @@ public final class ClusterClient implements AutoCloseable {
     return "/v1/batches/" + escape(batch) + "/checks/" + escape(suite);
   }
 
-  private static String escape(String name) {
+  static String escape(String name) {
     return URLEncoder.encode(name, UTF_8).replace("+", "%20");
   }
 

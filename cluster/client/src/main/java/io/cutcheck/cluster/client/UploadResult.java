@@ -1,9 +1,19 @@
 package io.cutcheck.cluster.client;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.query.Rejection;
+import io.cutcheck.trace.RejectedRun;
+import java.io.IOException;
 
 /** What became of an upload. */
 public sealed interface UploadResult {
+  /** For logs that could not even be packed. */
+  static UploadResult rejected(String run, RejectedRun why) throws IOException {
+    return new Rejected(
+        (ObjectNode) new ObjectMapper().readTree(new Rejection(run, why.problems()).toBytes()));
+  }
+
   /** Acknowledged. Not {@code created} if the cluster had these logs already. */
   record Stored(boolean created) implements UploadResult {}
 

@@ -2,68 +2,105 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
-import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.jobs.JobSubmitter;
+import io.cutcheck.cluster.jobs.RunHousekeeping;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.reports.BatchSummary;
-import io.cutcheck.query.Suite;
+import io.cutcheck.cluster.reports.NamedSuite;
 import java.io.IOException;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** {@code /v1/batches}. */
-public record BatchRoutes(ResourceLookup lookup, JobSubmitter submitter, JobCanceller canceller) {
+public record BatchRoutes(
+    ResourceLookup lookup,
+    JobSubmitter submitter,
+    JobCanceller canceller,
+    RunHousekeeping housekeeping) {
   public void addTo(Routes routes) {
     routes.get("/v1/batches", this::list);
     routes.listing("/v1/batches/{batch}", this::describe);
+    routes.delete("/v1/batches/{batch}", this::delete);
     routes.put("/v1/batches/{batch}/checks/{suite}", this::check);
     routes.delete("/v1/batches/{batch}/checks/{suite}", this::cancel);
     routes.listing("/v1/batches/{batch}/checks/{suite}", this::summary);
   }
 
   private void list(HttpCall call) throws IOException {
+    String prefix = call.parameter("prefix").orElse("");
+    Instant since = time(call, "since").orElse(Instant.MIN);
+    Instant before = time(call, "before").orElse(Instant.MAX);
+    int limit = call.limit(Integer.MAX_VALUE);
     lookup.catalog().catchUp();
-    call.reply(200, Map.of("batches", batches().list()));
+    List<Batch> found =
+        batches().list().stream()
+            .filter(batch -> batch.name().startsWith(prefix))
+            .filter(batch -> !Instant.parse(batch.created()).isBefore(since))
+            .filter(batch -> Instant.parse(batch.created()).isBefore(before))
+            .limit(limit)
+            .toList();
+    call.reply(200, Map.of("batches", found));
+  }
+
+  private static Optional<Instant> time(HttpCall call, String key) {
+    try {
+      return call.parameter(key)
+          .map(text -> Instant.parse(text.contains("T") ? text : text + "T00:00:00Z"));
+    } catch (DateTimeException e) {
+      throw new HttpProblem(400, key + " must be like 2027-01-04 or 2027-01-04T18:00:00Z");
+    }
   }
 
   private void describe(HttpCall call) throws IOException {
     Batch batch = lookup.batch(call);
     List<String> runs = batches().runs(batch.name());
+    var suites = new ArrayList<String>();
+    for (String stored : lookup.catalog().checks().suitesOfSome(runs)) {
+      suites.add(lookup.versions().displayName(stored));
+    }
     call.reply(
         200,
         HttpJson.MAPPER
             .createObjectNode()
             .put("batch", batch.name())
             .put("created", batch.created())
-            .putPOJO("suites", lookup.catalog().checks().suitesOfSome(runs))
+            .putPOJO("suites", suites)
             .putPOJO("runs", runs)
             .putPOJO("rejected", batches().rejected(batch.name(), runs)));
   }
 
+  private void delete(HttpCall call) throws IOException {
+    String batch = call.name("batch");
+    lookup.catalog().catchUp();
+    call.reply(200, housekeeping.deleteBatch(batch));
+  }
+
   private void check(HttpCall call) throws IOException {
-    String suite = call.name("suite");
     String batch = lookup.batch(call).name();
-    lookup.suiteToCheck(suite);
-    int runs = submitter.check(batches().runs(batch), suite);
+    String stored = lookup.suiteToCheck(call.name("suite")).storedName();
+    int runs = submitter.check(batches().runs(batch), stored);
+    String suite = lookup.versions().displayName(stored);
     call.header("Location", "/v1/batches/" + batch + "/checks/" + suite)
         .reply(202, Map.of("batch", batch, "suite", suite, "runs", runs));
   }
 
   private void cancel(HttpCall call) throws IOException {
-    String suite = call.name("suite");
     String batch = lookup.batch(call).name();
-    lookup.suite(suite);
-    canceller.cancel(batches().runs(batch).stream().map(run -> new CheckId(run, suite)).toList());
+    lookup.suiteOfBatch(batch, call.name("suite"));
+    canceller.cancel(lookup.checksOf(batches().runs(batch), call.name("suite")));
     call.replyEmpty();
   }
 
   private void summary(HttpCall call) throws IOException {
-    String name = call.name("suite");
     int limit = call.limit(Integer.MAX_VALUE);
     String batch = lookup.batch(call).name();
-    Suite suite = lookup.suite(name);
-    call.reply(200, BatchSummary.of(lookup.catalog(), batch, name, suite, limit));
+    NamedSuite suite = lookup.suiteOfBatch(batch, call.name("suite"));
+    call.reply(200, BatchSummary.of(lookup.catalog(), batch, suite, limit));
   }
 
   private BatchTable batches() {

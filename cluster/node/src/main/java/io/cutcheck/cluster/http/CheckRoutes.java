@@ -20,42 +20,41 @@ public record CheckRoutes(
   public void addTo(Routes routes) {
     routes.put("/v1/runs/{run}/checks/{suite}", this::check);
     routes.get("/v1/runs/{run}/checks/{suite}", this::report);
-    routes.delete(
-        "/v1/runs/{run}/checks/{suite}",
-        call -> cancel(call, new CheckId(call.name("run"), call.name("suite"))));
+    routes.delete("/v1/runs/{run}/checks/{suite}", this::cancelCheck);
     // Asking and cancelling change nothing that anyone has stored, so a read-only token may.
     routes.add("POST", "/v1/runs/{run}/queries", Role.READ, this::ask);
     routes.get("/v1/runs/{run}/queries/{query}", this::verdict);
-    routes.add(
-        "DELETE",
-        "/v1/runs/{run}/queries/{query}",
-        Role.READ,
-        call -> cancel(call, CheckId.adHoc(call.name("run"), call.name("query"))));
+    routes.add("DELETE", "/v1/runs/{run}/queries/{query}", Role.READ, this::cancelQuery);
   }
 
   private void check(HttpCall call) throws IOException {
-    String suite = call.name("suite");
     String run = lookup.run(call).name();
-    lookup.suiteToCheck(suite);
+    String suite = lookup.suiteToCheck(call.name("suite")).storedName();
     if (submitter.check(List.of(run), suite) == 0) {
       throw HttpProblem.notFound("run " + run);
     }
-    String location = "/v1/runs/" + run + "/checks/" + suite;
+    String location = "/v1/runs/" + run + "/checks/" + lookup.versions().displayName(suite);
     call.header("Location", location).reply(202, Map.of("run", run, "report", location));
   }
 
-  private void cancel(HttpCall call, CheckId id) throws IOException {
-    lookup.run(call);
-    if (canceller.cancel(List.of(id)) == 0) {
-      throw HttpProblem.notFound("such check of " + id.run());
+  private void cancelCheck(HttpCall call) throws IOException {
+    cancel(call, lookup.checksOf(List.of(lookup.run(call).name()), call.name("suite")));
+  }
+
+  private void cancelQuery(HttpCall call) throws IOException {
+    cancel(call, List.of(CheckId.adHoc(lookup.run(call).name(), call.name("query"))));
+  }
+
+  private void cancel(HttpCall call, List<CheckId> ids) throws IOException {
+    if (canceller.cancel(ids) == 0) {
+      throw HttpProblem.notFound("such check of " + call.name("run"));
     }
     call.replyEmpty();
   }
 
   private void report(HttpCall call) throws IOException, InterruptedException {
-    var id = new CheckId(call.name("run"), call.name("suite"));
     Duration wait = call.waitTime();
-    lookup.run(call);
+    CheckId id = lookup.check(call);
     send(call, await(call, id, wait, "check of " + id.run() + " against " + id.name()));
   }
 

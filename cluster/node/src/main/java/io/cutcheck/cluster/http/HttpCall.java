@@ -8,6 +8,7 @@ import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.query.Json;
+import io.cutcheck.trace.RunTags;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -57,7 +58,20 @@ public final class HttpCall implements PeerEndpoint.Request {
     return parameter(key).map(value -> checked(key, value));
   }
 
+  /** The {@code tag} parameters, each written as {@code key=value}. */
+  public Map<String, String> tags() {
+    try {
+      return RunTags.parse(parameters().getValuesOrEmpty("tag"));
+    } catch (IllegalArgumentException e) {
+      throw new HttpProblem(400, e.getMessage());
+    }
+  }
+
   public Optional<String> parameter(String key) {
+    return Optional.ofNullable(parameters().getValue(key));
+  }
+
+  private Fields parameters() {
     try {
       if (parameters == null) {
         parameters = Request.extractQueryParameters(request, UTF_8);
@@ -65,7 +79,7 @@ public final class HttpCall implements PeerEndpoint.Request {
     } catch (RuntimeException e) {
       throw new HttpProblem(400, "the URL's parameters are not well encoded");
     }
-    return Optional.ofNullable(parameters.getValue(key));
+    return parameters;
   }
 
   /** A parameter that is a whole number, zero or more. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.reports.NamedSuite;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.query.QueryError;
@@ -28,9 +29,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
     // The files are the same for everybody. All that they show is fetched with a token.
     routes.open("/", call -> file(call, "index.html"));
     routes.open("/page/{file}", call -> file(call, call.name("file")));
-    routes.get(
-        "/v1/runs/{run}/checks/{suite}/diagram",
-        call -> diagram(call, new CheckId(call.name("run"), call.name("suite"))));
+    routes.get("/v1/runs/{run}/checks/{suite}/diagram", call -> diagram(call, lookup.check(call)));
     routes.get(
         "/v1/runs/{run}/queries/{query}/diagram",
         call -> diagram(call, CheckId.adHoc(call.name("run"), call.name("query"))));
@@ -96,14 +95,14 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
   }
 
   private Digest digest(HttpCall call) throws IOException, InterruptedException {
-    String suite = call.name("suite");
     int names = Math.min(MOST_NAMES, call.limit(USUAL_NAMES));
     boolean hurried =
         call.parameter("wait").isPresent() && call.waitTime().compareTo(LONGEST_GROUPING) < 0;
     Duration patience = hurried ? call.waitTime() : LONGEST_GROUPING;
     String batch = lookup.batch(call).name();
+    NamedSuite suite = lookup.suiteOfBatch(batch, call.name("suite"));
     return call.flag("recent")
-        ? jobs.recentDigests().of(batch, suite, lookup.suite(suite), names)
-        : jobs.digests().of(batch, suite, lookup.suite(suite), names, patience);
+        ? jobs.recentDigests().of(batch, suite, names)
+        : jobs.digests().of(batch, suite, names, patience);
   }
 }

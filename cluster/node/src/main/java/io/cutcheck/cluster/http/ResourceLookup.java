@@ -2,14 +2,24 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.SuiteCache;
+import io.cutcheck.cluster.jobs.SuiteVersion;
+import io.cutcheck.cluster.jobs.SuiteVersions;
+import io.cutcheck.cluster.reports.NamedSuite;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
+import java.util.List;
+import java.util.stream.Stream;
 
-/** Finds what a call names, as it is now and not as a lagging keeper has it, or else says 404. */
-public record ResourceLookup(Catalog catalog, SuiteCache questions, long maxBudget) {
+/**
+ * Finds what a call names, as it is now and not as a lagging ZooKeeper server has it, or else says
+ * 404.
+ */
+public record ResourceLookup(
+    Catalog catalog, SuiteCache questions, SuiteVersions versions, long maxBudget) {
   public RunEntry run(HttpCall call) throws Unavailable {
     String name = call.name("run");
     catalog.catchUp();
@@ -26,9 +36,54 @@ public record ResourceLookup(Catalog catalog, SuiteCache questions, long maxBudg
     return catalog.batches().read(name).orElseThrow(() -> HttpProblem.notFound("batch " + name));
   }
 
-  /** A suite that is about to be checked, and so must be within the operator's limit. */
-  public Suite suiteToCheck(String name) throws Unavailable {
-    return withinLimit(suite(name));
+  /** The version that new checks of this name use: the newest, unless the name says which. */
+  public SuiteVersion suiteToCheck(String name) throws Unavailable {
+    if (SuiteVersion.parse(name).isEmpty()) {
+      catalog.catchUp();
+    }
+    SuiteVersion version =
+        versions.candidates(name).stream().findFirst().orElseThrow(() -> noSuite(name));
+    withinLimit(questions.suite(version.storedName()).orElseThrow(() -> noSuite(name)));
+    return version;
+  }
+
+  /** The run's check against the newest version that it was asked. */
+  public CheckId check(HttpCall call) throws Unavailable {
+    String run = run(call).name();
+    String name = call.name("suite");
+    List<SuiteVersion> candidates = versions.candidates(name);
+    for (SuiteVersion version : candidates) {
+      var id = new CheckId(run, version.storedName());
+      if (candidates.size() == 1 || catalog.checks().read(id).isPresent()) {
+        return id;
+      }
+    }
+    throw HttpProblem.notFound("check of " + run + " against " + name);
+  }
+
+  /** The newest version that the batch was asked, or else the newest. */
+  public NamedSuite suiteOfBatch(String batch, String name) throws Unavailable {
+    List<String> candidates =
+        versions.candidates(name).stream().map(SuiteVersion::storedName).toList();
+    List<String> asked =
+        candidates.size() > 1
+            ? catalog.checks().suitesOfSome(catalog.batches().runs(batch))
+            : List.of();
+    String stored =
+        Stream.concat(candidates.stream().filter(asked::contains), candidates.stream())
+            .findFirst()
+            .orElseThrow(() -> noSuite(name));
+    return new NamedSuite(
+        stored,
+        versions.displayName(stored),
+        questions.suite(stored).orElseThrow(() -> noSuite(name)));
+  }
+
+  /** The checks of these runs against every version that the name may stand for. */
+  public List<CheckId> checksOf(List<String> runs, String name) throws Unavailable {
+    return versions.candidates(name).stream()
+        .flatMap(version -> runs.stream().map(run -> new CheckId(run, version.storedName())))
+        .toList();
   }
 
   /** A budget is part of the question, so one that is too large is refused and never lowered. */
@@ -45,10 +100,7 @@ public record ResourceLookup(Catalog catalog, SuiteCache questions, long maxBudg
     return suite;
   }
 
-  public Suite suite(String name) throws Unavailable {
-    return questions
-        .suite(name)
-        .orElseThrow(
-            () -> HttpProblem.notFound("suite " + name + "; PUT it to /v1/suites/" + name));
+  private static HttpProblem noSuite(String name) {
+    return HttpProblem.notFound("suite " + name + "; PUT it to /v1/suites/" + name);
   }
 }

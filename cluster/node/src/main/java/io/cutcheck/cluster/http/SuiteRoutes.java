@@ -4,51 +4,130 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.SuiteTable;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.jobs.SuiteVersion;
+import io.cutcheck.cluster.jobs.SuiteVersions;
+import io.cutcheck.cluster.security.Role;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 
-/** {@code /v1/suites}. */
+/** {@code /v1/suites}, with their versions. */
 public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
   public void addTo(Routes routes) {
     routes.get("/v1/suites", this::list);
     routes.put("/v1/suites/{suite}", this::put);
     routes.get("/v1/suites/{suite}", this::get);
+    routes.delete("/v1/suites/{suite}", this::delete);
+    routes.add("POST", "/v1/suites/{suite}/versions", Role.WRITE, this::addVersion);
+    routes.get("/v1/suites/{suite}/versions", this::listVersions);
   }
 
   private void list(HttpCall call) throws IOException {
     catalog.catchUp();
-    call.reply(200, Map.of("suites", catalog.suites().names()));
+    var versions = new TreeMap<String, Integer>();
+    lookup
+        .versions()
+        .current(call.parameter("prefix").orElse(""))
+        .forEach(newest -> versions.put(newest.suite(), newest.number()));
+    call.reply(200, Map.of("suites", versions.keySet(), "versions", versions));
   }
 
   private void put(HttpCall call) throws IOException {
     String name = call.name("suite");
     String text = call.text(SuiteTable.MAX_BYTES);
-    Suite suite;
-    try {
-      suite = lookup.withinLimit(Suite.parse(text));
-    } catch (SuiteError e) {
-      throw new HttpProblem(422, e.getMessage());
+    Suite suite = parse(text);
+    catalog.catchUp();
+    var stored =
+        lookup
+            .versions()
+            .put(name, text)
+            .orElseThrow(
+                () ->
+                    new HttpProblem(
+                        409,
+                        "the suite "
+                            + name
+                            + " has other content; to edit it, POST to its /versions"));
+    reply(call, name, stored, suite);
+  }
+
+  private void addVersion(HttpCall call) throws IOException {
+    String name = editableName(call);
+    String text = call.text(SuiteTable.MAX_BYTES);
+    Suite suite = parse(text);
+    catalog.catchUp();
+    SuiteVersions.Stored stored = lookup.versions().add(name, text);
+    reply(call, stored.version().exactName(), stored, suite);
+  }
+
+  private void listVersions(HttpCall call) throws IOException {
+    String name = call.name("suite");
+    catalog.catchUp();
+    var names = new ArrayList<String>();
+    for (SuiteVersion version : lookup.versions().candidates(name)) {
+      lookup.versions().text(version).ifPresent(_ -> names.add(version.exactName()));
     }
-    int status =
-        switch (catalog.suites().put(name, text)) {
-          case CREATED -> 201;
-          case SAME -> 200;
-          case DIFFERENT ->
-              throw new HttpProblem(
-                  409,
-                  "the suite " + name + " has other content; a changed suite needs a new name");
-        };
-    call.header("Location", "/v1/suites/" + name)
-        .reply(status, Map.of("suite", name, "queries", suite.questions().size()));
+    if (names.isEmpty()) {
+      throw HttpProblem.notFound("suite " + name);
+    }
+    call.reply(200, Map.of("versions", names));
   }
 
   private void get(HttpCall call) throws IOException {
     String name = call.name("suite");
     catalog.catchUp();
-    String text =
-        catalog.suites().read(name).orElseThrow(() -> HttpProblem.notFound("suite " + name));
-    call.reply(200, "application/toml", text.getBytes(UTF_8));
+    List<SuiteVersion> versions = lookup.versions().candidates(name);
+    Optional<String> text =
+        versions.isEmpty() ? Optional.empty() : lookup.versions().text(versions.getFirst());
+    call.reply(
+        200,
+        "application/toml",
+        text.orElseThrow(() -> HttpProblem.notFound("suite " + name)).getBytes(UTF_8));
+  }
+
+  private void delete(HttpCall call) throws IOException {
+    String name = editableName(call);
+    catalog.catchUp();
+    lookup.versions().delete(name);
+    call.replyEmpty();
+  }
+
+  private static String editableName(HttpCall call) {
+    String name = call.name("suite");
+    if (SuiteVersion.parse(name).isPresent()) {
+      throw new HttpProblem(400, "a version never changes; give the suite's name without @v");
+    }
+    if (!NameRule.isValid(new SuiteVersion(name, 999_999_999).exactName())) {
+      throw new HttpProblem(400, "the suite's name is too long to add a version's number to it");
+    }
+    return name;
+  }
+
+  private Suite parse(String text) {
+    try {
+      return lookup.withinLimit(Suite.parse(text));
+    } catch (SuiteError e) {
+      throw new HttpProblem(422, e.getMessage());
+    }
+  }
+
+  private static void reply(HttpCall call, String name, SuiteVersions.Stored stored, Suite suite)
+      throws IOException {
+    call.header("Location", "/v1/suites/" + name)
+        .reply(
+            stored.created() ? 201 : 200,
+            Map.of(
+                "suite",
+                name,
+                "version",
+                stored.version().number(),
+                "queries",
+                suite.questions().size()));
   }
 }

@@ -31,13 +31,13 @@ public final class SuiteCache {
     this.catalog = catalog;
   }
 
-  /** Empty only if no node has acknowledged a suite of this name. */
+  /** Empty only if no node has acknowledged a suite under this {@link SuiteVersion#storedName}. */
   public Optional<Suite> suite(String name) throws Unavailable {
     var key = new Key(catalog.session(), name);
     Parsed parsed = cache.getIfPresent(key);
     if (parsed == null) {
       catalog.catchUp();
-      Optional<String> text = catalog.suites().read(name);
+      Optional<String> text = catalog.suites().read(name).filter(stored -> !stored.isEmpty());
       if (text.isEmpty()) {
         return Optional.empty();
       }

@@ -10,7 +10,6 @@ import io.cutcheck.cluster.jobs.RetryPolicy;
 import io.cutcheck.cluster.jobs.StatusLetters;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
-import io.cutcheck.query.Suite;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -55,11 +54,13 @@ public record BatchSummary(
       List<String> partlyConfirmedRuns) {}
 
   /** Names at most {@code limit} runs for each query and status. The counts are always whole. */
-  public static BatchSummary of(Catalog catalog, String batch, String name, Suite suite, int limit)
+  public static BatchSummary of(Catalog catalog, String batch, NamedSuite suite, int limit)
       throws Unavailable {
     List<String> runs = catalog.batches().runs(batch);
     List<Optional<CheckEntry>> checks =
-        catalog.checks().readAll(runs.stream().map(run -> new CheckId(run, name)).toList());
+        catalog
+            .checks()
+            .readAll(runs.stream().map(run -> new CheckId(run, suite.storedName())).toList());
     SequencedMap<String, CheckRecord> checked = new LinkedHashMap<>();
     var unchecked = new ArrayList<String>();
     var setAside = new ArrayList<String>();
@@ -82,12 +83,20 @@ public record BatchSummary(
       }
     }
     var queries = new ArrayList<QuerySummary>();
-    for (Question question : suite.questions()) {
+    for (Question question : suite.suite().questions()) {
       queries.add(summarize(question, queries.size(), checked, limit));
     }
     List<Rejected> rejected = catalog.batches().rejected(batch, runs);
     return new BatchSummary(
-        batch, name, runs.size(), finished, queries, unchecked, setAside, warned, rejected);
+        batch,
+        suite.displayName(),
+        runs.size(),
+        finished,
+        queries,
+        unchecked,
+        setAside,
+        warned,
+        rejected);
   }
 
   private static QuerySummary summarize(

@@ -72,15 +72,18 @@ public final class DigestBuilder {
   }
 
   /** Opens reports for at most {@code patience}, and names {@code limit} runs in each group. */
-  public Digest of(String batch, String name, Suite suite, int limit, Duration patience)
+  public Digest of(String batch, NamedSuite named, int limit, Duration patience)
       throws Unavailable, InterruptedException {
     if (!clock.await(LONGEST_WAIT, making::tryAcquire)) {
       throw new Unavailable("this node is making too many digests");
     }
     try {
+      Suite suite = named.suite();
       List<String> runs = catalog.batches().runs(batch);
       List<Optional<CheckEntry>> checks =
-          catalog.checks().readAll(runs.stream().map(run -> new CheckId(run, name)).toList());
+          catalog
+              .checks()
+              .readAll(runs.stream().map(run -> new CheckId(run, named.storedName())).toList());
       long deadline = clock.nanoTime() + patience.toNanos();
       Tally tally = new Tally(suite, limit);
       checks.stream()
@@ -93,7 +96,7 @@ public final class DigestBuilder {
       for (Rejected rejected : catalog.batches().rejected(batch, runs)) {
         tally.addWithout(Kind.REJECTED, inWords(rejected), rejected.run());
       }
-      return tally.digest(batch, name);
+      return tally.digest(batch, named.displayName());
     } finally {
       making.release();
     }

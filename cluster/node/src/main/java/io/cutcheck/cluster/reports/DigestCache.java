@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.query.Suite;
 import io.cutcheck.view.Digest;
 import java.time.Duration;
 import java.util.concurrent.locks.Lock;
@@ -41,9 +40,9 @@ public final class DigestCache {
   }
 
   /** As {@link DigestBuilder#of}, but perhaps a few seconds old. */
-  public Digest of(String batch, String name, Suite suite, int limit)
+  public Digest of(String batch, NamedSuite suite, int limit)
       throws Unavailable, InterruptedException {
-    Key key = new Key(batch, name, limit);
+    Key key = new Key(batch, suite.displayName(), limit);
     if (recent.getIfPresent(key) instanceof Made made) {
       return made.digest();
     }
@@ -55,7 +54,7 @@ public final class DigestCache {
         return meanwhile.digest();
       }
       long start = clock.nanoTime();
-      Digest digest = digests.of(batch, name, suite, limit, GROUPING);
+      Digest digest = digests.of(batch, suite, limit, GROUPING);
       recent.put(key, new Made(digest, clock.since(start)));
       return digest;
     } finally {

@@ -80,7 +80,7 @@ public record UploadPipeline(
   }
 
   private Optional<RunEntry> record(UploadRequest upload, HashedFile tar, ValidatedRun valid)
-      throws IOException, InterruptedException {
+      throws RejectedRun, IOException, InterruptedException {
     try (HashedFile stored = compressor.storedForm(tar, valid.permit())) {
       return recorder.create(upload, stored, valid.trace());
     }

@@ -1,16 +1,17 @@
 package io.cutcheck.cluster.upload;
 
-import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.Lane;
+import io.cutcheck.cluster.catalog.RunAnnotations;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobSubmitter;
 import io.cutcheck.cluster.jobs.TraceLoader;
@@ -19,6 +20,8 @@ import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.upload.UploadReceipt.Kind;
 import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.RunTags;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.time.temporal.ChronoUnit;
@@ -37,10 +40,15 @@ public record UploadRecorder(
     JobSubmitter submitter,
     Clock clock) {
   private static final int MOST_BATCHES_A_RUN = 100;
+  private static final int MOST_TAGS_A_RUN = 100;
 
   /** Records a new run, with its job claimed by this node. Empty if another upload has the name. */
   Optional<RunEntry> create(UploadRequest upload, HashedFile tar, Trace trace)
-      throws IOException, InterruptedException {
+      throws RejectedRun, IOException, InterruptedException {
+    RunAnnotations tags =
+        RunAnnotations.NONE
+            .withTags(RunTags.of(RunSource.of(tar.file()), TraceLoader.ADMITTED))
+            .withTags(upload.tags());
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(upload.run());
       if (run.exists()) {
@@ -51,7 +59,7 @@ public record UploadRecorder(
       }
       List<String> replicas = store.storeTrace(upload.run(), tar);
       CrashPoint.UPLOAD_REPLICATED.reach();
-      RunRecord record = recordOf(upload, tar, replicas, trace);
+      RunRecord record = recordOf(upload, tar, replicas, trace).with(tags);
       RunTransaction change = catalog.change(run).put(record);
       var claim = new JobClaim(peers.self().id(), Lane.UPLOAD, 1, null);
       upload.check().ifPresent(check -> change.add(check, CheckRecord.pending(null, claim)));
@@ -79,7 +87,7 @@ public record UploadRecorder(
   }
 
   /**
-   * Answers an upload whose name is taken. If it has the same logs, adds its batch and its check.
+   * Answers an upload whose name is taken. If it has the same logs, adds its batch, tags and check.
    */
   UploadReceipt repeat(UploadRequest upload, HashedFile tar)
       throws RejectedRun, IOException, InterruptedException {
@@ -107,6 +115,10 @@ public record UploadRecorder(
 
   private boolean renew(RunEntry run, UploadRequest upload) throws IOException {
     RunRecord record = run.record().renewed(catalog.clock().now(), upload.batch());
+    record = record.with(record.annotations().withTags(upload.tags()));
+    if (record.annotations().tags().size() > MOST_TAGS_A_RUN) {
+      throw new Unavailable(run.name() + " has " + MOST_TAGS_A_RUN + " tags already");
+    }
     if (record.batches().size() > MOST_BATCHES_A_RUN) {
       throw new Unavailable(run.name() + " is in " + MOST_BATCHES_A_RUN + " batches already");
     }

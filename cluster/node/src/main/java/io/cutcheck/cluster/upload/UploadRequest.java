@@ -2,6 +2,7 @@ package io.cutcheck.cluster.upload;
 
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.common.NameRule;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -9,11 +10,14 @@ import java.util.Optional;
  *
  * @param suite null if none is to be checked
  * @param batch null if it joins none
+ * @param tags those of the request, which win over the manifest's
  * @param nonce random, and the same on every node that this request passes through
  */
-public record UploadRequest(String run, String suite, String batch, long nonce) {
+public record UploadRequest(
+    String run, String suite, String batch, Map<String, String> tags, long nonce) {
   public UploadRequest {
     NameRule.require(run);
+    tags = tags == null ? Map.of() : Map.copyOf(tags);
   }
 
   /** The check that the upload asks for. */

@@ -60,9 +60,9 @@ public final class RetentionPolicy {
     }
   }
 
-  /** Whether the run has been kept for long enough. */
+  /** Whether the run has been kept for long enough, and is not pinned. */
   public boolean isDue(RunRecord run, long now) {
-    return isOver(run.clock(), now);
+    return !run.annotations().pinned() && isOver(run.clock(), now);
   }
 
   /** Whether the run has been due for another retention time. */

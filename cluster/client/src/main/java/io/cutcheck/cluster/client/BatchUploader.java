@@ -1,0 +1,95 @@
+package io.cutcheck.cluster.client;
+
+import static java.net.http.HttpRequest.BodyPublishers.noBody;
+import static java.net.http.HttpRequest.BodyPublishers.ofFile;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.common.S3Location;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.trace.RejectedRun;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * Uploads runs whose names may recur from night to night. A run keeps its own name unless other
+ * logs, outside this batch, have it. Then it is stored as {@code NAME@BATCH}.
+ */
+public record BatchUploader(ClusterClient cluster, UploadOptions options) {
+  private static final int LONGEST_NAME = 128;
+  private static final int HASH_DIGITS = 16;
+
+  /** What became of an upload, and under which name. */
+  public record NamedResult(String run, UploadResult result) {}
+
+  private interface Logs {
+    UploadResult sendAs(String run) throws IOException, InterruptedException;
+  }
+
+  /** Uploads a folder or a tar. */
+  public NamedResult upload(String run, Path logs) throws IOException, InterruptedException {
+    try (PackedRun packed = PackedRun.of(logs)) {
+      return upload(
+          run,
+          Optional.of(packed.file()),
+          name -> cluster.put(name, ofFile(packed.file()), null, options));
+    } catch (RejectedRun e) {
+      return new NamedResult(run, UploadResult.rejected(run, e));
+    }
+  }
+
+  /** Has the cluster fetch a tar or a folder of logs from a bucket. */
+  public NamedResult upload(S3Location logs) throws IOException, InterruptedException {
+    return upload(
+        logs.name(), Optional.empty(), name -> cluster.put(name, noBody(), logs, options));
+  }
+
+  private NamedResult upload(String run, Optional<Path> file, Logs logs)
+      throws IOException, InterruptedException {
+    String name = nameFor(run, file);
+    UploadResult result = logs.sendAs(name);
+    // Another batch may have taken the name meanwhile.
+    String other = result instanceof UploadResult.Conflict ? nameFor(run, file) : name;
+    return new NamedResult(other, other.equals(name) ? result : logs.sendAs(other));
+  }
+
+  private String nameFor(String run, Optional<Path> file) throws IOException, InterruptedException {
+    if (options.batch() == null) {
+      return run;
+    }
+    String qualified = qualified(run);
+    if (find(qualified).isPresent()) {
+      return qualified;
+    }
+    JsonNode stored = find(run).orElse(null);
+    boolean usable =
+        stored == null
+            || stored
+                .path("batches")
+                .valueStream()
+                .anyMatch(batch -> batch.asText().equals(options.batch()))
+            || file.isPresent()
+                && Sha256.of(file.get()).hash().equals(stored.path("sha256").asText());
+    return usable ? run : qualified;
+  }
+
+  private String qualified(String run) {
+    String name = run + "@" + options.batch();
+    return name.length() <= LONGEST_NAME
+        ? name
+        : name.substring(0, LONGEST_NAME - HASH_DIGITS)
+            + Sha256.of(name.getBytes(UTF_8)).hash().substring(0, HASH_DIGITS);
+  }
+
+  private Optional<JsonNode> find(String run) throws IOException, InterruptedException {
+    try {
+      return Optional.of(cluster.describeRun(run));
+    } catch (ClusterException e) {
+      if (e.status() == 404) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+}

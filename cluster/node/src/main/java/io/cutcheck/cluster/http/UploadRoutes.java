@@ -1,0 +1,124 @@
+package io.cutcheck.cluster.http;
+
+import io.cutcheck.cluster.common.S3Location;
+import io.cutcheck.cluster.common.TooLarge;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.HttpJson;
+import io.cutcheck.cluster.s3.SourceBuckets;
+import io.cutcheck.cluster.store.ReceivedUpload;
+import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.upload.UploadReceipt;
+import io.cutcheck.cluster.upload.UploadRequest;
+import io.cutcheck.cluster.upload.UploadRouter;
+import io.cutcheck.trace.RejectedRun;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** {@code PUT /v1/runs/{run}}. */
+public final class UploadRoutes {
+  /** Each holds a buffer and a scratch file. */
+  private static final int MOST_UPLOADS = 1024;
+
+  private final ResourceLookup lookup;
+  private final RunStore store;
+  private final SourceBuckets sources;
+  private final UploadRouter router;
+  private final long mostTarBytes;
+  private final Semaphore uploads = new Semaphore(MOST_UPLOADS);
+
+  public UploadRoutes(
+      ResourceLookup lookup,
+      RunStore store,
+      SourceBuckets sources,
+      UploadRouter router,
+      long mostTarBytes) {
+
+    this.lookup = lookup;
+    this.store = store;
+    this.sources = sources;
+    this.router = router;
+    this.mostTarBytes = mostTarBytes;
+  }
+
+  public void addTo(Routes routes) {
+    routes.put("/v1/runs/{run}", this::upload);
+  }
+
+  private void upload(HttpCall call) throws IOException, InterruptedException {
+    call.drainUpTo(mostTarBytes);
+    String run = call.name("run");
+    String asked = call.nameParameter("suite").orElse(null);
+    String batch = call.nameParameter("batch").orElse(null);
+    Map<String, String> tags = call.tags();
+    String suite = asked == null ? null : lookup.suiteToCheck(asked).storedName();
+    // The answer must not need the catalog, which may fail once the run is safe.
+    String reportName = suite == null ? null : lookup.versions().displayName(suite);
+    if (call.length() > mostTarBytes) {
+      throw tooLarge(run);
+    }
+    if (!uploads.tryAcquire()) {
+      throw new Unavailable("this node has too many uploads open");
+    }
+    UploadReceipt receipt;
+    try (ReceivedUpload arrival = receive(call, run)) {
+      long nonce = ThreadLocalRandom.current().nextLong();
+      receipt = router.accept(new UploadRequest(run, suite, batch, tags, nonce), arrival);
+    } catch (TooLarge e) {
+      call.drainUpTo(0);
+      throw tooLarge(run);
+    } finally {
+      uploads.release();
+    }
+    int status =
+        switch (receipt.kind()) {
+          case CREATED -> 201;
+          case SAME -> 200;
+          case CONFLICT -> throw new HttpProblem(409, "the run " + run + " has other logs");
+          case REJECTED -> throw rejected(run, receipt);
+        };
+    var answer = HttpJson.MAPPER.createObjectNode().put("run", run);
+    if (suite != null) {
+      answer.put("report", "/v1/runs/" + run + "/checks/" + reportName);
+    }
+    call.header("Location", "/v1/runs/" + run).reply(status, answer);
+  }
+
+  /** The request's body or, with {@code from}, what lies there. */
+  private ReceivedUpload receive(HttpCall call, String run) throws IOException {
+    Optional<S3Location> from = SourceRoutes.location(call, "from");
+    if (from.isEmpty()) {
+      return store.scratch().upload(call.body(), mostTarBytes);
+    }
+    if (call.length() > 0) {
+      throw new HttpProblem(400, "give a body or \"from\", not both");
+    }
+    try {
+      return sources
+          .fetch(from.get(), mostTarBytes)
+          .orElseThrow(() -> HttpProblem.notFound("tar or folder of logs at " + from.get()));
+    } catch (SourceBuckets.NotAllowed e) {
+      throw new HttpProblem(403, e.getMessage());
+    } catch (RejectedRun e) {
+      throw rejected(run, UploadReceipt.rejected(run, e));
+    }
+  }
+
+  private static HttpProblem rejected(String run, UploadReceipt receipt) {
+    return rejected(run, receipt.problems().path(0).path("message").asText())
+        .with("rejected", receipt.problems());
+  }
+
+  private HttpProblem tooLarge(String run) {
+    String message = "the tar is longer than " + mostTarBytes + " bytes";
+    return rejected(run, message)
+        .with("rejected", List.of(Map.of("code", "too_large", "message", message)));
+  }
+
+  private static HttpProblem rejected(String run, String why) {
+    return new HttpProblem(422, "the logs are rejected: " + why).with("run", run);
+  }
+}

@@ -1,0 +1,99 @@
+package io.cutcheck.cluster.jobs;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.store.RunStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** Pins runs, and deletes whole batches. The caller has caught up with the catalog. */
+public record RunHousekeeping(Catalog catalog, RunStore store) {
+  private static final int RUNS_AT_ONCE = 16;
+
+  /**
+   * What became of a batch's runs.
+   *
+   * @param inOtherBatches how many have only left this batch
+   * @param pinned those that stay, and keep the batch in being
+   */
+  public record BatchDeletion(int deleted, int inOtherBatches, List<String> pinned) {}
+
+  private enum Fate {
+    DELETED,
+    LEFT,
+    PINNED
+  }
+
+  /** False if there is no such run. */
+  public boolean setPinned(String name, boolean pinned) throws Unavailable {
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      RunEntry run = catalog.runs().read(name);
+      if (!run.exists()
+          || catalog
+              .change(run)
+              .put(run.record().with(run.record().annotations().withPinned(pinned)))
+              .commit()) {
+        return run.exists();
+      }
+    }
+    throw Catalog.contended(name);
+  }
+
+  public BatchDeletion deleteBatch(String batch) throws IOException {
+    List<String> runs = catalog.batches().runs(batch);
+    List<Fate> fates;
+    try {
+      fates =
+          runs.stream()
+              .gather(Gatherers.mapConcurrent(RUNS_AT_ONCE, run -> remove(run, batch)))
+              .toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    catalog.batches().expire(batch, Long.MAX_VALUE);
+    return new BatchDeletion(
+        Collections.frequency(fates, Fate.DELETED),
+        Collections.frequency(fates, Fate.LEFT),
+        IntStream.range(0, runs.size())
+            .filter(at -> fates.get(at) == Fate.PINNED)
+            .mapToObj(runs::get)
+            .toList());
+  }
+
+  /**
+   * Each change is conditional on the record, so a run that is pinned or shared meanwhile stays.
+   */
+  private Fate remove(String name, String batch) {
+    try {
+      for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+        RunEntry run = catalog.runs().read(name);
+        if (!run.exists()) {
+          return Fate.DELETED;
+        }
+        RunRecord record = run.record();
+        if (!record.batches().contains(batch)) {
+          return Fate.LEFT;
+        }
+        if (record.batches().size() > 1) {
+          if (catalog.change(run).put(record.without(batch)).commit()) {
+            return Fate.LEFT;
+          }
+        } else if (record.annotations().pinned()) {
+          return Fate.PINNED;
+        } else if (catalog.runs().delete(run)) {
+          store.collectGarbage(run);
+          return Fate.DELETED;
+        }
+      }
+      throw Catalog.contended(name);
+    } catch (Unavailable e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.cutcheck.cluster.jobs;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.common.Unavailable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Lets a suite be edited and deleted under its name, though no stored text ever changes or goes,
+ * since reports refer to it. An edit adds a version, and a deletion adds an empty one. The caller
+ * has caught up with the catalog.
+ */
+public final class SuiteVersions {
+  /** A version, and whether the call that returns it has made it. */
+  public record Stored(SuiteVersion version, boolean created) {}
+
+  /** Texts are only ever added, so within a session their count tells if the index is current. */
+  private record Index(
+      long session, int count, SortedMap<String, List<SuiteVersion>> newestFirst) {}
+
+  private final Catalog catalog;
+  private volatile Index index = new Index(0, -1, new TreeMap<>());
+
+  public SuiteVersions(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** What a name may stand for: the version that it names, or else all, the newest first. */
+  public List<SuiteVersion> candidates(String name) throws Unavailable {
+    Optional<SuiteVersion> exact = SuiteVersion.parse(name);
+    return exact.isPresent() ? List.of(exact.get()) : index().getOrDefault(name, List.of());
+  }
+
+  /** Empty if there is no such version, or it marks a deletion. */
+  public Optional<String> text(SuiteVersion version) throws Unavailable {
+    return catalog.suites().read(version.storedName()).filter(text -> !text.isEmpty());
+  }
+
+  /** The newest version of each suite that is not deleted, sorted by name. */
+  public List<SuiteVersion> current(String prefix) throws Unavailable {
+    var current = new ArrayList<SuiteVersion>();
+    for (List<SuiteVersion> versions : index().values()) {
+      SuiteVersion newest = versions.getFirst();
+      if (newest.suite().startsWith(prefix) && (newest.number() == 1 || text(newest).isPresent())) {
+        current.add(newest);
+      }
+    }
+    return current;
+  }
+
+  /**
+   * The name by which a client should refer to a stored text: bare while there is no other version.
+   */
+  public String displayName(String storedName) throws Unavailable {
+    SuiteVersion version = SuiteVersion.ofStoredName(storedName);
+    return candidates(version.suite()).size() > 1 ? version.exactName() : storedName;
+  }
+
+  /** Stores the text unless the name stands for another. Empty if it does. */
+  public Optional<Stored> put(String name, String text) throws Unavailable {
+    List<SuiteVersion> versions = candidates(name);
+    SuiteVersion version = versions.isEmpty() ? new SuiteVersion(name, 1) : versions.getFirst();
+    boolean deleted =
+        !versions.isEmpty() && SuiteVersion.parse(name).isEmpty() && text(version).isEmpty();
+    return store(deleted ? next(version) : version, text);
+  }
+
+  /** Makes the text the suite's newest version, unless it is that already. */
+  public Stored add(String suite, String text) throws Unavailable {
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      List<SuiteVersion> versions = candidates(suite);
+      if (!versions.isEmpty() && text(versions.getFirst()).orElse("").equals(text)) {
+        return new Stored(versions.getFirst(), false);
+      }
+      Optional<Stored> stored =
+          store(versions.isEmpty() ? new SuiteVersion(suite, 1) : next(versions.getFirst()), text);
+      if (stored.isPresent()) {
+        return stored.get();
+      }
+    }
+    throw Catalog.contended(suite);
+  }
+
+  public void delete(String suite) throws Unavailable {
+    if (!candidates(suite).isEmpty()) {
+      add(suite, "");
+    }
+  }
+
+  private static SuiteVersion next(SuiteVersion version) {
+    return new SuiteVersion(version.suite(), version.number() + 1);
+  }
+
+  private Optional<Stored> store(SuiteVersion version, String text) throws Unavailable {
+    return switch (catalog.suites().put(version.storedName(), text)) {
+      case CREATED -> Optional.of(new Stored(version, true));
+      case SAME -> Optional.of(new Stored(version, false));
+      case DIFFERENT -> Optional.empty();
+    };
+  }
+
+  private SortedMap<String, List<SuiteVersion>> index() throws Unavailable {
+    Index known = index;
+    long session = catalog.session();
+    if (known.session() != session || known.count() != catalog.suites().count()) {
+      List<String> names = catalog.suites().names();
+      var bySuite =
+          names.stream()
+              .map(SuiteVersion::ofStoredName)
+              .sorted(Comparator.comparingInt(SuiteVersion::number).reversed())
+              .collect(
+                  Collectors.groupingBy(SuiteVersion::suite, TreeMap::new, Collectors.toList()));
+      known = new Index(session, names.size(), bySuite);
+      index = known;
+    }
+    return known.newestFirst();
+  }
+}
