@@ -21,10 +21,10 @@ public record CheckRoutes(
     routes.put("/v1/runs/{run}/checks/{suite}", this::check);
     routes.get("/v1/runs/{run}/checks/{suite}", this::report);
     routes.delete("/v1/runs/{run}/checks/{suite}", this::cancelCheck);
-    // Asking and cancelling change nothing that anyone has stored, so a read-only token may.
+    // Asking changes nothing that anyone has stored, so a read-only token may.
     routes.add("POST", "/v1/runs/{run}/queries", Role.READ, this::ask);
     routes.get("/v1/runs/{run}/queries/{query}", this::verdict);
-    routes.add("DELETE", "/v1/runs/{run}/queries/{query}", Role.READ, this::cancelQuery);
+    routes.delete("/v1/runs/{run}/queries/{query}", this::cancelQuery);
   }
 
   private void check(HttpCall call) throws IOException {
