@@ -18,7 +18,9 @@ process is split by value, into a balanced tree of choices. Several `for` clause
 - Adding n step functions one at a time takes n squared. `Accumulator` collects intervals for each process and sweeps them once.
 - `any(s.x > p.x for s in history(p))` would compare each earlier value with the whole of `p.x`. `RunningExtremes` turns it into one
   comparison with a running maximum.
-- States that agree on every variable read are visited once, and members whose bodies come out the same share one term.
+- Each read of an earlier state notes when its variable or key next changes, and the loop skips to there. My first version listed the
+  variables beforehand, which could not cover `s.txn[k]`: it visited every state for every key, and ran out of budget.
+- Members whose bodies come out the same share one term.
 - The formula factory remembers each result, so that equal conditions are one object. At 24 words each, a million keys would pass
   the memory limit, so inside a loop over keys small results are not remembered.
 

@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Decides queries that fit one run: by the planner's rules where they suffice, and otherwise by a
@@ -95,14 +96,15 @@ public final class Detector {
     if (plan.finding() instanceof Finding.TooLarge) {
       lines.add("can't be decided: " + TOO_LARGE);
     } else if (plan.finding() instanceof Finding.Open(EventOrder order, _, String obstacle, _)) {
-      int events = order.events().count();
+      int events = trace.events().first(trace.processNames().size()); // without a skew's ticks
+      long open = IntStream.range(0, events).filter(order::isOpen).count();
       lines.add("search: no fast method applies, because " + obstacle);
       lines.add(
           String.format(
               Locale.ROOT,
               "it covers %s, %,d of %,d events, and may end as incomplete",
-              order.openCount() < events ? "a slice" : "the whole run",
-              order.openCount(),
+              open < events ? "a slice" : "the whole run",
+              open,
               events));
     }
     return lines;

@@ -2,7 +2,6 @@ package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.query.Expr.Domain;
-import io.cutcheck.trace.Variable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -18,13 +17,14 @@ final class BindingScope {
     final String name;
     final Domain domain;
 
-    /** Unless it {@link #isReadWhole}, members that agree on these are alike to the query. */
+    /** Unless it {@link #isReadWhole}, messages that agree on these are alike to the query. */
     final Set<MessageAttribute> attributesRead = new LinkedHashSet<>();
 
-    final Set<Variable> variablesRead = new LinkedHashSet<>();
     private boolean readWhole;
     private int value;
     private BoundState state;
+    private int nextChange;
+    private long bindings;
     private boolean consulted;
     private int reads;
 
@@ -36,6 +36,7 @@ final class BindingScope {
     /** Lets the name stand for a message or a key. */
     void bind(int member) {
       value = member;
+      bindings++;
       consulted = false;
     }
 
@@ -43,6 +44,17 @@ final class BindingScope {
     void bind(BoundState member, int number) {
       bind(number);
       state = member;
+      nextChange = readWhole ? member.number() + 1 : Integer.MAX_VALUE;
+    }
+
+    /** Notes that something which was read through this name may differ from that state on. */
+    void changesAt(int number) {
+      nextChange = Math.min(nextChange, number);
+    }
+
+    /** All that was bound since {@link #bind} would be the same for each state before this one. */
+    int nextChange() {
+      return nextChange;
     }
 
     BoundState state() {
@@ -74,6 +86,29 @@ final class BindingScope {
     }
   }
 
+  /** Remembers a result until its name is bound again. */
+  private static final class LatestResult<T> implements Supplier<T> {
+    private final Slot key;
+    private final Supplier<T> plain;
+    private long binding = -1;
+    private T result;
+
+    LatestResult(Slot key, Supplier<T> plain) {
+      this.key = key;
+      this.plain = plain;
+    }
+
+    @Override
+    public T get() {
+      key.consulted = true;
+      if (binding != key.bindings) {
+        result = plain.get();
+        binding = key.bindings;
+      }
+      return result;
+    }
+  }
+
   private static final int WORDS_PER_RESULT = 4;
 
   private final List<Slot> slots = new ArrayList<>();
@@ -98,7 +133,7 @@ final class BindingScope {
     return slots.reversed().stream().filter(s -> s.name.equals(name)).findFirst().orElseThrow();
   }
 
-  /** The caller adds what it reads to the slot's attributes or variables. */
+  /** The caller adds what it reads to the slot's attributes, or says when it changes. */
   Slot read(String name) {
     Slot slot = find(name);
     slot.reads++;
@@ -134,17 +169,15 @@ final class BindingScope {
       return plain;
     }
     // The outermost name never comes back to a member that it has left.
-    boolean onlyLatest = many || key == slots.getFirst();
+    if (many || key == slots.getFirst()) {
+      return new LatestResult<>(key, plain);
+    }
     Int2ObjectMap<T> results = new Int2ObjectOpenHashMap<>(1);
     return () -> {
       T result = results.get(key.value());
       if (result == null) {
         result = plain.get();
-        if (onlyLatest) {
-          results.clear();
-        } else {
-          memory.keep(WORDS_PER_RESULT);
-        }
+        memory.keep(WORDS_PER_RESULT);
         results.put(key.value, result);
       }
       return result;

@@ -57,6 +57,18 @@ final class MapReads {
     return used.length == 0 ? TermFactory.ZERO : split(state, key, text, used, 0, used.length);
   }
 
+  /** The next state after this fixed one in which the entry may differ, or the greatest int. */
+  int nextChange(BoundState state, Term key, boolean text) {
+    if (!(key instanceof Term.Constant(long value))) {
+      return state.number() + 1;
+    }
+    int number = keyOf(value, text);
+    int slot = number < 0 ? 0 : firstSlot(number, state.process(), state.number() + 1);
+    return number >= 0 && slot < firstSlot(number, state.process() + 1, 0)
+        ? map.state(map.changeAt(slot))
+        : Integer.MAX_VALUE;
+  }
+
   /** The key is its number in the map, or negative if the map never has it. */
   Term atKey(BoundState state, int key) {
     formulas.meter().charge(WORK_PER_LOOKUP);

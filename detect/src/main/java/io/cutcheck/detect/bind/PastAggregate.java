@@ -9,7 +9,6 @@ import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
-import io.cutcheck.trace.Variable;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -92,9 +91,9 @@ final class PastAggregate {
     int end = last.at(events.countOf(process)) + 1;
     for (int state = first, next; state < end && !result.isSettled(); state = next) {
       formulas.meter().charge(WORK_PER_MEMBER);
-      next = Math.min(end, nextChange(process, state));
       slot.bind(BoundState.fixed(process, state), events.first(process) + process + state);
       Term.Option outcome = member.get();
+      next = Math.min(end, slot.nextChange());
       if (MemberValue.isFalse(outcome.guard())) {
         continue;
       }
@@ -107,28 +106,6 @@ final class PastAggregate {
         return; // it stays true, whatever this process does later
       }
     }
-  }
-
-  /** The next state that the aggregate can tell apart from this one. */
-  private int nextChange(int process, int state) {
-    if (slot.isReadWhole()) {
-      return state + 1;
-    }
-    int next = Integer.MAX_VALUE;
-    for (Variable variable : slot.variablesRead) {
-      int low = variable.first(process);
-      int end = variable.first(process + 1);
-      for (int high = end; low < high; ) {
-        int middle = (low + high) >>> 1;
-        if (variable.state(middle) <= state) {
-          low = middle + 1;
-        } else {
-          high = middle;
-        }
-      }
-      next = low < end ? Math.min(next, variable.state(low)) : next;
-    }
-    return next;
   }
 
   /** A member that adds a constant goes straight into the result; others are counted by outcome. */

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
@@ -50,11 +51,37 @@ final class ReadTranslator {
     if (variable == null) {
       return () -> TermFactory.ZERO;
     }
-    if (read.state() instanceof StateRef.Bound(String name)) {
-      scope.read(name).variablesRead.add(variable);
-      return at(values.variable(variable), resolve(read.state()));
+    return assigned(variable, read.state());
+  }
+
+  private Supplier<Term> assigned(Variable variable, StateRef reference) {
+    StateColumn column = values.variable(variable);
+    Supplier<BoundState> state = resolve(reference);
+    IntConsumer changesAt = changeListener(reference);
+    if (changesAt == null) {
+      return at(column, state);
     }
-    return at(values.variable(variable), state(read.state()));
+    return () -> {
+      BoundState read = state.get();
+      changesAt.accept(column.nextChange(read));
+      return column.at(read);
+    };
+  }
+
+  /**
+   * For a reference through a name of {@code events} or {@code history}: what to tell the state at
+   * which a value read there next changes, so that the loop can skip to it. Null for any other.
+   */
+  private IntConsumer changeListener(StateRef reference) {
+    if (reference instanceof StateRef.Previous(StateRef later)) {
+      IntConsumer listener = changeListener(later);
+      return listener == null
+          ? null
+          : state -> listener.accept(state == Integer.MAX_VALUE ? state : state + 1);
+    }
+    return reference instanceof StateRef.Bound(String name) && !scope.find(name).isCurrentState()
+        ? scope.find(name)::changesAt
+        : null;
   }
 
   Supplier<Term> name(Expr.NameOf read) {
@@ -67,8 +94,7 @@ final class ReadTranslator {
   }
 
   Supplier<Term> size(Expr.MapSize read) {
-    return at(
-        values.variable(trace.maps().get(read.map().map()).sizes()), state(read.map().state()));
+    return assigned(trace.maps().get(read.map().map()).sizes(), read.map().state());
   }
 
   private static Supplier<Term> at(StateColumn column, Supplier<BoundState> state) {
@@ -91,9 +117,18 @@ final class ReadTranslator {
   /** The entry's value, or else 1 where its key is present and 0 elsewhere. */
   Supplier<Term> entry(Expr.MapRef map, Expr key, boolean presence) {
     MapReads reads = new MapReads(trace.maps().get(map.map()), presence, trace.events(), formulas);
-    Supplier<BoundState> state = state(map.state());
+    Supplier<BoundState> state = resolve(map.state());
     Supplier<Term> value = translator.term(key);
     boolean text = translator.isText(key);
+    IntConsumer changesAt = changeListener(map.state());
+    if (changesAt != null) {
+      return () -> {
+        BoundState read = state.get();
+        Term wanted = value.get();
+        changesAt.accept(reads.nextChange(read, wanted, text));
+        return reads.at(read, wanted, text);
+      };
+    }
     if (!(key instanceof Expr.StringLiteral || key instanceof Expr.IntegerLiteral)) {
       return () -> reads.at(state.get(), value.get(), text);
     }

@@ -51,6 +51,21 @@ final class StateColumn {
     return known[state.process()];
   }
 
+  /** The next state after this fixed one that assigns the variable, or the greatest int. */
+  int nextChange(BoundState state) {
+    int low = assignments.first(state.process());
+    int end = assignments.first(state.process() + 1);
+    for (int high = end; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (assignments.state(middle) <= state.number()) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < end ? assignments.state(low) : Integer.MAX_VALUE;
+  }
+
   private StepFunction ofStates(BoundState state) {
     int last = events.countOf(state.process());
     formulas.meter().charge(2L * last);

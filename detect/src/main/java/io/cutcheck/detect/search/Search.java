@@ -70,12 +70,12 @@ public final class Search {
         case UnitLedger.AllCovered _ ->
             new Decision.NeverHeld(
                 METHOD,
-                "the whole space: " + work(search.ledger().tally()),
+                "the whole space: " + work(search.ledger().tally(), order),
                 new Derivation.Searched(search.ledger().tally().steps()));
         case UnitLedger.OutOfBudget _ ->
             incomplete(
                 search.ledger().share(),
-                "of the way: " + work(search.ledger().tally()),
+                "of the way: " + work(search.ledger().tally(), order),
                 given.steps());
       };
     }
@@ -109,12 +109,25 @@ public final class Search {
                         levels.steps())));
         case LevelSearch.Avoided avoided -> new Decision.Avoidable(METHOD, avoided.schedule());
         case LevelSearch.OutOfBudget(int done, int all, long cuts) ->
-            incomplete((double) done / all, text(LEVELS_DONE, done, all, cuts), given.steps());
+            incomplete(
+                (double) done / all,
+                hasTicks(order)
+                    ? text("of the way, in %,d steps", levels.steps())
+                    : text(LEVELS_DONE, done, all, cuts),
+                given.steps());
       };
     }
   }
 
-  private static String work(WorkTotals tally) {
+  /** Counts of cuts and events would then include those of the clock's ticks, so none is shown. */
+  private static boolean hasTicks(EventOrder order) {
+    return order.trace().ticked().isPresent();
+  }
+
+  private static String work(WorkTotals tally, EventOrder order) {
+    if (hasTicks(order)) {
+      return text("searched in %,d steps", tally.steps());
+    }
     return text(
         "%,d cuts visited and %,d boxes of cuts ruled out by bounds, in %,d steps",
         tally.cuts(), tally.dropped(), tally.steps());
