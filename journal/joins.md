@@ -7,7 +7,7 @@ Figures are single runs on one core of a busy machine, at 512 processes and 2 mi
 
 1.0 writes every quantifier out, and then solves on the whole run. For "same shard, same index, different hash" that is
 170,000 pairs of processes. With maps it would be those pairs times every key, and with `sent` and `events` millions
-squared. Thirty of the 49 payments questions have this shape: *there is* a replica, a key, a message or an earlier state
+squared. Twenty-eight of the 49 payments questions have this shape: *there is* a replica, a key, a message or an earlier state
 such that something holds. On them 1.0 took minutes, or could not be asked.
 
 The trials before this work showed where the time goes. Cutting the run into 112 shards, and giving each to 1.0, took six
