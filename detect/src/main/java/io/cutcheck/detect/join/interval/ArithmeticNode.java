@@ -6,14 +6,14 @@ import io.cutcheck.detect.join.algebra.ScalarOperator;
 final class ArithmeticNode extends OperatorNodes.OperatorNode {
   private final ScalarOperator operator;
 
-  ArithmeticNode(ScalarOperator operator, IntervalNode[] operands) {
+  ArithmeticNode(ScalarOperator operator, ScalarNode[] operands) {
     super(operands);
     this.operator = operator;
   }
 
   @Override
   public void evaluate() {
-    for (IntervalNode operand : operands) {
+    for (ScalarNode operand : operands) {
       operand.evaluate();
     }
     long low = first.min();
@@ -55,7 +55,7 @@ final class ArithmeticNode extends OperatorNodes.OperatorNode {
 
   private void extreme(boolean greatest) {
     set(first.min(), first.max());
-    for (IntervalNode operand : operands) {
+    for (ScalarNode operand : operands) {
       if (greatest) {
         set(Math.max(min(), operand.min()), Math.max(max(), operand.max()));
       } else {

@@ -4,7 +4,7 @@ import io.cutcheck.detect.join.column.StepColumn;
 import java.util.function.IntFunction;
 
 /** Reads a {@link StepColumn} over a range of states. */
-public final class ColumnNode extends IntervalNode {
+public final class ColumnNode extends ScalarNode {
   private final StateRange state;
   private final IntFunction<StepColumn> columns;
   private int process = -1;

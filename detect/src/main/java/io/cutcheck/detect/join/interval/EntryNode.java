@@ -5,11 +5,11 @@ import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.ValueType;
 
 /** Reads a map's value at a key, or whether it has the key, over a range of states. */
-public final class EntryNode extends IntervalNode {
+public final class EntryNode extends ScalarNode {
   private static final int LONGEST_SCAN = 32;
 
   private final StateRange state;
-  private final IntervalNode key;
+  private final ScalarNode key;
   private final KeyHistory history;
   private final MapVariable map;
   private final boolean presence;
@@ -17,7 +17,7 @@ public final class EntryNode extends IntervalNode {
   private int firstSlot;
   private int lastSlot;
 
-  public EntryNode(StateRange state, IntervalNode key, KeyHistory history, boolean presence) {
+  public EntryNode(StateRange state, ScalarNode key, KeyHistory history, boolean presence) {
     this.state = state;
     this.key = key;
     this.history = history;

@@ -4,7 +4,7 @@ import io.cutcheck.detect.causality.CutBounds;
 import io.cutcheck.trace.Trace;
 
 /** {@code ended}: whether every process has done all its events. */
-public final class FullCutNode extends IntervalNode {
+public final class FullCutNode extends ScalarNode {
   private final Trace trace;
   private final CutBounds bounds;
   private int openProcess;

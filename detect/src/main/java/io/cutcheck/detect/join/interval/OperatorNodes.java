@@ -7,8 +7,8 @@ import java.util.List;
 public final class OperatorNodes {
   private OperatorNodes() {}
 
-  public static IntervalNode of(ScalarOperator operator, List<IntervalNode> operands) {
-    IntervalNode[] all = operands.toArray(IntervalNode[]::new);
+  public static ScalarNode of(ScalarOperator operator, List<ScalarNode> operands) {
+    ScalarNode[] all = operands.toArray(ScalarNode[]::new);
     return switch (operator) {
       case NOT -> new NotNode(all);
       case AND -> new ConnectiveNode(all, 0);
@@ -20,12 +20,12 @@ public final class OperatorNodes {
     };
   }
 
-  abstract static class OperatorNode extends IntervalNode {
-    final IntervalNode[] operands;
-    final IntervalNode first;
-    final IntervalNode last;
+  abstract static class OperatorNode extends ScalarNode {
+    final ScalarNode[] operands;
+    final ScalarNode first;
+    final ScalarNode last;
 
-    OperatorNode(IntervalNode[] operands) {
+    OperatorNode(ScalarNode[] operands) {
       this.operands = operands;
       this.first = operands[0];
       this.last = operands[operands.length - 1];
@@ -33,14 +33,14 @@ public final class OperatorNodes {
 
     @Override
     protected void propose(SplitCandidates candidates) {
-      for (IntervalNode operand : operands) {
+      for (ScalarNode operand : operands) {
         operand.proposeSplits(candidates);
       }
     }
   }
 
   private static final class NotNode extends OperatorNode {
-    NotNode(IntervalNode[] operands) {
+    NotNode(ScalarNode[] operands) {
       super(operands);
     }
 
@@ -55,7 +55,7 @@ public final class OperatorNodes {
   private static final class ConnectiveNode extends OperatorNode {
     private final long decisive;
 
-    ConnectiveNode(IntervalNode[] operands, long decisive) {
+    ConnectiveNode(ScalarNode[] operands, long decisive) {
       super(operands);
       this.decisive = decisive;
     }
@@ -63,7 +63,7 @@ public final class OperatorNodes {
     @Override
     public void evaluate() {
       set(1 - decisive);
-      for (IntervalNode operand : operands) {
+      for (ScalarNode operand : operands) {
         operand.evaluate();
         if (!operand.isPoint()) {
           set(0, 1);
@@ -76,14 +76,14 @@ public final class OperatorNodes {
   }
 
   private static final class IfNode extends OperatorNode {
-    IfNode(IntervalNode[] operands) {
+    IfNode(ScalarNode[] operands) {
       super(operands);
     }
 
     @Override
     public void evaluate() {
       first.evaluate();
-      IntervalNode branch = first.isFalse() ? last : operands[1];
+      ScalarNode branch = first.isFalse() ? last : operands[1];
       branch.evaluate();
       set(branch.min(), branch.max());
       if (!first.isPoint()) {
@@ -99,7 +99,7 @@ public final class OperatorNodes {
   }
 
   private static final class EqualNode extends OperatorNode {
-    EqualNode(IntervalNode[] operands) {
+    EqualNode(ScalarNode[] operands) {
       super(operands);
     }
 
@@ -113,7 +113,7 @@ public final class OperatorNodes {
   }
 
   private static final class LessNode extends OperatorNode {
-    LessNode(IntervalNode[] operands) {
+    LessNode(ScalarNode[] operands) {
       super(operands);
     }
 

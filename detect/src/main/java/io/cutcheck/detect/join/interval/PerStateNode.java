@@ -1,7 +1,7 @@
 package io.cutcheck.detect.join.interval;
 
 /** Reads something that the run keeps for every state, such as a timestamp, with no search. */
-public final class PerStateNode extends IntervalNode {
+public final class PerStateNode extends ScalarNode {
   /** A value of each state of each process. */
   @FunctionalInterface
   public interface StateFunction {
@@ -10,10 +10,10 @@ public final class PerStateNode extends IntervalNode {
 
   private final StateRange state;
   private final StateFunction function;
-  private final IntervalNode overRanges;
+  private final ScalarNode overRanges;
 
   /** {@code overRanges} bounds the same values; it is null if they never fall along a process. */
-  public PerStateNode(StateRange state, StateFunction function, IntervalNode overRanges) {
+  public PerStateNode(StateRange state, StateFunction function, ScalarNode overRanges) {
     this.state = state;
     this.function = function;
     this.overRanges = overRanges;

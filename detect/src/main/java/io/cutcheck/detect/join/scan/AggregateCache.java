@@ -4,7 +4,7 @@ import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StateTerm;
-import io.cutcheck.detect.join.interval.IntervalNode;
+import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.detect.join.interval.SplitCandidates;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collections;
@@ -18,23 +18,23 @@ import java.util.Set;
  * Remembers an inner aggregate by the values that it reads of outer names, so that all the rows of
  * a hot key don't each go through the same members. That is right only where there is a single cut.
  */
-final class AggregateCache extends IntervalNode {
+final class AggregateCache extends ScalarNode {
   private static final long WORTH_KEEPING = 400;
   private static final int MOST_RESULTS = 1 << 18;
 
-  private final IntervalNode aggregate;
-  private final List<IntervalNode> arguments;
+  private final ScalarNode aggregate;
+  private final List<ScalarNode> arguments;
   private final StepAccount steps;
   private final Map<LongArrayList, Long> results = new HashMap<>();
   private final LongArrayList key = new LongArrayList();
 
-  private AggregateCache(IntervalNode aggregate, List<IntervalNode> arguments, StepAccount steps) {
+  private AggregateCache(ScalarNode aggregate, List<ScalarNode> arguments, StepAccount steps) {
     this.aggregate = aggregate;
     this.arguments = arguments;
     this.steps = steps;
   }
 
-  static IntervalNode around(IntervalNode aggregate, Scalar.Reduce reduce, NodeCompiler outer) {
+  static ScalarNode around(ScalarNode aggregate, Scalar.Reduce reduce, ScalarCompiler outer) {
     if (!outer.context().bounds().isSingleCut()) {
       return aggregate;
     }
@@ -83,7 +83,7 @@ final class AggregateCache extends IntervalNode {
 
   private boolean loadKey() {
     key.clear();
-    for (IntervalNode argument : arguments) {
+    for (ScalarNode argument : arguments) {
       argument.evaluate();
       if (!argument.isPoint()) {
         return false;

@@ -3,7 +3,7 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.causality.CutBounds;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
-import io.cutcheck.detect.join.interval.IntervalNode;
+import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.detect.join.interval.SplitCandidates;
 import io.cutcheck.query.Modality;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ import java.util.List;
 final class BranchAndBound implements Stage {
   private final CutBounds bounds;
   private final StepAccount steps;
-  private final IntervalNode[] conditions;
+  private final ScalarNode[] conditions;
   private final int[] costs;
   private final CaseSplitter splitter;
   private final Modality modality;
@@ -25,13 +25,13 @@ final class BranchAndBound implements Stage {
   private SplitCandidates best = new SplitCandidates(0);
   private SplitCandidates proposed = new SplitCandidates(0);
 
-  BranchAndBound(NodeCompiler scope, List<Scalar> all, Modality modality, Stage onMatch) {
+  BranchAndBound(ScalarCompiler scope, List<Scalar> all, Modality modality, Stage onMatch) {
     List<Scalar> atMost64 = new ArrayList<>(all.subList(0, Math.min(all.size(), Long.SIZE - 2)));
     atMost64.add(Scalars.and(all.subList(atMost64.size(), all.size())));
     this.bounds = scope.context().bounds();
     this.steps = scope.context().steps();
-    this.conditions = scope.compile(atMost64).toArray(IntervalNode[]::new);
-    this.costs = atMost64.stream().mapToInt(it -> NodeCompiler.costOf(List.of(it))).toArray();
+    this.conditions = scope.compile(atMost64).toArray(ScalarNode[]::new);
+    this.costs = atMost64.stream().mapToInt(it -> ScalarCompiler.costOf(List.of(it))).toArray();
     this.splitter = new CaseSplitter(scope);
     this.onMatch = onMatch;
     this.modality = modality;

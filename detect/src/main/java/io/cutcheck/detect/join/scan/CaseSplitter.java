@@ -12,12 +12,12 @@ final class CaseSplitter {
   private static final int MOST_PROCESSES = 20;
   private static final int SPLIT_COST = 12;
 
-  private final NodeCompiler scope;
+  private final ScalarCompiler scope;
   private final CutBounds bounds;
   private final StepAccount steps;
   private int depth;
 
-  CaseSplitter(NodeCompiler scope) {
+  CaseSplitter(ScalarCompiler scope) {
     this.scope = scope;
     this.bounds = scope.context().bounds();
     this.steps = scope.context().steps();

@@ -3,9 +3,9 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.causality.CutBounds;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
-import io.cutcheck.detect.join.interval.IntervalNode;
 import io.cutcheck.detect.join.interval.KeyHistory;
 import io.cutcheck.detect.join.interval.NameCursor;
+import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.detect.join.interval.StateRange;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -25,7 +25,7 @@ final class EntryScan implements Stage {
   private final boolean current;
   private final StateRange state;
   private final KeyHistory history;
-  private final IntervalNode key;
+  private final ScalarNode key;
   private final Stage next;
   private final StepAccount steps;
   private final EntrySelection selection;
@@ -36,9 +36,9 @@ final class EntryScan implements Stage {
    * @param filtered as for {@link ProbeResolver}, if any condition could drop a half
    */
   EntryScan(
-      NodeCompiler scope,
+      ScalarCompiler scope,
       EntrySelection selection,
-      IntervalNode key,
+      ScalarNode key,
       Optional<UnaryOperator<Stage>> filtered,
       Stage next) {
     Scalar.OfEntry entry = selection.entry();

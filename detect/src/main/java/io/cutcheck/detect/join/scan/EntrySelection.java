@@ -2,8 +2,8 @@ package io.cutcheck.detect.join.scan;
 
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
-import io.cutcheck.detect.join.interval.IntervalNode;
 import io.cutcheck.detect.join.interval.OperatorNodes;
+import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.trace.MapVariable;
 import java.util.BitSet;
 import java.util.List;
@@ -30,8 +30,8 @@ final class EntrySelection {
                     part instanceof Scalar.OfEntry read
                         && read.isSameEntry(entry)
                         && !read.presence());
-    IntervalNode value = IntervalNode.fixed(0, 0);
-    IntervalNode test = compile(Scalars.and(own), value);
+    ScalarNode value = ScalarNode.fixed(0, 0);
+    ScalarNode test = compile(Scalars.and(own), value);
     MapVariable map = entry.map();
     for (int slot = 0; slot < map.changeCount(); slot++) {
       int change = map.changeAt(slot);
@@ -76,13 +76,13 @@ final class EntrySelection {
     };
   }
 
-  private static IntervalNode compile(Scalar scalar, IntervalNode value) {
+  private static ScalarNode compile(Scalar scalar, ScalarNode value) {
     return switch (scalar) {
-      case Scalar.Literal(long constant) -> IntervalNode.fixed(constant, constant);
+      case Scalar.Literal(long constant) -> ScalarNode.fixed(constant, constant);
       case Scalar.Apply apply ->
           OperatorNodes.of(
               apply.operator(), apply.operands().stream().map(it -> compile(it, value)).toList());
-      case Scalar.OfEntry read when read.presence() -> IntervalNode.fixed(1, 1);
+      case Scalar.OfEntry read when read.presence() -> ScalarNode.fixed(1, 1);
       default -> value;
     };
   }

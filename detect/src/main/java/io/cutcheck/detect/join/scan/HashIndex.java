@@ -1,8 +1,8 @@
 package io.cutcheck.detect.join.scan;
 
 import io.cutcheck.detect.join.algebra.Scalar;
-import io.cutcheck.detect.join.interval.IntervalNode;
 import io.cutcheck.detect.join.interval.NameCursor;
+import io.cutcheck.detect.join.interval.ScalarNode;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -54,7 +54,7 @@ final class HashIndex {
   }
 
   /** The bucket for the values that the nodes have just been evaluated to. */
-  int bucketOf(IntervalNode[] nodes) {
+  int bucketOf(ScalarNode[] nodes) {
     for (int i = 0; i < width; i++) {
       key[i] = nodes[i].min();
     }
@@ -79,15 +79,15 @@ final class HashIndex {
   }
 
   private void assignBuckets(RowTable table, List<Scalar> sides) {
-    NodeCompiler compiler = NodeCompiler.forRows(table.context, table.name);
+    ScalarCompiler compiler = ScalarCompiler.forRows(table.context, table.name);
     NameCursor cursor = compiler.cursorOf(table.name);
-    IntervalNode[] nodes = compiler.compile(sides).toArray(IntervalNode[]::new);
-    int cost = 8 + NodeCompiler.costOf(sides);
+    ScalarNode[] nodes = compiler.compile(sides).toArray(ScalarNode[]::new);
+    int cost = 8 + ScalarCompiler.costOf(sides);
     for (int row = 0; row < bucketOfRow.length; row++) {
       table.moveTo(row, cursor);
       // Over a range, interval arithmetic might not see that the value is constant.
       cursor.setRange(cursor.from(), cursor.from());
-      for (IntervalNode node : nodes) {
+      for (ScalarNode node : nodes) {
         node.evaluate();
       }
       int bucket = bucketOf(nodes);

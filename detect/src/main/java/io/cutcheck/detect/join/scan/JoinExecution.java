@@ -5,7 +5,7 @@ import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
-import io.cutcheck.detect.join.interval.IntervalNode;
+import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.meter.OutOfSteps;
@@ -66,12 +66,12 @@ public final class JoinExecution {
 
   private Stage pipelineOf(ConjunctiveQuery query) {
     Set<BoundName> named = query.namedProcesses();
-    NodeCompiler scope =
-        new NodeCompiler(context, Map.of(), 0).with(named, 0).with(query.names(), 0);
+    ScalarCompiler scope =
+        new ScalarCompiler(context, Map.of(), 0).with(named, 0).with(query.names(), 0);
     named.forEach(name -> scope.cursorOf(name).moveTo(name.processes()[0]));
     List<Scalar> conditions = new ArrayList<>();
     for (Scalar condition : query.conditions()) {
-      IntervalNode closed = IntervalNode.fixed(0, 1);
+      ScalarNode closed = ScalarNode.fixed(0, 1);
       if (named.containsAll(Scalars.freeNames(condition))) {
         closed = scope.compile(condition);
         closed.evaluate();

@@ -23,7 +23,7 @@ final class JoinOrder {
   private static final int UNCONNECTED = 3;
   private static final int MOST_STARTS = 8;
 
-  private final NodeCompiler scope;
+  private final ScalarCompiler scope;
   private final List<BoundName> names;
   private final List<Scalar> conditions;
   private final List<Scalar> links;
@@ -33,7 +33,7 @@ final class JoinOrder {
 
   /** {@code neededEntries} are those whose key a match must have. */
   JoinOrder(
-      NodeCompiler scope,
+      ScalarCompiler scope,
       List<BoundName> names,
       List<Scalar> conditions,
       List<Scalar.OfEntry> neededEntries) {

@@ -1,9 +1,9 @@
 package io.cutcheck.detect.join.scan;
 
 import io.cutcheck.detect.join.algebra.BoundName;
-import io.cutcheck.detect.join.interval.IntervalNode;
 import io.cutcheck.detect.join.interval.KeyHistory;
 import io.cutcheck.detect.join.interval.NameCursor;
+import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.detect.join.interval.StateRange;
 import io.cutcheck.trace.MapVariable;
 import java.util.Arrays;
@@ -15,7 +15,7 @@ final class KeyScans {
 
   private KeyScans() {}
 
-  static Stage everyKey(NodeCompiler scope, BoundName name, Stage next) {
+  static Stage everyKey(ScalarCompiler scope, BoundName name, Stage next) {
     NameCursor cursor = scope.cursorOf(name);
     return () -> {
       for (int key = 0; key < name.map().keyCount(); key++) {
@@ -31,7 +31,7 @@ final class KeyScans {
 
   /** An earlier stage evaluates the value. */
   static Stage equalKey(
-      NodeCompiler scope, AccessPath.EqualKey path, IntervalNode value, Stage next) {
+      ScalarCompiler scope, AccessPath.EqualKey path, ScalarNode value, Stage next) {
     NameCursor cursor = scope.cursorOf(path.name());
     KeyHistory lookup = new KeyHistory(path.name().map(), path.isText());
     return () -> {
@@ -41,7 +41,7 @@ final class KeyScans {
   }
 
   /** Each key that the process has set by the last state of its range, once. */
-  static Stage keysOfState(NodeCompiler scope, AccessPath.KeysOfState path, Stage next) {
+  static Stage keysOfState(ScalarCompiler scope, AccessPath.KeysOfState path, Stage next) {
     NameCursor cursor = scope.cursorOf(path.name());
     MapVariable map = path.name().map();
     StateRange state = scope.range(path.state());

@@ -3,8 +3,8 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
-import io.cutcheck.detect.join.interval.IntervalNode;
 import io.cutcheck.detect.join.interval.NameCursor;
+import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -21,10 +21,10 @@ final class MessageTable extends RowTable {
     this.events = context.trace().events();
     this.messages = context.trace().messages();
     Scalar own = Scalars.and(conditions.stream().filter(this::guarantees).toList());
-    NodeCompiler compiler = NodeCompiler.forRows(context, name);
+    ScalarCompiler compiler = ScalarCompiler.forRows(context, name);
     NameCursor cursor = compiler.cursorOf(name);
-    IntervalNode filter = compiler.compile(own);
-    int cost = NodeCompiler.costOf(List.of(own));
+    ScalarNode filter = compiler.compile(own);
+    int cost = ScalarCompiler.costOf(List.of(own));
     for (int process : name.processes()) {
       int first = events.first(process);
       int end = messages.firstSent(first + context.bounds().baseHigh(process));

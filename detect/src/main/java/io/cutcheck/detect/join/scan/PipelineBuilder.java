@@ -3,7 +3,7 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
-import io.cutcheck.detect.join.interval.IntervalNode;
+import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.detect.join.interval.SplitCandidates;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * makes complete. Conditions with aggregates are dear, and are left to the last stage.
  */
 final class PipelineBuilder {
-  private final NodeCompiler scope;
+  private final ScalarCompiler scope;
   private final List<AccessPath> paths;
   private final List<Scalar> conditions;
   private final List<Scalar.OfEntry> neededEntries;
@@ -33,7 +33,7 @@ final class PipelineBuilder {
    * @param unresolved as for {@link ProbeResolver}
    */
   PipelineBuilder(
-      NodeCompiler scope,
+      ScalarCompiler scope,
       List<BoundName> names,
       List<Scalar> conditions,
       List<Scalar> needed,
@@ -113,8 +113,8 @@ final class PipelineBuilder {
     if (tests.isEmpty()) {
       return next;
     }
-    IntervalNode[] nodes = scope.compile(tests).toArray(IntervalNode[]::new);
-    int[] costs = tests.stream().mapToInt(test -> NodeCompiler.costOf(List.of(test))).toArray();
+    ScalarNode[] nodes = scope.compile(tests).toArray(ScalarNode[]::new);
+    int[] costs = tests.stream().mapToInt(test -> ScalarCompiler.costOf(List.of(test))).toArray();
     StepAccount steps = scope.context().steps();
     return () -> {
       for (int i = 0; i < nodes.length; i++) {
@@ -132,7 +132,7 @@ final class PipelineBuilder {
     Stage stage = next;
     for (Scalar.OfEntry entry : neededEntries.reversed()) {
       if (positionOf(entry) == position && isScanned(entry)) {
-        IntervalNode key = scope.compile(entry.key());
+        ScalarNode key = scope.compile(entry.key());
         List<Scalar> known =
             knownAt(position).stream()
                 .filter(condition -> Scalars.freeNames(condition).contains(entry.state().name()))
@@ -154,7 +154,7 @@ final class PipelineBuilder {
       case AccessPath.EveryKey(BoundName name) -> KeyScans.everyKey(scope, name, next);
       case AccessPath.KeysOfState path -> KeyScans.keysOfState(scope, path, next);
       case AccessPath.EqualKey path -> {
-        IntervalNode value = scope.compile(path.value());
+        ScalarNode value = scope.compile(path.value());
         yield resolving(List.of(value), position - 1, KeyScans.equalKey(scope, path, value, next));
       }
       case AccessPath.Rows path -> tableScan(path, position, next);
@@ -162,7 +162,7 @@ final class PipelineBuilder {
   }
 
   private Stage tableScan(AccessPath.Rows path, int position, Stage next) {
-    List<IntervalNode> probes =
+    List<ScalarNode> probes =
         scope.compile(path.links().stream().map(AccessPath.Link::probe).toList());
     Optional<TableScan.NeededKey> neededKey = path.neededEntry().map(this::compile);
 
@@ -198,7 +198,7 @@ final class PipelineBuilder {
         .toList();
   }
 
-  private Stage resolving(List<IntervalNode> probes, int lastBound, Stage next) {
+  private Stage resolving(List<ScalarNode> probes, int lastBound, Stage next) {
     List<Scalar> known = knownAt(lastBound);
     return probes.isEmpty()
         ? next

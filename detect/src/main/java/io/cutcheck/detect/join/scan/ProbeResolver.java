@@ -1,6 +1,6 @@
 package io.cutcheck.detect.join.scan;
 
-import io.cutcheck.detect.join.interval.IntervalNode;
+import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.detect.join.interval.SplitCandidates;
 import java.util.List;
 import java.util.function.Predicate;
@@ -9,7 +9,7 @@ import java.util.function.UnaryOperator;
 /** Splits the case until the values that the next stage looks up are single. */
 final class ProbeResolver implements Stage {
   private final int level;
-  private final IntervalNode[] probes;
+  private final ScalarNode[] probes;
   private final CaseSplitter splitter;
   private final SplitCandidates candidates;
   private final Stage again;
@@ -22,13 +22,13 @@ final class ProbeResolver implements Stage {
    *     does
    */
   ProbeResolver(
-      NodeCompiler scope,
-      List<IntervalNode> probes,
+      ScalarCompiler scope,
+      List<ScalarNode> probes,
       UnaryOperator<Stage> filtered,
       Predicate<SplitCandidates> unresolved,
       Stage next) {
     this.level = scope.level();
-    this.probes = probes.toArray(IntervalNode[]::new);
+    this.probes = probes.toArray(ScalarNode[]::new);
     this.splitter = new CaseSplitter(scope);
     this.candidates = new SplitCandidates(level);
     this.again = filtered.apply(this);
@@ -38,7 +38,7 @@ final class ProbeResolver implements Stage {
 
   @Override
   public boolean run() {
-    for (IntervalNode probe : probes) {
+    for (ScalarNode probe : probes) {
       probe.evaluate();
       if (!probe.isPoint()) {
         candidates.clear();

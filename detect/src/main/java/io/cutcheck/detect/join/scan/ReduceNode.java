@@ -4,9 +4,9 @@ import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.ScalarOperator;
 import io.cutcheck.detect.join.algebra.Scalars;
-import io.cutcheck.detect.join.interval.IntervalNode;
 import io.cutcheck.detect.join.interval.NameCursor;
 import io.cutcheck.detect.join.interval.OperatorNodes;
+import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.detect.join.interval.SplitCandidates;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,12 +15,12 @@ import java.util.List;
  * An aggregate inside a condition. Its members come from a pipeline with the same indexes as the
  * join's, but assume nothing about the cut: each counts surely, perhaps or not at all.
  */
-final class ReduceNode extends IntervalNode {
+final class ReduceNode extends ScalarNode {
   private final Scalar.Reduction reduction;
   private final int level;
   private final StepAccount steps;
-  private final IntervalNode condition;
-  private final IntervalNode body;
+  private final ScalarNode condition;
+  private final ScalarNode body;
   private final int memberCost;
   private final NameCursor[] ownRanges;
   private final CaseSplitter splitter;
@@ -30,7 +30,7 @@ final class ReduceNode extends IntervalNode {
   private final Stage pipeline;
   private final ReductionBounds total;
 
-  private ReduceNode(Scalar.Reduce reduce, NodeCompiler scope) {
+  private ReduceNode(Scalar.Reduce reduce, ScalarCompiler scope) {
     this.reduction = reduce.reduction();
     this.level = scope.level();
     this.steps = scope.context().steps();
@@ -43,13 +43,13 @@ final class ReduceNode extends IntervalNode {
     PipelineBuilder builder =
         new PipelineBuilder(
             scope, reduce.names(), reduce.conditions(), needed, this::giveUpOnMembers);
-    List<IntervalNode> tests = new ArrayList<>();
+    List<ScalarNode> tests = new ArrayList<>();
     reduce.names().forEach(name -> tests.addAll(scope.membership(name)));
     tests.addAll(scope.compile(builder.remainingConditions()));
     this.condition =
-        tests.isEmpty() ? IntervalNode.fixed(1, 1) : OperatorNodes.of(ScalarOperator.AND, tests);
+        tests.isEmpty() ? ScalarNode.fixed(1, 1) : OperatorNodes.of(ScalarOperator.AND, tests);
     this.body = scope.compile(reduce.body());
-    this.memberCost = NodeCompiler.costOf(reduce.operands());
+    this.memberCost = ScalarCompiler.costOf(reduce.operands());
     this.ownRanges =
         reduce.names().stream()
             .filter(name -> name.sort() == BoundName.Sort.PAST_STATE)
@@ -61,13 +61,13 @@ final class ReduceNode extends IntervalNode {
   /**
    * An aggregate that reads no outer name is evaluated here, in case it is the same at all cuts.
    */
-  static IntervalNode of(Scalar.Reduce reduce, NodeCompiler outer) {
-    IntervalNode node = new ReduceNode(reduce, outer.with(reduce.names(), outer.level() + 1));
+  static ScalarNode of(Scalar.Reduce reduce, ScalarCompiler outer) {
+    ScalarNode node = new ReduceNode(reduce, outer.with(reduce.names(), outer.level() + 1));
     if (!Scalars.freeNames(reduce).isEmpty()) {
       return AggregateCache.around(node, reduce, outer);
     }
     node.evaluate();
-    return node.isPoint() ? IntervalNode.fixed(node.min(), node.max()) : node;
+    return node.isPoint() ? ScalarNode.fixed(node.min(), node.max()) : node;
   }
 
   @Override

@@ -2,9 +2,9 @@ package io.cutcheck.detect.join.scan;
 
 import io.cutcheck.detect.causality.CutBounds;
 import io.cutcheck.detect.join.algebra.BoundName;
-import io.cutcheck.detect.join.interval.IntervalNode;
 import io.cutcheck.detect.join.interval.KeyHistory;
 import io.cutcheck.detect.join.interval.NameCursor;
+import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.trace.MapVariable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -23,19 +23,19 @@ final class TableScan implements Stage {
 
   /** An {@link AccessPath.NeededEntry}, compiled. An earlier stage evaluates its key. */
   record NeededKey(
-      EntrySelection selection, KeyHistory history, IntervalNode value, IntervalNode unless) {
+      EntrySelection selection, KeyHistory history, ScalarNode value, ScalarNode unless) {
     boolean isNeeded() {
       unless.evaluate();
       return unless.isFalse();
     }
   }
 
-  private final NodeCompiler scope;
+  private final ScalarCompiler scope;
   private final JoinContext context;
   private final RowTable table;
   private final NameCursor cursor;
   private final AccessPath.Rows path;
-  private final IntervalNode[] probes;
+  private final ScalarNode[] probes;
   private final NeededKey neededKey;
   private final ZoneFilter zoneFilter;
   private final Stage next;
@@ -46,9 +46,9 @@ final class TableScan implements Stage {
 
   /** An earlier stage evaluates the probes and the needed key, which may be null. */
   TableScan(
-      NodeCompiler scope,
+      ScalarCompiler scope,
       AccessPath.Rows path,
-      List<IntervalNode> probes,
+      List<ScalarNode> probes,
       NeededKey neededKey,
       ZoneFilter zoneFilter,
       Stage next) {
@@ -57,7 +57,7 @@ final class TableScan implements Stage {
     this.table = path.table();
     this.cursor = scope.cursorOf(table.name);
     this.path = path;
-    this.probes = probes.toArray(IntervalNode[]::new);
+    this.probes = probes.toArray(ScalarNode[]::new);
     this.neededKey = neededKey;
     this.zoneFilter = zoneFilter;
     this.next = next;

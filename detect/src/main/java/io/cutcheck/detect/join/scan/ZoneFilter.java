@@ -5,9 +5,9 @@ import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.ScalarOperator;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StateTerm;
-import io.cutcheck.detect.join.interval.IntervalNode;
 import io.cutcheck.detect.join.interval.NameCursor;
 import io.cutcheck.detect.join.interval.OperatorNodes;
+import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.trace.ValueType;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,20 +17,20 @@ import java.util.List;
  * replaced by its least and greatest value among those rows. {@link ZoneMap} supplies them.
  */
 final class ZoneFilter {
-  private final NodeCompiler outer;
+  private final ScalarCompiler outer;
   private final BoundName name;
-  private final NodeCompiler ofRow;
-  private final List<IntervalNode> rowValues = new ArrayList<>();
-  private final List<IntervalNode> zoneValues = new ArrayList<>();
-  private final IntervalNode[] conditions;
+  private final ScalarCompiler ofRow;
+  private final List<ScalarNode> rowValues = new ArrayList<>();
+  private final List<ScalarNode> zoneValues = new ArrayList<>();
+  private final ScalarNode[] conditions;
   private final int cost;
 
-  ZoneFilter(NodeCompiler outer, BoundName name, List<Scalar> conditions) {
+  ZoneFilter(ScalarCompiler outer, BoundName name, List<Scalar> conditions) {
     this.outer = outer;
     this.name = name;
-    this.ofRow = NodeCompiler.forRows(outer.context(), name);
-    this.conditions = conditions.stream().map(this::compile).toArray(IntervalNode[]::new);
-    this.cost = NodeCompiler.costOf(conditions);
+    this.ofRow = ScalarCompiler.forRows(outer.context(), name);
+    this.conditions = conditions.stream().map(this::compile).toArray(ScalarNode[]::new);
+    this.cost = ScalarCompiler.costOf(conditions);
   }
 
   int valueCount() {
@@ -46,7 +46,7 @@ final class ZoneFilter {
   }
 
   /** One of the parts, as it is for the row at the {@link #rowCursor}. */
-  IntervalNode rowValue(int index) {
+  ScalarNode rowValue(int index) {
     return rowValues.get(index);
   }
 
@@ -56,7 +56,7 @@ final class ZoneFilter {
 
   /** Whether no row with such values can meet the conditions. */
   boolean excludesZone() {
-    for (IntervalNode condition : conditions) {
+    for (ScalarNode condition : conditions) {
       condition.evaluate();
       if (condition.isFalse()) {
         return true;
@@ -65,13 +65,13 @@ final class ZoneFilter {
     return false;
   }
 
-  private IntervalNode compile(Scalar scalar) {
+  private ScalarNode compile(Scalar scalar) {
     if (!Scalars.freeNames(scalar).contains(name) && !Scalars.hasAggregate(scalar)) {
       return outer.compile(scalar);
     }
     if (Scalars.readsOnly(scalar, name)) {
       rowValues.add(ofRow.compile(scalar));
-      zoneValues.add(IntervalNode.fixed(0, 0));
+      zoneValues.add(ScalarNode.fixed(0, 0));
       return zoneValues.getLast();
     }
     return switch (scalar) {
@@ -79,29 +79,29 @@ final class ZoneFilter {
           OperatorNodes.of(apply.operator(), apply.operands().stream().map(this::compile).toList());
       case Scalar.HappensBefore(StateTerm earlier, StateTerm later) -> before(earlier, later);
       case Scalar.OfEntry entry when entry.presence() || entry.map().type() == ValueType.BOOLEAN ->
-          IntervalNode.fixed(0, 1);
+          ScalarNode.fixed(0, 1);
       case Scalar.Reduce reduce when reduce.reduction() == Scalar.Reduction.EXISTS ->
-          IntervalNode.fixed(0, 1);
-      default -> IntervalNode.fixed(Long.MIN_VALUE, Long.MAX_VALUE);
+          ScalarNode.fixed(0, 1);
+      default -> ScalarNode.fixed(Long.MIN_VALUE, Long.MAX_VALUE);
     };
   }
 
   /** False unless their ranks are in order, and then true if the timeline parts the two. */
-  private IntervalNode before(StateTerm earlier, StateTerm later) {
-    IntervalNode apart =
+  private ScalarNode before(StateTerm earlier, StateTerm later) {
+    ScalarNode apart =
         less(
             new Scalar.OfPosition(earlier, Scalar.Position.LAST_TICK),
             new Scalar.OfPosition(later, Scalar.Position.FIRST_TICK));
-    IntervalNode inOrder =
+    ScalarNode inOrder =
         less(
             new Scalar.OfPosition(earlier, Scalar.Position.RANK),
             new Scalar.OfPosition(later, Scalar.Position.RANK));
-    IntervalNode ifInOrder =
-        OperatorNodes.of(ScalarOperator.OR, List.of(apart, IntervalNode.fixed(0, 1)));
+    ScalarNode ifInOrder =
+        OperatorNodes.of(ScalarOperator.OR, List.of(apart, ScalarNode.fixed(0, 1)));
     return OperatorNodes.of(ScalarOperator.AND, List.of(inOrder, ifInOrder));
   }
 
-  private IntervalNode less(Scalar left, Scalar right) {
+  private ScalarNode less(Scalar left, Scalar right) {
     return compile(Scalars.apply(ScalarOperator.LESS, left, right));
   }
 }

@@ -2,7 +2,7 @@ package io.cutcheck.detect.join.scan;
 
 import io.cutcheck.detect.causality.ClusterClocks;
 import io.cutcheck.detect.causality.CutBounds;
-import io.cutcheck.detect.join.interval.IntervalNode;
+import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -101,7 +101,7 @@ final class ZoneMap {
     context.steps().charge(20 + filter.cost());
     table.moveTo(row, filter.rowCursor());
     for (int index = 0; index < filter.valueCount(); index++) {
-      IntervalNode value = filter.rowValue(index);
+      ScalarNode value = filter.rowValue(index);
       value.evaluate();
       include(zoneStart + index, value.min(), value.max());
     }

@@ -3,12 +3,12 @@ package io.cutcheck.detect.join.interval;
 import io.cutcheck.detect.causality.Reachability;
 
 /** {@code before(a, b)}. It only gains from an earlier a or a later b, so two corners bound it. */
-public final class BeforeNode extends IntervalNode {
+public final class HappensBeforeNode extends ScalarNode {
   private final StateRange earlier;
   private final StateRange later;
   private final Reachability reachability;
 
-  public BeforeNode(StateRange earlier, StateRange later, Reachability reachability) {
+  public HappensBeforeNode(StateRange earlier, StateRange later, Reachability reachability) {
     this.earlier = earlier;
     this.later = later;
     this.reachability = reachability;

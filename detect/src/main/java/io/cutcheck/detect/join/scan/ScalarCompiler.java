@@ -7,18 +7,18 @@ import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StateTerm;
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.column.ColumnStore;
-import io.cutcheck.detect.join.interval.BeforeNode;
 import io.cutcheck.detect.join.interval.ColumnNode;
 import io.cutcheck.detect.join.interval.EntryNode;
 import io.cutcheck.detect.join.interval.FieldNode;
 import io.cutcheck.detect.join.interval.FullCutNode;
-import io.cutcheck.detect.join.interval.InCutNode;
-import io.cutcheck.detect.join.interval.IntervalNode;
+import io.cutcheck.detect.join.interval.HappensBeforeNode;
 import io.cutcheck.detect.join.interval.KeyHistory;
 import io.cutcheck.detect.join.interval.MemberNode;
 import io.cutcheck.detect.join.interval.NameCursor;
 import io.cutcheck.detect.join.interval.OperatorNodes;
 import io.cutcheck.detect.join.interval.PerStateNode;
+import io.cutcheck.detect.join.interval.ReachedStateNode;
+import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.detect.join.interval.StateRange;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.trace.Events;
@@ -31,31 +31,31 @@ import java.util.Map;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 
-/** Compiles scalars to {@link IntervalNode}s, for the names of one scope. */
-final class NodeCompiler {
+/** Compiles scalars to {@link ScalarNode}s, for the names of one scope. */
+final class ScalarCompiler {
   private final JoinContext context;
   private final Map<BoundName, NameCursor> cursors;
   private final int level;
   private final Map<List<Object>, KeyHistory> histories = new HashMap<>();
 
-  NodeCompiler(JoinContext context, Map<BoundName, NameCursor> cursors, int level) {
+  ScalarCompiler(JoinContext context, Map<BoundName, NameCursor> cursors, int level) {
     this.context = context;
     this.cursors = cursors;
     this.level = level;
   }
 
   /** A scope with one name, whose cursor stands for a row of a table and ignores the cut. */
-  static NodeCompiler forRows(JoinContext context, BoundName name) {
-    return new NodeCompiler(context, Map.of(name, new NameCursor(0, false)), 0);
+  static ScalarCompiler forRows(JoinContext context, BoundName name) {
+    return new ScalarCompiler(context, Map.of(name, new NameCursor(0, false)), 0);
   }
 
   /** This scope and these names, which belong to the given level. */
-  NodeCompiler with(Collection<BoundName> names, int newLevel) {
+  ScalarCompiler with(Collection<BoundName> names, int newLevel) {
     Map<BoundName, NameCursor> more = new HashMap<>(cursors);
     for (BoundName name : names) {
       more.put(name, new NameCursor(newLevel, name.sort() == BoundName.Sort.CURRENT_STATE));
     }
-    return new NodeCompiler(context, more, newLevel);
+    return new ScalarCompiler(context, more, newLevel);
   }
 
   JoinContext context() {
@@ -80,14 +80,14 @@ final class NodeCompiler {
     return 2 + (int) scalars.stream().flatMap(Scalars::parts).count();
   }
 
-  List<IntervalNode> compile(List<Scalar> scalars) {
+  List<ScalarNode> compile(List<Scalar> scalars) {
     return scalars.stream().map(this::compile).toList();
   }
 
-  IntervalNode compile(Scalar scalar) {
+  ScalarNode compile(Scalar scalar) {
     context.steps().charge(50);
     return switch (scalar) {
-      case Scalar.Literal(long value) -> IntervalNode.fixed(value, value);
+      case Scalar.Literal(long value) -> ScalarNode.fixed(value, value);
       case Scalar.Apply apply when changesSeldom(apply) -> column(apply);
       case Scalar.Apply apply -> OperatorNodes.of(apply.operator(), compile(apply.operands()));
       case Scalar.OfState read -> attribute(read);
@@ -98,22 +98,22 @@ final class NodeCompiler {
       case Scalar.OfEntry read ->
           new EntryNode(range(read.state()), compile(read.key()), historyOf(read), read.presence());
       case Scalar.HappensBefore it ->
-          new BeforeNode(range(it.earlier()), range(it.later()), context.reachability());
+          new HappensBeforeNode(range(it.earlier()), range(it.later()), context.reachability());
       case Scalar.AtFullCut _ -> new FullCutNode(context.trace(), context.bounds());
       case Scalar.Reduce reduce -> ReduceNode.of(reduce, this);
     };
   }
 
   /** The conditions under which the name's member is in its domain at the cut. */
-  List<IntervalNode> membership(BoundName name) {
+  List<ScalarNode> membership(BoundName name) {
     return switch (name.sort()) {
       case CURRENT_STATE, KEY -> List.of();
       case PAST_STATE -> List.of(inCut(name, StateTerm.Anchor.ITSELF));
       case SENT_MESSAGE -> List.of(inCut(name, StateTerm.Anchor.SENDER));
       case RECEIVED_MESSAGE -> List.of(inCut(name, StateTerm.Anchor.RECEIVER));
       case IN_FLIGHT_MESSAGE -> {
-        IntervalNode lost = compile(new Scalar.OfMessage(name, Scalar.MessageAttribute.LOST, null));
-        IntervalNode waiting =
+        ScalarNode lost = compile(new Scalar.OfMessage(name, Scalar.MessageAttribute.LOST, null));
+        ScalarNode waiting =
             OperatorNodes.of(ScalarOperator.NOT, List.of(inCut(name, StateTerm.Anchor.RECEIVER)));
         yield List.of(
             inCut(name, StateTerm.Anchor.SENDER),
@@ -132,8 +132,8 @@ final class NodeCompiler {
         _ -> new KeyHistory(entry.map(), entry.keyIsText()));
   }
 
-  private IntervalNode inCut(BoundName name, StateTerm.Anchor anchor) {
-    return new InCutNode(range(new StateTerm(name, anchor, 0)), context.bounds());
+  private ScalarNode inCut(BoundName name, StateTerm.Anchor anchor) {
+    return new ReachedStateNode(range(new StateTerm(name, anchor, 0)), context.bounds());
   }
 
   /** A column gives exact bounds, but is not worth making for what changes at every event. */
@@ -147,12 +147,12 @@ final class NodeCompiler {
                             || read.attribute() == Scalar.StateAttribute.TS));
   }
 
-  private IntervalNode column(Scalar scalar) {
+  private ScalarNode column(Scalar scalar) {
     return new ColumnNode(
         range(ColumnStore.onlyState(scalar).orElseThrow()), context.columns().columnsOf(scalar));
   }
 
-  private IntervalNode attribute(Scalar.OfState read) {
+  private ScalarNode attribute(Scalar.OfState read) {
     Trace trace = context.trace();
     return switch (read.attribute()) {
       case VARIABLE, MAP_SIZE -> column(read);
@@ -175,7 +175,7 @@ final class NodeCompiler {
     };
   }
 
-  private IntervalNode attribute(Scalar.OfMessage read) {
+  private ScalarNode attribute(Scalar.OfMessage read) {
     Messages messages = context.trace().messages();
     NameCursor cursor = cursorOf(read.message());
     return switch (read.attribute()) {
@@ -188,7 +188,7 @@ final class NodeCompiler {
     };
   }
 
-  private IntervalNode position(Scalar.OfPosition read) {
+  private ScalarNode position(Scalar.OfPosition read) {
     EventOrder order = context.order();
     IntUnaryOperator ofEvent =
         switch (read.position()) {

@@ -7,7 +7,7 @@ import io.cutcheck.detect.join.column.ValueInterval;
  * cut of the present case, for all that the names are bound to. If all of those are single, so is
  * the interval.
  */
-public abstract class IntervalNode extends ValueInterval {
+public abstract class ScalarNode extends ValueInterval {
   public abstract void evaluate();
 
   /** After an evaluation that gave no single value: proposes splits that could sharpen it. */
@@ -20,13 +20,13 @@ public abstract class IntervalNode extends ValueInterval {
   protected void propose(SplitCandidates candidates) {}
 
   /** A node that keeps whatever interval it is given. */
-  public static IntervalNode fixed(long min, long max) {
-    IntervalNode node = new FixedNode();
+  public static ScalarNode fixed(long min, long max) {
+    ScalarNode node = new FixedNode();
     node.set(min, max);
     return node;
   }
 
-  private static final class FixedNode extends IntervalNode {
+  private static final class FixedNode extends ScalarNode {
     @Override
     public void evaluate() {
       // Nothing to compute.

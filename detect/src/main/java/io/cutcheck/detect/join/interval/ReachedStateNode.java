@@ -3,13 +3,13 @@ package io.cutcheck.detect.join.interval;
 import io.cutcheck.detect.causality.CutBounds;
 
 /** Whether the cut has reached a state: what makes an event or a message a member of its domain. */
-public final class InCutNode extends IntervalNode {
+public final class ReachedStateNode extends ScalarNode {
   private final StateRange state;
   private final CutBounds bounds;
   private int low;
   private int high;
 
-  public InCutNode(StateRange state, CutBounds bounds) {
+  public ReachedStateNode(StateRange state, CutBounds bounds) {
     this.state = state;
     this.bounds = bounds;
   }
