@@ -246,14 +246,8 @@ public final class TermFactory {
         }
         yield new TermRange(least, greatest);
       }
-      case Term.Product(Term left, Term right) -> {
-        TermRange factors = rangeOf(right);
-        yield rangeOf(left).times(factors.least()).join(rangeOf(left).times(factors.greatest()));
-      }
-      case Term.Quotient(Term dividend, long divisor) ->
-          new TermRange(
-              Math.floorDiv(rangeOf(dividend).least(), divisor),
-              Math.floorDiv(rangeOf(dividend).greatest(), divisor));
+      case Term.Product(Term left, Term right) -> rangeOf(left).times(rangeOf(right));
+      case Term.Quotient(Term dividend, long divisor) -> rangeOf(dividend).dividedBy(divisor);
       case Term.Remainder(Term dividend, long divisor) -> {
         TermRange range = rangeOf(dividend);
         yield range.least() >= 0 && range.greatest() < divisor

@@ -19,7 +19,34 @@ public record TermRange(long least, long greatest) {
     return new TermRange(Math.min(one, other), Math.max(one, other));
   }
 
-  TermRange join(TermRange other) {
+  public TermRange times(TermRange other) {
+    return times(other.least).join(times(other.greatest));
+  }
+
+  public TermRange plus(TermRange other) {
+    return new TermRange(least + other.least, greatest + other.greatest);
+  }
+
+  /** The divisor is positive. Rounds down. */
+  public TermRange dividedBy(long divisor) {
+    return new TermRange(Math.floorDiv(least, divisor), Math.floorDiv(greatest, divisor));
+  }
+
+  public TermRange min(TermRange other) {
+    return new TermRange(Math.min(least, other.least), Math.min(greatest, other.greatest));
+  }
+
+  public TermRange max(TermRange other) {
+    return new TermRange(Math.max(least, other.least), Math.max(greatest, other.greatest));
+  }
+
+  /** The range of a comparison's truth, as 0 or 1. */
+  public TermRange compared(Relation relation, TermRange other) {
+    return new TermRange(
+        always(relation, other) ? 1 : 0, always(relation.opposite(), other) ? 0 : 1);
+  }
+
+  public TermRange join(TermRange other) {
     return new TermRange(Math.min(least, other.least), Math.max(greatest, other.greatest));
   }
 

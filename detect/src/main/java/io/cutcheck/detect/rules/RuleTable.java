@@ -27,6 +27,7 @@ import io.cutcheck.detect.rules.possibly.AnyIntervalGoal;
 import io.cutcheck.detect.rules.possibly.AnyIntervalRule;
 import io.cutcheck.detect.rules.possibly.ConjunctionGoal;
 import io.cutcheck.detect.rules.possibly.ConstantRule;
+import io.cutcheck.detect.rules.possibly.CuttingPlanesRule;
 import io.cutcheck.detect.rules.possibly.DirectMessagesRule;
 import io.cutcheck.detect.rules.possibly.DisjunctionRule;
 import io.cutcheck.detect.rules.possibly.DistributionRule;
@@ -191,6 +192,11 @@ public final class RuleTable {
               "distribute",
               new DistributionRule(),
               "takes each choice of an inner \"or\" in turn"),
+          method(
+              REMAINDER,
+              "blend",
+              new CuttingPlanesRule(),
+              "weighs several sums against each other, and bounds their blends by flows"),
           method(
               REMAINDER,
               "span",

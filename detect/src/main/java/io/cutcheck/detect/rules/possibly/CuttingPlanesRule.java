@@ -1,0 +1,41 @@
+package io.cutcheck.detect.rules.possibly;
+
+import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.detect.sum.BranchAndCut;
+import io.cutcheck.detect.sum.FunctionOfSums;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.proof.Derivation;
+import java.util.Optional;
+
+/**
+ * Decides a formula that is a function of a few wide sums, such as two thresholds at once or a
+ * product, by {@link BranchAndCut}. The problem is NP-hard, so it has a limit. Cost: usually a flow
+ * or two for each window of the run.
+ */
+public final class CuttingPlanesRule implements Rule<RemainderGoal> {
+  private static final int MOST_PASSES = 600;
+
+  @Override
+  public Optional<Finding> apply(RemainderGoal goal, PlanningContext context) {
+    Optional<FunctionOfSums> function =
+        FunctionOfSums.of(goal.formula(), goal.order(), context.formulas(), context.linearizer())
+            .filter(it -> it.sumCount() > 1);
+    if (function.isEmpty()) {
+      return Optional.empty();
+    }
+    Meter meter = context.meter().share(context.stepsOfPasses(MOST_PASSES));
+    try {
+      return switch (new BranchAndCut(goal.order(), function.get(), meter).solve()) {
+        case BranchAndCut.TrueAt(int[] cut) -> Optional.of(Finding.witness(cut));
+        case BranchAndCut.NeverTrue(Derivation derivation) ->
+            Optional.of(Finding.refuted(derivation));
+        case BranchAndCut.GaveUp _ -> Optional.empty();
+      };
+    } catch (OutOfSteps _) {
+      return Optional.empty();
+    }
+  }
+}
