@@ -3,8 +3,10 @@ package io.cutcheck.check;
 import io.cutcheck.detect.Decision;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Finding;
@@ -17,20 +19,29 @@ import java.util.Optional;
  * may refuse any other shortfall.
  */
 record Certifier(Trace trace, Verifier verifier) {
-  Verdict complete(Verdict verdict, Question question, Decision decision, CheckOptions options) {
+  /** The meter for all that the checker does on one question, given what is left of its budget. */
+  Meter meter(long budget, SafePoint safePoint) {
+    long free = verifier.freeSteps();
+    return Meter.of(free + Math.min(budget, Long.MAX_VALUE - free), safePoint);
+  }
+
+  /** The verdict's witness, if it has one, has been confirmed. */
+  Verdict complete(
+      Verdict verdict, Question question, Decision decision, Meter meter, CheckOptions options) {
     boolean hasProof = Verifier.needsProof(question.query(), verdict.status());
     boolean showsProof = options.proofs() && hasProof;
     if (!showsProof && !(options.certify() && verdict.status().isDecided())) {
       return verdict;
     }
-    long budget = Math.min(question.budget().orElse(options.budget()), Verifier.STEPS);
-    long steps = verifier.freeSteps() + budget;
+    if (verdict.status() == Status.HELD && !hasProof) {
+      return Certification.add(verdict, new Finding(Finding.Level.IN_FULL, "by its witness"));
+    }
     Verifier.Certificate certificate =
         verifier.certify(
             question,
             withSchedule(verdict.outcome(), decision),
             decision.derivation().map(Proof::of).orElse(Proof.UNAIDED),
-            Meter.of(steps, options.safePoint()));
+            meter);
     Finding finding = certificate.finding();
     if (finding.isRefused()) {
       throw new Unconfirmed(question, decision.method(), finding.note());

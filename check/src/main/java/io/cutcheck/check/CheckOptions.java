@@ -9,7 +9,7 @@ import java.nio.file.Path;
 /**
  * How to check.
  *
- * @param budget the search's limit in steps, for questions that give none of their own
+ * @param budget the limit on a question's work in steps, for questions that give none of their own
  * @param proofs whether verdicts carry their full evidence, which may be large
  * @param certify whether the independent checker examines every verdict before it is published
  * @param workers where a search's units run; this never changes a verdict
@@ -29,7 +29,7 @@ public record CheckOptions(
       new CheckOptions(
           DEFAULT_BUDGET,
           false,
-          false,
+          true,
           Workers.inline(),
           DiskSpill.in(Path.of(System.getProperty("java.io.tmpdir"))),
           SafePoint.ON_INTERRUPT);

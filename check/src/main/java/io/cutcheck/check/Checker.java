@@ -13,8 +13,11 @@ import io.cutcheck.query.Suite;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Verifier;
+import io.cutcheck.verify.term.TooLarge;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -81,7 +84,7 @@ public final class Checker {
       Decision decision =
           detector.decide(
               fit.query(), question.skew(), budget, options.workers().spillingTo(options.spill()));
-      verdict = publish(question, decision, warnings(fit, decision), options);
+      verdict = publish(question, decision, warnings(fit, decision), budget, options);
     }
     return verdict.withStats(Map.of("millis", millisSince(start)));
   }
@@ -108,12 +111,13 @@ public final class Checker {
    *
    * @throws QueryError if the query does not fit the run
    */
-  public Explanation explain(Question question) {
+  public Explanation explain(Question question, SafePoint safePoint) {
     Fit fit = fitter.fit(question);
     if (fit.error().isPresent()) {
       throw fit.error().get();
     }
-    return new Explanation(detector.explain(fit.query(), question.skew()), fit.warnings());
+    return new Explanation(
+        detector.explain(fit.query(), question.skew(), safePoint), fit.warnings());
   }
 
   /** How a query would be decided, and the warnings that its verdict would carry. */
@@ -121,9 +125,25 @@ public final class Checker {
 
   /** The only way from a decision to a verdict, so that no witness gets past the checker. */
   Verdict publish(
-      Question question, Decision decision, List<String> warnings, CheckOptions options) {
-    Verdict verdict = Verdict.of(question, confirmed(question, decision, options), warnings);
-    verdict = certifier.complete(verdict, question, decision, options);
+      Question question,
+      Decision decision,
+      List<String> warnings,
+      Budget budget,
+      CheckOptions options) {
+    Meter meter = certifier.meter(budget.remaining(), options.safePoint());
+    Outcome outcome;
+    try {
+      outcome = confirmed(question, decision, meter, options);
+    } catch (OutOfSteps | TooLarge _) {
+      long more = Math.max(Budget.DEFAULT_STEPS, 4 * Math.min(budget.steps(), Long.MAX_VALUE / 4));
+      String coverage =
+          "a witness was found, but the budget ran out before the checker had confirmed it";
+      return Verdict.of(
+          question, new Outcome.Incomplete(decision.method(), coverage, more), warnings);
+    }
+    Verdict verdict =
+        certifier.complete(
+            Verdict.of(question, outcome, warnings), question, decision, meter, options);
     if (decision instanceof Decision.Held held && verdict.isUnexpected()) {
       return verdict.withDetail(
           Reason.DETAIL,
@@ -132,14 +152,13 @@ public final class Checker {
     return verdict;
   }
 
-  private Outcome confirmed(Question question, Decision decision, CheckOptions options) {
+  private Outcome confirmed(
+      Question question, Decision decision, Meter meter, CheckOptions options) {
     List<String> processes = trace.processNames();
     String method = decision.method();
     return switch (decision) {
       case Decision.Held held -> {
-        Optional<String> fault =
-            verifier.witnessFault(
-                question, held.witness(), Meter.of(Long.MAX_VALUE, options.safePoint()));
+        Optional<String> fault = verifier.witnessFault(question, held.witness(), meter);
         if (fault.isPresent()) {
           throw new Unconfirmed(question, method, fault.get());
         }

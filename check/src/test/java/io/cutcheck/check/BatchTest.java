@@ -2,10 +2,12 @@ package io.cutcheck.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.query.Queries;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
 import io.cutcheck.query.Suite;
+import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RunSource;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,14 +35,34 @@ class BatchTest {
     runs.set(5, RunSource.of(folder.resolve("gone")));
     runs.set(6, RunSource.ofLogs("broken", Map.of("a.jsonl", "{")));
 
-    List<String> alone = heard(runs, 1);
-    assertThat(alone).hasSize(40).isEqualTo(heard(runs, 8));
+    List<String> alone = heard(runs, SUITE, 1);
+    assertThat(alone).hasSize(40).isEqualTo(heard(runs, SUITE, 8));
     assertThat(alone.get(5)).isEqualTo("gone failed");
     assertThat(alone.get(6)).contains("\"rejected\"");
     assertThat(alone.get(39)).startsWith("{\"run\":\"r39\"");
   }
 
-  private static List<String> heard(List<RunSource> runs, int threads)
+  @Test
+  void theQuestionsOfOneRunGetTheSameVerdictsAndProofsOnAnyNumberOfThreads()
+      throws IOException, InterruptedException {
+    for (int seed = 0; seed < 5; seed++) {
+      RandomQueries queries = new RandomQueries(seed);
+      Suite suite =
+          new Suite(
+              IntStream.range(0, 60)
+                  .mapToObj(
+                      i -> Question.of("q" + i, Queries.parse(queries.next())).withBudget(100_000))
+                  .toList());
+      List<RunSource> run = List.of(RunSource.ofLogs("r", RandomRuns.of(seed, 6, 400).logs()));
+      assertThat(heard(run, suite, 8))
+          .isEqualTo(heard(run, suite, 1))
+          .singleElement()
+          .asString()
+          .contains("\"proof\"");
+    }
+  }
+
+  private static List<String> heard(List<RunSource> runs, Suite suite, int threads)
       throws IOException, InterruptedException {
     List<String> heard = new ArrayList<>();
     Batch.Listener listener =
@@ -57,7 +80,8 @@ class BatchTest {
             heard.add(run.name() + " failed");
           }
         };
-    new Batch(SUITE, CheckOptions.DEFAULT, Limits.DEFAULT, threads).check(runs, listener);
+    new Batch(suite, CheckOptions.DEFAULT.withProofs(true), Limits.DEFAULT, threads)
+        .check(runs, listener);
     return heard;
   }
 }

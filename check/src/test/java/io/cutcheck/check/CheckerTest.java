@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.detect.Decision;
+import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
@@ -36,6 +37,20 @@ class CheckerTest {
                   "a.jsonl", "{\"send\":[{\"id\":\"m\",\"to\":\"b\"}],\"set\":{\"x\":true}}",
                   "b.jsonl", "{\"recv\":[\"m\"],\"set\":{\"x\":true}}"))
           .trace();
+
+  @Test
+  void aWitnessThatTheBudgetCannotConfirmIsNotPublished() {
+    Trace trace = RandomRuns.of(1, 400, 2_000).trace();
+    Question question =
+        Question.adHoc(
+            "possibly sum((seq(a) * seq(b) + seq(c)) % 7 for a in events for b in events for c in"
+                + " events) >= 0");
+    Decision found = new Decision.Held("guess", trace.events().fullCut());
+    Verdict verdict =
+        new Checker(trace)
+            .publish(question, found, List.of(), Budget.of(trace, 1000), CheckOptions.DEFAULT);
+    assertThat(verdict.status()).isEqualTo(Status.INCOMPLETE);
+  }
 
   @Property(tries = 400, shrinking = ShrinkingMode.OFF)
   void tinyRunsGetTheVerdictsOfBruteForce(@ForAll long seed) throws IOException {
@@ -118,7 +133,10 @@ class CheckerTest {
     for (int[] cut : new int[][] {{0, 1}, {1, 0}, {1, 2}, {1}}) {
       Decision forged = new Decision.Held("forgery", cut);
       assertThatThrownBy(
-              () -> new Checker(PING).publish(question, forged, List.of(), CheckOptions.DEFAULT))
+              () ->
+                  new Checker(PING)
+                      .publish(
+                          question, forged, List.of(), Budget.of(PING, 0), CheckOptions.DEFAULT))
           .isInstanceOf(Unconfirmed.class);
     }
   }

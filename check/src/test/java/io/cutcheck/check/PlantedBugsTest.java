@@ -38,7 +38,7 @@ class PlantedBugsTest {
 
     @Override
     public Status apply(Trace trace, Question question) {
-      return new Checker(trace).check(question, CheckOptions.DEFAULT).status();
+      return new Checker(trace).check(question, CheckOptions.DEFAULT.withCertify(false)).status();
     }
   }
 
@@ -47,7 +47,7 @@ class PlantedBugsTest {
 
     @Override
     public Status apply(Trace trace, Question question) {
-      return new Checker(trace).check(question, CheckOptions.DEFAULT.withCertify(true)).status();
+      return new Checker(trace).check(question, CheckOptions.DEFAULT).status();
     }
   }
 

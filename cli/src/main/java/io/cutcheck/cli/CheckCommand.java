@@ -47,14 +47,20 @@ final class CheckCommand implements Callable<Integer> {
 
   @Option(
       names = "--certify",
-      description = "Have the independent checker confirm every verdict, not just witnesses.")
+      negatable = true,
+      defaultValue = "true",
+      fallbackValue = "true",
+      description =
+          "Have the independent checker confirm every verdict (the default). With --no-certify it"
+              + " checks only witnesses.")
   private boolean certify;
 
   @Option(
       names = "--budget",
       paramLabel = "STEPS",
       converter = StepCountConverter.class,
-      description = "The search's limit, for queries that give none (default: ${DEFAULT-VALUE}).")
+      description =
+          "The limit on a query's work, for queries that give none (default: ${DEFAULT-VALUE}).")
   private long budget = CheckOptions.DEFAULT_BUDGET;
 
   @Option(

@@ -4,6 +4,7 @@ import io.cutcheck.check.Checker;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.Traces;
 import java.io.IOException;
@@ -43,7 +44,7 @@ final class ExplainCommand implements Callable<Integer> {
       out.println(TextFormat.printable(question.name() + ": " + query.strip()));
       StringBuilder text = new StringBuilder();
       try {
-        Checker.Explanation explanation = checker.explain(question);
+        Checker.Explanation explanation = checker.explain(question, SafePoint.ON_INTERRUPT);
         text.append(String.join("\n", explanation.plan()));
         explanation.warnings().forEach(warning -> text.append("\nwarning: ").append(warning));
       } catch (QueryError e) {

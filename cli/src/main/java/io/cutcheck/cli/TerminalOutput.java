@@ -61,7 +61,10 @@ final class TerminalOutput implements ResultPrinter.Sink {
       mark = colors.bad("FAIL");
     } else if (verdict.status().isDecided()) {
       count("as expected");
-      mark = verdict.warnings().isEmpty() ? colors.good("ok  ") : colors.doubtful("WARN");
+      mark =
+          verdict.warnings().isEmpty() && !Certification.isPartial(verdict)
+              ? colors.good("ok  ")
+              : colors.doubtful("WARN");
     } else {
       count(verdict.status().word());
       mark = colors.doubtful("????");
@@ -69,12 +72,16 @@ final class TerminalOutput implements ResultPrinter.Sink {
     String name = TextFormat.padded(TextFormat.printable(verdict.name()), nameWidth);
     String status = verdict.status().word();
     String expected = verdict.isUnexpected() ? ", expected " + verdict.expect().word() : "";
-    String method =
-        verdict.outcome().method()
-            + Certification.in(verdict).map(words -> "; " + TextFormat.printable(words)).orElse("");
+    String method = verdict.outcome().method();
     String how = method.isEmpty() ? "" : colors.faint("  (" + method + ")");
     out.println("  " + mark + "  " + name + "  " + status + expected + how);
     VerdictText.of(verdict, excerpts).forEach(line -> print(8, line));
+    if (Certification.isPartial(verdict)) {
+      count("not confirmed in full");
+      out.println(
+          " ".repeat(8)
+              + colors.doubtful(TextFormat.printable(Certification.in(verdict).orElseThrow())));
+    }
     warn(8, verdict.warnings());
   }
 

@@ -11,6 +11,7 @@ import io.cutcheck.detect.search.Search;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
@@ -89,8 +90,8 @@ public final class Detector {
   /**
    * The tree of the rules that were applied, with their costs. The rules are run; a search is not.
    */
-  public List<String> explain(Query query) {
-    Plan plan = planner.plan(query, Budget.of(trace, Budget.DEFAULT_STEPS).planning());
+  public List<String> explain(Query query, SafePoint safePoint) {
+    Plan plan = planner.plan(query, new Budget(trace, Budget.DEFAULT_STEPS, safePoint).planning());
     List<String> lines = new ArrayList<>();
     plan.tree().forEach(node -> lines.addAll(node.lines()));
     if (plan.finding() instanceof Finding.TooLarge) {

@@ -5,6 +5,7 @@ import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Schedule;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
 import java.util.List;
@@ -36,8 +37,8 @@ public final class SkewAwareDetector {
     return withoutTicks(under(skew).decide(query, budget, workers));
   }
 
-  public List<String> explain(Query query, ClockSkew skew) {
-    return (ordersEvents(skew) ? under(skew) : unbounded).explain(query);
+  public List<String> explain(Query query, ClockSkew skew, SafePoint safePoint) {
+    return (ordersEvents(skew) ? under(skew) : unbounded).explain(query, safePoint);
   }
 
   private boolean ordersEvents(ClockSkew skew) {
@@ -56,10 +57,13 @@ public final class SkewAwareDetector {
     int processes = trace.processNames().size();
     return switch (decision) {
       case Decision.Held held ->
-          new Decision.Held(held.method(), Arrays.copyOf(held.witness(), processes), held.derivation());
+          new Decision.Held(
+              held.method(), Arrays.copyOf(held.witness(), processes), held.derivation());
       case Decision.Avoidable avoidable ->
           new Decision.Avoidable(
-              avoidable.method(), () -> withoutTicks(avoidable.schedule().get()), avoidable.derivation());
+              avoidable.method(),
+              () -> withoutTicks(avoidable.schedule().get()),
+              avoidable.derivation());
       default -> decision;
     };
   }

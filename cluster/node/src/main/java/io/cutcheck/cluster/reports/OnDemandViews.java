@@ -76,6 +76,7 @@ public final class OnDemandViews {
   /** See {@link Checker#explain}. */
   public Checker.Explanation plan(RunEntry run, Question question, BooleanSupplier clientGone)
       throws IOException, InterruptedException {
-    return work.call(run, clientGone, trace -> new Checker(trace).explain(question));
+    return work.call(
+        run, clientGone, trace -> new Checker(trace).explain(question, work.options().safePoint()));
   }
 }
