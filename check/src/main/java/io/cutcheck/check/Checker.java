@@ -17,7 +17,7 @@ import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Verifier;
-import io.cutcheck.verify.term.TooLarge;
+import io.cutcheck.verify.term.CheckerLimitReached;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -134,7 +134,7 @@ public final class Checker {
     Outcome outcome;
     try {
       outcome = confirmed(question, decision, meter, options);
-    } catch (OutOfSteps | TooLarge _) {
+    } catch (OutOfSteps | CheckerLimitReached _) {
       long more = Math.max(Budget.DEFAULT_STEPS, 4 * Math.min(budget.steps(), Long.MAX_VALUE / 4));
       String coverage =
           "a witness was found, but the budget ran out before the checker had confirmed it";

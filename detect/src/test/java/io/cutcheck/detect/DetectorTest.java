@@ -84,16 +84,21 @@ class DetectorTest {
               for (int i = 0; i < QUERIES_PER_RUN; i++) {
                 Query query = Queries.parse(next.apply(queries));
                 try {
-                  String[] answer = compare(detector, truth, query).split(" ");
-                  for (String rule : answer[0].split("\\+")) {
-                    counts.merge(rule + " " + answer[1], 1, Integer::sum);
-                  }
+                  count(compare(detector, truth, query), counts);
                 } catch (RuntimeException | AssertionError failure) {
                   throw new AssertionError(run + ": " + query.text() + ": " + failure, failure);
                 }
               }
             });
     return counts;
+  }
+
+  /** Counts an answer of {@link #compare} once for each of its rules. */
+  static void count(String answer, Map<String, Integer> counts) {
+    String[] words = answer.split(" ");
+    for (String rule : words[0].split("\\+")) {
+      counts.merge(rule + " " + words[1], 1, Integer::sum);
+    }
   }
 
   /** Returns the method and the status. */

@@ -31,16 +31,22 @@ class ThresholdsTest {
           """
           valley avoidable; gate held | definitely sum(p.x for p in procs) - sum(m.credits for m in inflight) > #
           gate held | definitely count(not lost(m) for m in inflight) > # and any(p.a for p in procs)
-          first+ends held | definitely sum(p.up for p in procs) >= # and sum(p.up + p.x for p in procs) < # + 6
+          first held | definitely sum(p.up for p in procs) >= # and sum(p.up + p.x for p in procs) < # + 6
           few held | definitely any(p.x > q.x + # for p, q in pairs(procs))
           pair held; pair never_held | possibly any(p.up * q.term == # or p.x % 3 * q.up == # + 5 for p, q in pairs(procs))
           pair held; pair never_held | possibly any(abs(p.x - q.up) == # for p, q in pairs(procs))
-          pivot+linear held; pivot+bounds+linear never_held | possibly all(abs(p.x - q.x) < # for p, q in pairs(procs)) and proc("n0").up > 1
+          pivot held; pivot never_held | possibly all(abs(p.x - q.x) < # for p, q in pairs(procs)) and proc("n0").up > 1
           chain never_held | possibly any(p.lease and q.lease and count(r.up > p.up + # for r in procs) > 1 for p, q in pairs(procs))
           chain never_held; pair held | possibly any(m.credits > # and any(n.credits != m.credits and n.credits > # for n in inflight) for m in inflight)
           local held | possibly any(m.credits > # and any(n.credits >= m.credits for n in inflight) for m in inflight) or proc("n0").x == #
           sum held | possibly any(sum(q.x for q in procs if q.role == p.role) > # for p in procs)
-          span+bounds never_held | possibly count(p.lease for p in procs) * sum(m.credits for m in inflight) > 2 * #
+          blend never_held | possibly count(p.lease for p in procs) * sum(m.credits for m in inflight) > 2 * #
+          span never_held | possibly count(p.lease for p in procs) * max(m.credits for m in inflight) > #
+          blend never_held | possibly sum(p.x for p in procs) >= # and sum(m.credits for m in inflight) - sum(p.up for p in procs) >= # - 6
+          blend never_held | possibly abs(sum(p.x for p in procs)) * (3 - count(p.a for p in procs)) + count(true for m in inflight) == 2 * #
+          staircase never_held | possibly max(proc("n0").up, proc("n1").up) + max(proc("n1").up, proc("n2").up) + max(proc("n2").up, proc("n0").term) + max(proc("n0").up, proc("n1").up) + max(proc("n1").up, proc("n2").x) - 4 * proc("n0").up > #
+          staircase never_held | possibly min(proc("n0").up, proc("n1").up) + max(proc("n1").up, proc("n2").up) + min(proc("n2").up, proc("n0").term) + max(proc("n0").up, proc("n1").x) + min(proc("n1").up, proc("n2").up) - 4 * proc("n1").up < 4 - #
+          direct never_held | possibly any(count(dst(m) == name(p) for m in inflight) > # for p in procs)
           """)
   void everyThresholdIsDecidedRightly(String answers, String template) {
     Map<String, Integer> counts = new ConcurrentSkipListMap<>();
@@ -55,7 +61,7 @@ class ThresholdsTest {
               for (int threshold = 0; threshold < THRESHOLDS; threshold++) {
                 Query query = Queries.parse(template.replace("#", Integer.toString(threshold)));
                 try {
-                  counts.merge(DetectorTest.compare(detector, truth, query), 1, Integer::sum);
+                  DetectorTest.count(DetectorTest.compare(detector, truth, query), counts);
                 } catch (RuntimeException | AssertionError failure) {
                   throw new AssertionError(run + ": " + query.text() + ": " + failure, failure);
                 }

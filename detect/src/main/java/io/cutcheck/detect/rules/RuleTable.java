@@ -157,6 +157,11 @@ public final class RuleTable {
               "tries one or two conjuncts alone"),
           method(
               CONJUNCTION,
+              "staircase",
+              new StaircaseRule(),
+              "bounds each maximum or minimum in a sum by the events that its levels need"),
+          method(
+              CONJUNCTION,
               "pivot",
               new PivotRule(),
               "takes in turn each value of a process that many others are compared with"),
@@ -172,11 +177,6 @@ public final class RuleTable {
               "sum",
               new ExactSumRule(),
               "looks for the exact sum between a cut above it and one below"),
-          method(
-              CONJUNCTION,
-              "staircase",
-              new StaircaseRule(),
-              "bounds each maximum or minimum in a sum by the events that its levels need"),
           method(
               CONJUNCTION,
               "slice",
