@@ -57,9 +57,9 @@ class VerifyCommandTest {
   @Test
   void certifiedVerdictsSaySo() {
     Path run = generate("run");
-    assertThat(report(run, "--certify").split("\"certified\":\"confirmed in full\"")).hasSize(33);
-    assertThat(report(run)).doesNotContain("certified");
-    assertThat(cutcheck("check", run, "--query", "possibly false", "--certify").out())
+    assertThat(report(run).split("\"certified\":\"confirmed in full\"")).hasSize(33);
+    assertThat(report(run, "--no-certify")).doesNotContain("certified");
+    assertThat(cutcheck("check", run, "--query", "possibly false", "--certify", "--json").out())
         .contains("confirmed in full");
   }
 
