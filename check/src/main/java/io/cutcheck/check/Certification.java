@@ -22,11 +22,6 @@ public final class Certification {
     return verdict.withDetail(DETAIL, json -> json.writeString(words));
   }
 
-  /** Whether the verdict was certified, but some of it was taken on trust. */
-  public static boolean isPartial(Verdict verdict) {
-    return in(verdict).filter(words -> !words.equals(Finding.Level.IN_FULL.words())).isPresent();
-  }
-
   /** The words, if the verdict was certified. */
   public static Optional<String> in(Verdict verdict) {
     Json detail = verdict.details().get(DETAIL);
