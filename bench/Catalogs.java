@@ -6,7 +6,7 @@ import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.Lane;
+import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.coordination.Coordination;
@@ -218,14 +218,14 @@ final class Catalogs {
     int node = ThreadLocalRandom.current().nextInt(NODES);
     Catalog catalog = catalogs.get(node);
     CheckId id = new CheckId(runName(uploads.getAndIncrement()), "nightly");
-    JobClaim claim = new JobClaim(nodeName(node), Lane.values()[0], 0, null);
+    JobClaim claim = new JobClaim(nodeName(node), JobOrigin.values()[0], 0, null);
     catalog.catchUp();
     catalog.clock().now();
     for (RunEntry run; !(run = catalog.runs().read(id.run())).exists(); ) {
       catalog.change(run).put(record("tonight")).add(id, CheckRecord.pending(null, claim)).commit();
     }
     for (CheckRecord next :
-        List.of(CheckRecord.pending(null, claim.withStrikes(1, null)), finished())) {
+        List.of(CheckRecord.pending(null, claim.withAttempts(1, null)), finished())) {
       RunEntry run = catalog.runs().read(id.run());
       CheckEntry check = catalog.checks().read(id).orElseThrow();
       catalog.change(run).update(check, next).commit();

@@ -195,12 +195,12 @@ final class NightCommand implements Callable<Integer> {
             skew,
             Duration.ofSeconds(timeoutSeconds));
     PrintWriter err = spec.commandLine().getErr();
-    try (RunCache stock = dir == null ? RunCache.temporary() : RunCache.keptIn(dir);
-        NightDriver night = new NightDriver(plan, pace, stock, servers.urls(), servers::connect)) {
+    try (RunCache cache = dir == null ? RunCache.temporary() : RunCache.keptIn(dir);
+        NightDriver night = new NightDriver(plan, pace, cache, servers.urls(), servers::connect)) {
       int clusterCores = cores > 0 ? cores : night.clusterCores();
       if (!stream) {
         err.println("generating the runs");
-        NightDriver.prepare(plan, stock);
+        NightDriver.prepare(plan, cache);
       }
       if (startAt > 0 && Instant.now().isAfter(pace.start())) {
         err.println("warning: this share starts late, as --start-at has passed");

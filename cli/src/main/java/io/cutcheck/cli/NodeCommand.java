@@ -138,7 +138,7 @@ final class NodeCommand implements Callable<Integer> {
 
   /** For fault tests. */
   @Option(names = "--unit-traps", hidden = true)
-  private Optional<Path> traps = Optional.empty();
+  private Optional<Path> failpoints = Optional.empty();
 
   @Mixin private S3Options s3;
 
@@ -209,7 +209,7 @@ final class NodeCommand implements Callable<Integer> {
               maxBudget,
               limits.limits(),
               CheckOptions.DEFAULT.withCertify(certify)),
-          new SearchSettings(checkpointEvery, traps));
+          new SearchSettings(checkpointEvery, failpoints));
     } catch (IllegalArgumentException e) {
       throw new UsageError("cutcheck: " + e.getMessage());
     }

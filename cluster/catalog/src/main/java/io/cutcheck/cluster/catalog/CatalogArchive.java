@@ -144,6 +144,8 @@ public final class CatalogArchive {
   }
 
   private static CheckRecord ownedBy(String owner, CheckRecord check) {
-    return check.finished() ? check : check.with(check.claim().movedTo(owner).withStrikes(0, null));
+    return check.finished()
+        ? check
+        : check.with(check.claim().movedTo(owner).withAttempts(0, null));
   }
 }

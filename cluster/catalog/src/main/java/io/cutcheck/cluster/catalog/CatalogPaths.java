@@ -74,7 +74,7 @@ final class CatalogPaths {
   }
 
   static String job(CheckId id, JobClaim claim) {
-    return queue(claim.owner()) + "/" + claim.lane() + "," + id;
+    return queue(claim.owner()) + "/" + claim.origin() + "," + id;
   }
 
   static String batch(String batch) {

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  */
 public final class QueueTable {
   /** One entry of a queue. */
-  public record Queued(CheckId id, Lane lane) {}
+  public record Queued(CheckId id, JobOrigin origin) {}
 
   private final Znodes znodes;
 
@@ -47,9 +47,9 @@ public final class QueueTable {
         .toList();
   }
 
-  public long length(String node, Lane lane) throws Unavailable {
+  public long length(String node, JobOrigin origin) throws Unavailable {
     return znodes.children(CatalogPaths.queue(node)).stream()
-        .filter(n -> n.startsWith(lane + ","))
+        .filter(n -> n.startsWith(origin + ","))
         .count();
   }
 
@@ -66,6 +66,6 @@ public final class QueueTable {
 
   private static Queued parse(String name) {
     String[] parts = name.split(",");
-    return new Queued(new CheckId(parts[1], parts[2]), Lane.valueOf(parts[0]));
+    return new Queued(new CheckId(parts[1], parts[2]), JobOrigin.valueOf(parts[0]));
   }
 }

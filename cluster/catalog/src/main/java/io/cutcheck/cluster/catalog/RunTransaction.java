@@ -102,7 +102,7 @@ public final class RunTransaction {
       return this;
     }
     ProtocolLog.released(run.name());
-    JobClaim claim = old.finished() ? new JobClaim(owner, Lane.UPLOAD, 0, null) : old.claim();
+    JobClaim claim = old.finished() ? new JobClaim(owner, JobOrigin.UPLOAD, 0, null) : old.claim();
     var record =
         new CheckRecord(
             old.question(), claim, null, old.statuses(), old.warned(), old.partlyConfirmed());

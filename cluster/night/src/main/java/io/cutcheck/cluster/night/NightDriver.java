@@ -30,8 +30,8 @@ public final class NightDriver implements AutoCloseable {
   private static final double GOLDEN_RATIO = 0.618033988749895;
 
   private final NightPlan plan;
-  private final UploadPacing pace;
-  private final RunCache stock;
+  private final UploadPacing pacing;
+  private final RunCache cache;
   private final ClusterClient all;
   private final ClusterClient hot;
   private final ClusterClient others;
@@ -41,28 +41,28 @@ public final class NightDriver implements AutoCloseable {
   /** {@code connect} makes a client of some servers, with its patience. */
   public NightDriver(
       NightPlan plan,
-      UploadPacing pace,
-      RunCache stock,
+      UploadPacing pacing,
+      RunCache cache,
       List<URI> servers,
       BiFunction<List<URI>, Duration, ClusterClient> connect) {
     this.plan = plan;
-    this.pace = pace;
-    this.stock = stock;
-    boolean skewed = pace.skew() > 0 && servers.size() > 1;
-    all = connect.apply(servers, pace.timeout());
+    this.pacing = pacing;
+    this.cache = cache;
+    boolean skewed = pacing.skew() > 0 && servers.size() > 1;
+    all = connect.apply(servers, pacing.timeout());
     hot = skewed ? connect.apply(servers.subList(0, 1), PATIENCE_WITH_THE_HOT_NODE) : all;
-    others = skewed ? connect.apply(servers.subList(1, servers.size()), pace.timeout()) : all;
+    others = skewed ? connect.apply(servers.subList(1, servers.size()), pacing.timeout()) : all;
     suite = plan.suite();
     suiteName = "night-%08x".formatted(suite.hashCode());
   }
 
   /** Generates the whole share now, so that the night measures none of that. */
-  public static void prepare(NightPlan plan, RunCache stock)
+  public static void prepare(NightPlan plan, RunCache cache)
       throws InterruptedException, ExecutionException {
-    try (ExecutorService threads = Executors.newFixedThreadPool(stock.generators())) {
+    try (ExecutorService threads = Executors.newFixedThreadPool(cache.generators())) {
       List<Callable<RunCache.Item>> jobs =
           plan.myRuns().stream()
-              .<Callable<RunCache.Item>>map(run -> () -> stock.get(plan.recipe(run)))
+              .<Callable<RunCache.Item>>map(run -> () -> cache.get(plan.recipe(run)))
               .toList();
       for (Future<RunCache.Item> job : threads.invokeAll(jobs)) {
         job.get();
@@ -85,15 +85,15 @@ public final class NightDriver implements AutoCloseable {
   public NightRecord drive(int cores, Consumer<RunScore> onFinish)
       throws IOException, InterruptedException, ExecutionException {
     all.putSuite(suiteName, suite);
-    Instant start = pace.start().isAfter(Instant.now()) ? pace.start() : Instant.now();
+    Instant start = pacing.start().isAfter(Instant.now()) ? pacing.start() : Instant.now();
     Semaphore open = new Semaphore(mostOpen(cores));
     List<Future<RunScore>> pending = new ArrayList<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int run : plan.myRuns()) {
         Instant due =
-            pace.runsASecond() == 0
+            pacing.runsASecond() == 0
                 ? start
-                : start.plusMillis((long) (1000.0 * run / pace.runsASecond()));
+                : start.plusMillis((long) (1000.0 * run / pacing.runsASecond()));
         Thread.sleep(Duration.between(Instant.now(), due));
         open.acquire();
         pending.add(
@@ -123,10 +123,10 @@ public final class NightDriver implements AutoCloseable {
   }
 
   private int mostOpen(int cores) {
-    if (pace.mostOpen() > 0) {
-      return pace.mostOpen();
+    if (pacing.mostOpen() > 0) {
+      return pacing.mostOpen();
     }
-    return pace.runsASecond() > 0
+    return pacing.runsASecond() > 0
         ? OPEN_RUNS_AT_A_SET_RATE
         : Math.ceilDiv(OPEN_RUNS_A_CORE * cores, plan.shares());
   }
@@ -134,8 +134,8 @@ public final class NightDriver implements AutoCloseable {
   private RunScore check(int run, Instant scheduled) throws IOException, InterruptedException {
     Recipe recipe = plan.recipe(run);
     String name = plan.name(run);
-    RunCache.Item item = stock.get(recipe);
-    long due = (pace.runsASecond() == 0 ? Instant.now() : scheduled).toEpochMilli();
+    RunCache.Item item = cache.get(recipe);
+    long due = (pacing.runsASecond() == 0 ? Instant.now() : scheduled).toEpochMilli();
     try {
       UploadResult upload = upload(run, item.tar());
       long stored = System.currentTimeMillis();
@@ -150,13 +150,13 @@ public final class NightDriver implements AutoCloseable {
     } catch (IOException e) {
       return RunScore.failed(name, recipe.events(), due, String.valueOf(e.getMessage()));
     } finally {
-      stock.release(recipe);
+      cache.release(recipe);
     }
   }
 
   private UploadResult upload(int run, Path tar) throws IOException, InterruptedException {
     // Multiples of this ratio fall evenly, so even a short night has the skew that was asked for.
-    if (run * GOLDEN_RATIO % 1 < pace.skew()) {
+    if (run * GOLDEN_RATIO % 1 < pacing.skew()) {
       try {
         return hot.upload(plan.name(run), tar, suiteName, plan.batch());
       } catch (ClusterException e) {
@@ -169,13 +169,13 @@ public final class NightDriver implements AutoCloseable {
   }
 
   private JsonNode finalReport(String name) throws IOException, InterruptedException {
-    Instant deadline = Instant.now().plus(pace.timeout());
+    Instant deadline = Instant.now().plus(pacing.timeout());
     do {
       JsonNode report = all.report(name, suiteName, POLL_SECONDS, false);
       if (!report.path("verdicts").findValuesAsText("status").contains("running")) {
         return report;
       }
     } while (Instant.now().isBefore(deadline));
-    throw new IOException("still running after " + pace.timeout().toSeconds() + " s");
+    throw new IOException("still running after " + pacing.timeout().toSeconds() + " s");
   }
 }

@@ -13,7 +13,9 @@ import java.nio.file.StandardCopyOption;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 
-/** Generated runs on disk, each made when it is first asked for. Safe to share between threads. */
+/**
+ * Keeps generated runs on disk, and makes each when it is first asked for. Safe for many threads.
+ */
 public final class RunCache implements Closeable {
   /** A run's tar, and each query's true status by its name. */
   record Item(Path tar, JsonNode truth) {}
@@ -86,6 +88,7 @@ public final class RunCache implements Closeable {
 
   private Path file(Recipe recipe, String ending) {
     return folder.resolve(
-        "%016x-%d-%d-%s%s".formatted(recipe.seed(), recipe.processes(), recipe.events(), recipe.shape(), ending));
+        "%016x-%d-%d-%s%s"
+            .formatted(recipe.seed(), recipe.processes(), recipe.events(), recipe.shape(), ending));
   }
 }

@@ -1,2 +1,2 @@
-/** The stand-in for a night's chaos suite: a client that uploads generated runs and scores them. */
+/** A load generator: a client that uploads a night of generated runs, and scores their verdicts. */
 package io.cutcheck.cluster.night;

@@ -61,7 +61,8 @@ public record ClusterRoutes(
     long runs = catalog.runs().count(); // First, so that each run counted is on the disks already.
     List<String> alarms = catalog.checks().alarms();
     List<Member> members = peers.all();
-    Map<String, NodeStatus> heard = new Survey(peers, status).ofAll(members).statuses();
+    Map<String, NodeStatus> heard =
+        new NodeStatusCollector(peers, status).ofAll(members).statuses();
     int unheard = (int) members.stream().filter(node -> !heard.containsKey(node.id())).count();
     ObjectNode answer =
         HttpJson.MAPPER
@@ -101,6 +102,6 @@ public record ClusterRoutes(
 
   private void survey(HttpCall call) throws IOException, InterruptedException {
     List<String> nodes = List.of(call.json(String[].class, MOST_BYTES));
-    call.reply(200, new Survey(peers, status).ofGroup(nodes));
+    call.reply(200, new NodeStatusCollector(peers, status).ofGroup(nodes));
   }
 }

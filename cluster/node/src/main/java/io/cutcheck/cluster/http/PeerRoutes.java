@@ -22,7 +22,7 @@ public record PeerRoutes(RunStore store, NodeServices jobs) {
     store.endpoints().forEach(endpoint -> add(routes, endpoint));
     routes.peer("GET", "/peer/backlog", call -> call.reply(200, jobs.uploads().backlog()));
     routes.peer("POST", "/peer/uploads", this::upload);
-    routes.peer("GET", "/peer/uploads/{ticket}", this::offered);
+    routes.peer("GET", "/peer/uploads/{upload}", this::offered);
     routes.peer("POST", "/peer/progress", this::progress);
     routes.peer("POST", JobCanceller.REVIEW_PATH, this::reviewJobs);
     routes.peer("POST", "/peer/knock", HttpCall::replyEmpty);
@@ -42,7 +42,7 @@ public record PeerRoutes(RunStore store, NodeServices jobs) {
   }
 
   private void offered(HttpCall call) throws IOException {
-    send(call, jobs.uploads().forwarder().offered(call.name("ticket")));
+    send(call, jobs.uploads().forwarder().offered(call.name("upload")));
   }
 
   private static void send(HttpCall call, Optional<Path> found) throws IOException {

@@ -8,9 +8,9 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Server;
 
 /**
- * A request's body. A client that crawls is cut off, and a client's failure is a {@link HttpProblem},
- * so that it is never taken for a failure of this node's disk. A stall may as well be this node's
- * doing, by being paused or stopped, so its answer is one that clients retry.
+ * A request's body. A client that sends too slowly is cut off. A client's failure is thrown as an
+ * {@link HttpProblem}, so that it is never taken for a failure of this node's disk. A stall may be
+ * this node's own doing, by being paused or stopped, so it gets an answer that clients retry.
  */
 final class RequestBody extends InputStream {
   private static final Duration GRACE = Duration.ofSeconds(60);
@@ -53,7 +53,8 @@ final class RequestBody extends InputStream {
       return read;
     } catch (IOException | RuntimeException e) {
       boolean sentWrongly = e instanceof HttpException && server.isRunning();
-      throw new HttpProblem(sentWrongly ? 400 : 503, "the body broke off after " + count + " bytes");
+      throw new HttpProblem(
+          sentWrongly ? 400 : 503, "the body broke off after " + count + " bytes");
     }
   }
 

@@ -64,9 +64,9 @@ public final class UploadRoutes {
       throw new Unavailable("this node has too many uploads open");
     }
     UploadReceipt receipt;
-    try (ReceivedUpload arrival = receive(call, run)) {
+    try (ReceivedUpload received = receive(call, run)) {
       long nonce = ThreadLocalRandom.current().nextLong();
-      receipt = router.accept(new UploadRequest(run, suite, batch, tags, nonce), arrival);
+      receipt = router.accept(new UploadRequest(run, suite, batch, tags, nonce), received);
     } catch (TooLarge e) {
       call.drainUpTo(0);
       throw tooLarge(run);

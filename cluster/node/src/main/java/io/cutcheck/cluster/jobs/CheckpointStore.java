@@ -13,8 +13,9 @@ import java.io.IOException;
 import java.util.Optional;
 
 /**
- * Replicated notes that let a long search go on after its node has died. They belong to the run,
- * not to one check, so a question with a larger budget can use them too. The last writer wins.
+ * Stores the checkpoints from which a long search goes on after a crash or a preemption. They
+ * belong to the run and not to one check, so the same query with a larger budget can use them too.
+ * The last writer wins.
  */
 public final class CheckpointStore {
   private final Catalog catalog;
@@ -46,7 +47,7 @@ public final class CheckpointStore {
       catalog
           .checks()
           .read(job)
-          .filter(check -> !check.record().finished() && check.record().claim().strikes() > 1)
+          .filter(check -> !check.record().finished() && check.record().claim().attempts() > 1)
           .ifPresent(
               c ->
                   change.update(c, c.record().with(RetryPolicy.afterProgress(c.record().claim()))));

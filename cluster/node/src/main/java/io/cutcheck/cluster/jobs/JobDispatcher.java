@@ -4,7 +4,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.Lane;
+import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
@@ -114,11 +114,11 @@ public final class JobDispatcher {
         POLL,
         () -> {
           clock.await(RELIST_EVERY, relist::tryAcquire);
-          catalog.queues().of(peers.self().id()).forEach(job -> offer(job.id(), job.lane()));
+          catalog.queues().of(peers.self().id()).forEach(job -> offer(job.id(), job.origin()));
         });
     return catalog
         .queues()
-        .watch(peers.self().id(), job -> offer(job.id(), job.lane()), this::relistSoon);
+        .watch(peers.self().id(), job -> offer(job.id(), job.origin()), this::relistSoon);
   }
 
   /** How many jobs this node has, waiting or running. */
@@ -128,7 +128,7 @@ public final class JobDispatcher {
 
   /** Reserves the job that an upload is about to record. Empty if this node holds it already. */
   public Optional<Reservation> reserve(CheckId id) {
-    var job = new QueuedJob(id, Lane.UPLOAD, clock.nanoTime());
+    var job = new QueuedJob(id, JobOrigin.UPLOAD, clock.nanoTime());
     return queue.hold(id)
         ? Optional.of(new Reservation(job, WorkClass.UPLOAD, Duration.ZERO))
         : Optional.empty();
@@ -141,9 +141,9 @@ public final class JobDispatcher {
     queue.markAllChanged();
   }
 
-  private void offer(CheckId id, Lane lane) {
+  private void offer(CheckId id, JobOrigin origin) {
     if (queue.hold(id)) {
-      var job = new QueuedJob(id, lane, clock.nanoTime());
+      var job = new QueuedJob(id, origin, clock.nanoTime());
       queue.enqueue(job, job.usualClass());
     }
   }
@@ -216,7 +216,7 @@ public final class JobDispatcher {
         () ->
             executor
                 .ownJob(job.id())
-                .ifPresent(check -> offer(job.id(), check.record().claim().lane())));
+                .ifPresent(check -> offer(job.id(), check.record().claim().origin())));
   }
 
   private void requeue(QueuedJob job, WorkClass workClass, Duration pause) {

@@ -144,7 +144,7 @@ public final class JobExecutor {
     }
     if (attempt.failure() != null) {
       metrics.counter("cutcheck.job.failures").increment();
-      amendClaim(attempt, true, claim -> claim.withStrikes(claim.strikes(), attempt.failure()));
+      amendClaim(attempt, true, claim -> claim.withAttempts(claim.attempts(), attempt.failure()));
     } else if (attempt.continuesAs().isPresent()) {
       metrics.counter("cutcheck.job.preemptions").increment();
       amendClaim(attempt, false, RetryPolicy::excused);

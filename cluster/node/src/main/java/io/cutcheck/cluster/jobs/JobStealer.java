@@ -113,8 +113,10 @@ public final class JobStealer {
     return !moves.isEmpty();
   }
 
-  /** An owner counts a strike as it starts a job. */
+  /** An owner counts an attempt as it starts a job. */
   private static boolean isWaiting(CheckRecord check, String owner) {
-    return !check.finished() && check.claim().owner().equals(owner) && check.claim().strikes() == 0;
+    return !check.finished()
+        && check.claim().owner().equals(owner)
+        && check.claim().attempts() == 0;
   }
 }

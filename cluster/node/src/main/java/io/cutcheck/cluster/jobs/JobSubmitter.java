@@ -7,7 +7,7 @@ import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.Lane;
+import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.common.Clock;
@@ -36,7 +36,7 @@ public final class JobSubmitter {
   private static final int MOST_JOBS_A_NODE = 100_000;
   private static final int MOST_AD_HOC_JOBS_A_NODE = 256;
 
-  /** Questions live in every keeper's heap, and a read-only token may ask them. */
+  /** Questions live in every ZooKeeper server's heap, and a read-only token may ask them. */
   private static final int SHORT_QUESTION = 1 << 10;
 
   private static final int MOST_IN_LONG_QUESTIONS_A_RUN = 2 << 20;
@@ -80,7 +80,7 @@ public final class JobSubmitter {
       for (int i = 0; i < names.size(); i++) {
         if (runs.get(i).exists() && needsJob(checks.get(i))) {
           owner = owners.leastUsed(runs.get(i), counts);
-          var claim = new JobClaim(owner, Lane.BACKGROUND, 0, null);
+          var claim = new JobClaim(owner, JobOrigin.BACKGROUND, 0, null);
           changes.add(withJob(catalog.change(runs.get(i)), ids.get(i), checks.get(i), null, claim));
         }
       }
@@ -106,7 +106,7 @@ public final class JobSubmitter {
           id,
           check,
           null,
-          new JobClaim(owners.leastUsed(run, new HashMap<>()), Lane.BACKGROUND, 0, null));
+          new JobClaim(owners.leastUsed(run, new HashMap<>()), JobOrigin.BACKGROUND, 0, null));
     }
   }
 
@@ -187,10 +187,10 @@ public final class JobSubmitter {
     String owner = owners.usual(run);
     int underWay = underWayByOwner.merge(owner, 1, Integer::sum);
     try {
-      if (catalog.queues().length(owner, Lane.AD_HOC) + underWay > MOST_AD_HOC_JOBS_A_NODE) {
+      if (catalog.queues().length(owner, JobOrigin.AD_HOC) + underWay > MOST_AD_HOC_JOBS_A_NODE) {
         throw new Unavailable("too many ad-hoc queries are waiting already");
       }
-      var claim = new JobClaim(owner, Lane.AD_HOC, 0, null);
+      var claim = new JobClaim(owner, JobOrigin.AD_HOC, 0, null);
       return withJob(catalog.change(run), id, check, question, claim).commit();
     } finally {
       underWayByOwner.merge(owner, -1, Integer::sum);

@@ -4,7 +4,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.Lane;
+import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.QueueTable.Queued;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunTransaction;
@@ -24,26 +24,28 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves a dead node's jobs to other holders of their runs. The stewards do it for every queue whose
- * owner has no session. Any node does it sooner for the urgent jobs of one whose port has closed: a
- * claim guards nothing, so there is no need to wait until the session has timed out. Refusals that
- * outlast a session are the fault of this node's link, and are no longer believed.
+ * Moves a dead node's jobs to other nodes that can read their runs. The coordinators do it for
+ * every queue whose owner has no ZooKeeper session.
+ *
+ * <p>Any node does it sooner, for uploads and ad-hoc queries, when the owner refuses a connection.
+ * That is safe because a job may run twice. Refusals that go on for longer than a session lasts are
+ * blamed on this node's own link, and ignored.
  */
 public final class JobTakeover {
   private static final Logger LOG = LoggerFactory.getLogger(JobTakeover.class);
   private static final int MOVES_AT_ONCE = 50;
 
-  private static final Duration CREDENCE = Duration.ofSeconds(10);
+  private static final Duration BELIEVE_REFUSALS_FOR = Duration.ofSeconds(10);
 
   /** A node's refusals, none long after the one before. */
-  private record Streak(long firstNanos, long lastNanos) {}
+  private record RefusalStreak(long firstNanos, long lastNanos) {}
 
   private final Catalog catalog;
   private final Peers peers;
   private final OwnerSelector owners;
   private final MeterRegistry metrics;
   private final Set<String> closed = ConcurrentHashMap.newKeySet();
-  private final Map<String, Streak> refusals = new ConcurrentHashMap<>();
+  private final Map<String, RefusalStreak> refusals = new ConcurrentHashMap<>();
 
   public JobTakeover(Catalog catalog, Peers peers, OwnerSelector owners, MeterRegistry metrics) {
     this.catalog = catalog;
@@ -54,29 +56,30 @@ public final class JobTakeover {
 
   public void start(BackgroundTasks tasks) {
     peers.onRefusal(node -> refused(node, tasks.clock().nanoTime()));
-    tasks.repeat("takeover", Duration.ofMillis(200), this::rescueFromClosed);
-    tasks.repeat("takeover", Duration.ofMillis(500), this::rescueFromDeparted);
+    tasks.repeat("takeover", Duration.ofMillis(200), this::moveFromUnreachable);
+    tasks.repeat("takeover", Duration.ofMillis(500), this::moveFromDeparted);
   }
 
   void refused(String node, long atNanos) {
-    Streak old = refusals.get(node);
-    boolean goesOn = old != null && atNanos - old.lastNanos() < CREDENCE.toNanos();
-    var streak = new Streak(goesOn ? old.firstNanos() : atNanos, atNanos);
+    RefusalStreak old = refusals.get(node);
+    boolean goesOn = old != null && atNanos - old.lastNanos() < BELIEVE_REFUSALS_FOR.toNanos();
+    var streak = new RefusalStreak(goesOn ? old.firstNanos() : atNanos, atNanos);
     refusals.put(node, streak);
-    if (atNanos - streak.firstNanos() < CREDENCE.toNanos()) {
+    if (atNanos - streak.firstNanos() < BELIEVE_REFUSALS_FOR.toNanos()) {
       closed.add(node);
     }
   }
 
-  void rescueFromClosed() throws Unavailable {
+  void moveFromUnreachable() throws Unavailable {
     for (String node : closed) {
-      var urgent = catalog.queues().of(node).stream().filter(job -> job.lane() != Lane.BACKGROUND);
+      var urgent =
+          catalog.queues().of(node).stream().filter(job -> job.origin() != JobOrigin.BACKGROUND);
       move(node, urgent.toList());
       closed.remove(node);
     }
   }
 
-  private void rescueFromDeparted() throws Unavailable {
+  private void moveFromDeparted() throws Unavailable {
     if (peers.isCoordinator()) {
       for (String node : catalog.queues().owners()) {
         if (peers.find(node).isEmpty()) {
@@ -104,7 +107,7 @@ public final class JobTakeover {
           owners
               .other(run, node)
               .filter(_ -> record.claim().owner().equals(node))
-              .map(heir -> record.with(record.claim().movedTo(heir)))
+              .map(successor -> record.with(record.claim().movedTo(successor)))
               .ifPresent(moved -> changes.add(catalog.change(run).update(check, moved)));
         }
       }

@@ -3,17 +3,18 @@ package io.cutcheck.cluster.jobs;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.store.RunStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** Chooses the node for a job, among those that the store names for the job's run. */
-public record OwnerSelector(Peers peers, RunStore store, RandomGenerator random) {
+public record OwnerSelector(
+    Peers peers, Function<RunEntry, List<String>> nodesFor, RandomGenerator random) {
   /** Always the same one while it lives, so that a second question finds the trace in memory. */
   String usual(RunEntry run) {
     return candidates(run).getFirst();
@@ -30,7 +31,7 @@ public record OwnerSelector(Peers peers, RunStore store, RandomGenerator random)
 
   /** Any live one but this. */
   Optional<String> other(RunEntry run, String node) {
-    return peers.live(shuffled(store.nodesFor(run))).stream()
+    return peers.live(shuffled(nodesFor.apply(run))).stream()
         .map(Member::id)
         .filter(id -> !id.equals(node))
         .findFirst();
@@ -38,7 +39,7 @@ public record OwnerSelector(Peers peers, RunStore store, RandomGenerator random)
 
   /** With none alive the job is recorded all the same, and waits for one to return. */
   private List<String> candidates(RunEntry run) {
-    List<String> all = store.nodesFor(run);
+    List<String> all = nodesFor.apply(run);
     List<String> live = peers.live(all).stream().map(Member::id).toList();
     List<String> trusted = live.stream().filter(peers::trusts).toList();
     return !trusted.isEmpty() ? trusted : !live.isEmpty() ? live : all;

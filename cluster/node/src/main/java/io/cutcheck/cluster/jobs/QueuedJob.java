@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.Lane;
+import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.scheduling.ServiceHistory;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import java.time.Duration;
@@ -22,15 +22,16 @@ final class QueuedJob {
 
   private boolean backedOff;
 
-  QueuedJob(CheckId id, Lane lane, long nowNanos) {
+  QueuedJob(CheckId id, JobOrigin origin, long nowNanos) {
     this.id = id;
     this.usualClass =
-        switch (lane) {
+        switch (origin) {
           case AD_HOC -> WorkClass.AD_HOC;
           case UPLOAD -> WorkClass.UPLOAD;
           case BACKGROUND -> WorkClass.RECHECK;
         };
-    this.history = new ServiceHistory(lane == Lane.UPLOAD ? nowNanos - HEAD_START_NANOS : nowNanos);
+    this.history =
+        new ServiceHistory(origin == JobOrigin.UPLOAD ? nowNanos - HEAD_START_NANOS : nowNanos);
   }
 
   CheckId id() {

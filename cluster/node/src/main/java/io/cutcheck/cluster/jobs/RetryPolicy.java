@@ -4,9 +4,9 @@ import io.cutcheck.cluster.catalog.JobClaim;
 import java.time.Duration;
 
 /**
- * When a job that keeps failing is set aside. A crash that the job caused looks just like an
- * operator's {@code kill}, so none is ever dropped: it only waits longer and longer for its next
- * try.
+ * Decides when a job that keeps failing is set aside, and how long it waits before its next
+ * attempt. No job is ever dropped, because a crash that the job caused looks just like an
+ * operator's {@code kill}.
  */
 public final class RetryPolicy {
   private static final int AFTER_FAILURES = 3;
@@ -22,21 +22,21 @@ public final class RetryPolicy {
 
   /** Whether to give it the whole heap, so that it neither lacks memory nor harms other work. */
   static boolean runsAlone(JobClaim claim) {
-    return claim.failure() != null || claim.strikes() >= AFTER_FAILURES;
+    return claim.failure() != null || claim.attempts() >= AFTER_FAILURES;
   }
 
   static JobClaim started(JobClaim claim) {
-    return claim.withStrikes(claim.strikes() + 1, claim.failure());
+    return claim.withAttempts(claim.attempts() + 1, claim.failure());
   }
 
   /** Only the attempt that is under way still counts. */
   static JobClaim afterProgress(JobClaim claim) {
-    return claim.withStrikes(Math.min(claim.strikes(), 1), claim.failure());
+    return claim.withAttempts(Math.min(claim.attempts(), 1), claim.failure());
   }
 
   /** The attempt ended through no fault of the job's. */
   static JobClaim excused(JobClaim claim) {
-    return claim.withStrikes(Math.max(0, claim.strikes() - 1), claim.failure());
+    return claim.withAttempts(Math.max(0, claim.attempts() - 1), claim.failure());
   }
 
   static Duration pause(JobClaim claim) {
@@ -46,12 +46,12 @@ public final class RetryPolicy {
   public static String describe(JobClaim claim) {
     return "set aside after %d failed attempts (%s); tried again after %d s"
         .formatted(
-            claim.strikes(),
+            claim.attempts(),
             claim.failure() == null ? "its node died each time" : claim.failure(),
             pause(claim).toSeconds());
   }
 
   private static int excess(JobClaim claim) {
-    return claim.strikes() - (claim.failure() == null ? AFTER_CRASHES : AFTER_FAILURES);
+    return claim.attempts() - (claim.failure() == null ? AFTER_CRASHES : AFTER_FAILURES);
   }
 }

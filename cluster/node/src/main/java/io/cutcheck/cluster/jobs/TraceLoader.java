@@ -16,7 +16,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 
-/** Brings stored runs back into memory, and keeps those that people are asking about. */
+/**
+ * Reads stored runs into memory, and caches those that ad-hoc queries and the page have asked
+ * about.
+ */
 public final class TraceLoader {
   /** A stored run was within the limits once, and stays readable if they are lowered. */
   public static final Limits ADMITTED =
@@ -60,9 +63,7 @@ public final class TraceLoader {
     return 1 + (traceBytes >> 20);
   }
 
-  /**
-   * For a caller that has been admitted. The night's own runs are not kept: few are asked again.
-   */
+  /** For a caller that has a permit for the memory. Only what it asks to {@code keep} is cached. */
   public Trace load(RunEntry run, boolean keep) throws IOException {
     Trace trace = cache.getIfPresent(run.record().trace());
     if (trace == null) {

@@ -26,8 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes verdicts final. Nobody sees one before it is replicated and in the catalog, and nothing
- * replaces it after: a second result is only compared with it.
+ * Stores verdicts and records them in the catalog, which makes them final. Nobody sees one before
+ * that, and nothing replaces it after: a second result is only compared with it.
  */
 public final class VerdictPublisher {
   private static final Logger LOG = LoggerFactory.getLogger(VerdictPublisher.class);

@@ -11,9 +11,9 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Lets everybody who watches a batch share one digest. Each is reused for twice as long as it took
- * to make, so a small batch is always current, and a large one costs the keepers the same whether
- * one person watches it or two hundred.
+ * Caches batch digests, so that everybody who watches a batch shares one. Each is reused for twice
+ * as long as it took to make. So a small batch is always current, and a large one costs the catalog
+ * the same whether one person watches it or two hundred.
  */
 public final class DigestCache {
   private static final int MOST_KEPT = 16;

@@ -30,7 +30,8 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
 /**
- * Answers "what are this check's verdicts?" the same on every node, and never with an older state.
+ * Reads a check's report, and can wait until it is finished. It reads only what the catalog has
+ * recorded, so every node gives the same answer, and never an older one.
  */
 public final class ReportReader {
   private static final Duration ASK_OWNER_EVERY = Duration.ofSeconds(1);
@@ -107,7 +108,7 @@ public final class ReportReader {
       try {
         return Optional.of(new Snapshot(run, check.get(), report(run, check.get())));
       } catch (Unavailable e) {
-        // A newer report may have replaced the file, or newer holders the old ones.
+        // A newer report may have replaced the file, or the run may have moved to other replicas.
         if (attempt == 2) {
           throw e;
         }

@@ -5,7 +5,10 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
-/** A unit or an outcome on its way, with a checksum: a changed bit could hide a witness. */
+/**
+ * Adds a checksum to a unit or an outcome that goes over the network, since a changed bit could
+ * hide a witness.
+ */
 final class ChecksummedUnit {
   static final int MOST_BYTES = 64 << 20;
 

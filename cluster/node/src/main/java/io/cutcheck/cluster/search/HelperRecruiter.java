@@ -13,8 +13,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The peers that help with one search, as its owner sees them. It invites a few at random, and more
- * the more accept, so a cluster that is busy is hardly disturbed.
+ * Invites peers to help with one search, and keeps those that accept supplied with units. It
+ * invites a few at random, and more the more accept, so a busy cluster is hardly disturbed.
  */
 final class HelperRecruiter {
   private static final int MOST = 100;
@@ -87,7 +87,7 @@ final class HelperRecruiter {
     }
   }
 
-  /** Whoever strikes a helper off tells it so, or it would wait for units and refuse others. */
+  /** A helper must be told, or it would go on waiting for units and refuse other searches. */
   private void release(Member peer) {
     if (accepted.remove(peer.id()) != null) {
       peers.tell(peer, path + "/end");

@@ -21,9 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's help with another's search. It asks the question itself, up to the point where the
- * search would hire its crew, and then runs the owner's units on threads of the lowest priority. It
- * ends when the owner falls silent, and as soon as other work on this node needs its memory.
+ * This node's help with a search that another node coordinates. It plans the same question itself,
+ * up to the point where the search would start, and then runs the coordinator's units on spare
+ * cores. It ends when the coordinator falls silent, or other work here needs its memory.
  */
 final class HelperSession {
   private static final Logger LOG = LoggerFactory.getLogger(HelperSession.class);
@@ -35,7 +35,7 @@ final class HelperSession {
   private final String key;
   private final SpareThreads threads;
   private final Clock clock;
-  private final UnitFailpoints traps;
+  private final UnitFailpoints failpoints;
   private final BlockingQueue<FutureTask<byte[]>> queue = new ArrayBlockingQueue<>(MOST_QUEUED);
   private volatile Task task;
   private volatile long heardAtNanos;
@@ -43,13 +43,13 @@ final class HelperSession {
   private volatile boolean foreign;
 
   HelperSession(
-      SearchInvitation invitation, SpareThreads threads, UnitFailpoints traps, Clock clock) {
+      SearchInvitation invitation, SpareThreads threads, UnitFailpoints failpoints, Clock clock) {
     this.invitation = invitation;
     this.key = invitation.key();
     this.threads = threads;
     this.clock = clock;
     this.heardAtNanos = clock.nanoTime();
-    this.traps = traps;
+    this.failpoints = failpoints;
   }
 
   String key() {
@@ -91,7 +91,7 @@ final class HelperSession {
     var outcome =
         new FutureTask<>(
             () -> {
-              traps.pass(unit);
+              failpoints.pass(unit);
               return task.run(unit);
             });
     boolean queued = task != null && queue.offer(outcome);
@@ -107,7 +107,9 @@ final class HelperSession {
     throw new Unavailable("this node is not helping with that search now");
   }
 
-  /** Never gives the search a crew: the search itself is the owner's. */
+  /**
+   * Takes the planned task, runs the coordinator's units on it, and then aborts the local search.
+   */
   private WorkerSession serve(Task rebuilt) {
     foreign = rebuilt.fingerprint() != invitation.fingerprint();
     if (!foreign) {

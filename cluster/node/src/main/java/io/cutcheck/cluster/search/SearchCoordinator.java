@@ -1,9 +1,8 @@
 package io.cutcheck.cluster.search;
 
-import io.cutcheck.detect.search.ledger.SearchedRange;
-import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.jobs.CheckpointStore;
 import io.cutcheck.cluster.jobs.QuestionContext;
 import io.cutcheck.cluster.peer.Peers;
@@ -11,6 +10,7 @@ import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.detect.search.SearchProgress;
 import io.cutcheck.detect.search.WorkerSession;
 import io.cutcheck.detect.search.Workers.Task;
+import io.cutcheck.detect.search.ledger.SearchedRange;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
@@ -19,9 +19,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
- * The crew of a search that a job on this node has begun. The job's thread runs units itself while
- * it waits, so the search ends even if nobody helps. Others are called in only once it has run for
- * about as long as they would need to get ready.
+ * Runs the units of a search that a job on this node has begun, here and on helpers, and saves its
+ * checkpoints. The job's thread runs units itself while it waits, so the search ends even if nobody
+ * helps. Helpers are invited only once it has run for about as long as they would need to get
+ * ready.
  */
 final class SearchCoordinator implements WorkerSession {
   private static final long ROUND_NANOS = Duration.ofMillis(50).toNanos();
@@ -60,7 +61,7 @@ final class SearchCoordinator implements WorkerSession {
     this.task = task;
     this.context = context;
     this.settings = settings;
-    this.failpoints = new UnitFailpoints(settings.traps());
+    this.failpoints = new UnitFailpoints(settings.failpoints());
     this.cores = scheduler.cores();
     this.clock = tasks.clock();
     this.spareThreads = new SpareThreads(scheduler, tasks);

@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's share of searching: it owns its jobs' searches, and helps with one other at a time.
+ * Coordinates the searches of this node's jobs, and helps with one other node's search at a time.
  */
 public final class SearchService {
   /** The longest unit that a peer may send. */
@@ -87,7 +87,7 @@ public final class SearchService {
           new HelperSession(
               invitation,
               new SpareThreads(scheduler, tasks),
-              new UnitFailpoints(settings.traps()),
+              new UnitFailpoints(settings.failpoints()),
               tasks.clock());
       if (session.compareAndSet(null, fresh)) {
         tasks.once("helping with a search", () -> help(invitation, fresh));

@@ -6,6 +6,6 @@ import java.util.Optional;
 
 /**
  * @param checkpointEvery how much of a search the death of its owner may cost
- * @param traps for fault tests: see {@link UnitFailpoints}
+ * @param failpoints for fault tests: see {@link UnitFailpoints}
  */
-public record SearchSettings(Duration checkpointEvery, Optional<Path> traps) {}
+public record SearchSettings(Duration checkpointEvery, Optional<Path> failpoints) {}

@@ -63,7 +63,7 @@ public record NodeServices(
     // Cached traces are softly held: they give way to checks, so they need no share of their own.
     var loader = new TraceLoader(store, settings.memoryBytes() / 7);
     var suites = new SuiteCache(catalog);
-    var owners = new OwnerSelector(peers, store, tasks.random());
+    var owners = new OwnerSelector(peers, store::nodesFor, tasks.random());
     var publisher = new VerdictPublisher(catalog, store, metrics);
     var searches =
         new SearchService(

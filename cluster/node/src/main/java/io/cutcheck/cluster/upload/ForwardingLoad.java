@@ -3,9 +3,10 @@ package io.cutcheck.cluster.upload;
 import java.util.function.LongSupplier;
 
 /**
- * How much of this node's time goes on passing uploads on, which the gate does not see. A node that
- * most clients send to has little left for checking, and what it does check slows the passing on
- * that feeds all the others. So its backlog counts for more, and is not zero even at an empty gate.
+ * Estimates how much of this node's time goes on forwarding uploads, which the scheduler does not
+ * see. A node that most clients send to has little time left for checking, and what it does check
+ * slows the forwarding that feeds all the others. So its backlog is scaled up, and is above zero
+ * even when it has no work of its own.
  */
 final class ForwardingLoad {
   /** A full-size run, in MiB of trace. A core passes one on each second without noticing. */
@@ -27,22 +28,22 @@ final class ForwardingLoad {
     this.atNanos = nanos.getAsLong();
   }
 
-  synchronized void passingOn(long cost) {
-    fade();
+  synchronized void recordForwarded(long cost) {
+    decay();
     mibASecond += cost / MEMORY_SECONDS / cores;
   }
 
   /** The backlog behind which a run would be done as late on a node that passes nothing on. */
-  synchronized long stretch(long backlog) {
-    fade();
+  synchronized long effectiveBacklog(long backlog) {
+    decay();
     return backlog + (long) ((backlog + RUN) * Math.max(0, mibASecond - RUN) / STEP);
   }
 
-  boolean isFelt() {
-    return stretch(0) > 0;
+  boolean isSignificant() {
+    return effectiveBacklog(0) > 0;
   }
 
-  private void fade() {
+  private void decay() {
     long now = nanos.getAsLong();
     mibASecond *= Math.exp((atNanos - now) / 1e9 / MEMORY_SECONDS);
     atNanos = now;

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Picks the peer for an upload. The uploads of a burst all hear the same backlogs, so each peer's
- * is raised by what has been sent its way since it was asked.
+ * Picks the peer to forward an upload to. All uploads of a burst are told the same backlogs, so
+ * each peer's is raised by what this node has sent it since it answered.
  */
 final class PeerSelector {
   record Bid(Member peer, long backlog, long sentBefore) {}

@@ -24,9 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes an upload on, neither parsed nor hashed, to the least busy of a few peers picked at random
- * (Mitzenmacher's power of choices). No node knows everyone's load, and the cost is the same at any
- * size.
+ * Forwards an upload, neither parsed nor hashed, to the least busy of a few peers picked at random
+ * (Mitzenmacher's power of choices). No node needs to know everyone's load, and the cost is the
+ * same at any size of cluster.
  */
 public final class UploadForwarder {
   private static final Logger LOG = LoggerFactory.getLogger(UploadForwarder.class);
@@ -34,7 +34,7 @@ public final class UploadForwarder {
   /** The backlog of a node that takes no runs, with room to add to it. */
   static final long FULL = Long.MAX_VALUE / 2;
 
-  static final long PASS_ON_FROM = 16;
+  static final long FORWARD_FROM = 16;
 
   private static final int CHOICES = 4;
   private static final int ROUNDS = 2;
@@ -69,8 +69,8 @@ public final class UploadForwarder {
   }
 
   /** The tar of an upload that is on offer. */
-  public Optional<Path> offered(String ticket) {
-    return Optional.ofNullable(offered.get(ticket));
+  public Optional<Path> offered(String uploadId) {
+    return Optional.ofNullable(offered.get(uploadId));
   }
 
   /**
@@ -79,27 +79,27 @@ public final class UploadForwarder {
    * @param backlog this node's, which in a burst changes while the peers are being asked
    */
   Optional<UploadReceipt> pass(
-      UploadRequest upload, ReceivedUpload arrival, long estimate, LongSupplier backlog)
+      UploadRequest upload, ReceivedUpload received, long estimate, LongSupplier backlog)
       throws InterruptedException {
-    offered.put(ticket(upload), arrival.file());
+    offered.put(uploadId(upload), received.file());
     try {
-      for (int round = 0; round < ROUNDS && backlog.getAsLong() >= PASS_ON_FROM; round++) {
+      for (int round = 0; round < ROUNDS && backlog.getAsLong() >= FORWARD_FROM; round++) {
         List<Bid> bids = bids();
         long own = backlog.getAsLong();
         Optional<Member> peer = selector.pick(bids, own, TraceLoader.cost(estimate));
         if (peer.isEmpty()) {
           break;
         }
-        forwardingLoad.passingOn(TraceLoader.cost(estimate));
+        forwardingLoad.recordForwarded(TraceLoader.cost(estimate));
         var offer =
             new Offer(
                 upload,
                 peers.self().id(),
-                arrival.bytes(),
-                arrival.checksum(),
+                received.bytes(),
+                received.checksum(),
                 own,
                 estimate,
-                forwardingLoad.isFelt());
+                forwardingLoad.isSignificant());
         try {
           return Optional.of(
               peers.post(peer.get(), "/peer/uploads", offer, UploadReceipt.class, LONGEST_UPLOAD));
@@ -109,7 +109,7 @@ public final class UploadForwarder {
       }
       return Optional.empty();
     } finally {
-      offered.remove(ticket(upload));
+      offered.remove(uploadId(upload));
     }
   }
 
@@ -117,11 +117,11 @@ public final class UploadForwarder {
   HashedFile fetch(Offer offer, ScratchFolder scratch) throws IOException {
     return peers.download(
         peers.find(offer.from()).orElseThrow(() -> new Unavailable(offer.from() + " has left")),
-        "/peer/uploads/" + ticket(offer.upload()),
+        "/peer/uploads/" + uploadId(offer.upload()),
         in -> scratch.passedOn(in, offer.bytes(), offer.checksum()));
   }
 
-  private static String ticket(UploadRequest upload) {
+  private static String uploadId(UploadRequest upload) {
     return Long.toHexString(upload.nonce());
   }
 

@@ -3,7 +3,7 @@ package io.cutcheck.cluster.upload;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.Lane;
+import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.RunAnnotations;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
@@ -61,7 +61,7 @@ public record UploadRecorder(
       CrashPoint.UPLOAD_REPLICATED.reach();
       RunRecord record = recordOf(upload, tar, replicas, trace).with(tags);
       RunTransaction change = catalog.change(run).put(record);
-      var claim = new JobClaim(peers.self().id(), Lane.UPLOAD, 1, null);
+      var claim = new JobClaim(peers.self().id(), JobOrigin.UPLOAD, 1, null);
       upload.check().ifPresent(check -> change.add(check, CheckRecord.pending(null, claim)));
       if (change.commit()) {
         return Optional.of(

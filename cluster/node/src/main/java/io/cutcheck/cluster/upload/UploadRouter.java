@@ -48,7 +48,7 @@ public final class UploadRouter {
   private final MeterRegistry metrics;
 
   /** Work that was taken on and the scheduler does not know of yet. */
-  private final AtomicLong promised = new AtomicLong();
+  private final AtomicLong reserved = new AtomicLong();
 
   public UploadRouter(
       Catalog catalog,
@@ -74,7 +74,7 @@ public final class UploadRouter {
 
   /** What a new upload would wait behind here. */
   public long backlog() {
-    return takesRuns() ? forwardingLoad.stretch(queued()) : UploadForwarder.FULL;
+    return takesRuns() ? forwardingLoad.effectiveBacklog(queued()) : UploadForwarder.FULL;
   }
 
   private boolean takesRuns() {
@@ -84,23 +84,23 @@ public final class UploadRouter {
   private long queued() {
     // In this order, an upload that is just reaching the scheduler is counted twice, and never
     // missed.
-    long notYetQueued = promised.get() / scheduler.cores();
+    long notYetQueued = reserved.get() / scheduler.cores();
     return notYetQueued + scheduler.load().backlog();
   }
 
   /** Takes an upload from a client. */
-  public UploadReceipt accept(UploadRequest upload, ReceivedUpload arrival)
+  public UploadReceipt accept(UploadRequest upload, ReceivedUpload received)
       throws IOException, InterruptedException {
     CrashPoint.UPLOAD_RECEIVED.reach();
     UploadReceipt receipt;
     try {
-      receipt = route(upload, arrival);
+      receipt = route(upload, received);
     } catch (RejectedRun e) {
       receipt = UploadReceipt.rejected(upload.run(), e);
     }
     String outcome = receipt.kind().name().toLowerCase(Locale.ROOT);
     metrics.counter("cutcheck.uploads", "outcome", outcome).increment();
-    LOG.info("upload of {}, {} bytes: {}", upload.run(), arrival.bytes(), outcome);
+    LOG.info("upload of {}, {} bytes: {}", upload.run(), received.bytes(), outcome);
     if (receipt.kind() == UploadReceipt.Kind.REJECTED && upload.batch() != null) {
       ObjectNode first = receipt.problems().get(0).deepCopy();
       first.remove("cycle");
@@ -111,22 +111,22 @@ public final class UploadRouter {
     return receipt;
   }
 
-  private UploadReceipt route(UploadRequest upload, ReceivedUpload arrival)
+  private UploadReceipt route(UploadRequest upload, ReceivedUpload received)
       throws RejectedRun, IOException, InterruptedException {
     RunEntry run = catalog.runs().read(upload.run());
     if (run.exists()) {
-      return pipeline.repeat(upload, arrival.hashed());
+      return pipeline.repeat(upload, received.hashed());
     }
-    long estimate = pipeline.validator().estimate(RunSource.of(upload.run(), arrival.file()));
-    if (!promise(estimate, backlog -> backlog < UploadForwarder.PASS_ON_FROM)) {
-      Optional<UploadReceipt> receipt = forwarder.pass(upload, arrival, estimate, this::backlog);
+    long estimate = pipeline.validator().estimate(RunSource.of(upload.run(), received.file()));
+    if (!reserve(estimate, backlog -> backlog < UploadForwarder.FORWARD_FROM)) {
+      Optional<UploadReceipt> receipt = forwarder.pass(upload, received, estimate, this::backlog);
       if (receipt.isPresent()) {
         metrics.counter("cutcheck.uploads.passed.on").increment();
         return receipt.get();
       }
-      promise(estimate, _ -> true);
+      reserve(estimate, _ -> true);
     }
-    return validateHere(upload, estimate, arrival::hashed);
+    return validateHere(upload, estimate, received::hashed);
   }
 
   /** Takes an upload from a busier peer. It is not passed on again. */
@@ -134,7 +134,7 @@ public final class UploadRouter {
     if (offer.strained()) {
       store.avoid(offer.from());
     }
-    if (!promise(offer.estimate(), backlog -> PeerSelector.isWorthIt(offer.backlog(), backlog))) {
+    if (!reserve(offer.estimate(), backlog -> PeerSelector.isWorthIt(offer.backlog(), backlog))) {
       throw new Unavailable("this node has become as busy");
     }
     try {
@@ -146,26 +146,26 @@ public final class UploadRouter {
   }
 
   /** Looks at the backlog and adds to it in one step, so that the next of a burst sees more. */
-  private synchronized boolean promise(long estimate, LongPredicate atBacklog) throws Unavailable {
+  private synchronized boolean reserve(long estimate, LongPredicate atBacklog) throws Unavailable {
     if (!atBacklog.test(backlog())) {
       return false;
     }
     requireRoom();
-    promised.addAndGet(TraceLoader.cost(estimate));
+    reserved.addAndGet(TraceLoader.cost(estimate));
     return true;
   }
 
-  /** The upload counts as promised until the scheduler knows of it. */
+  /** The upload counts as reserved until the scheduler knows of it. */
   private UploadReceipt validateHere(UploadRequest upload, long estimate, TarSupplier tar)
       throws RejectedRun, IOException, InterruptedException {
-    var owed = new AtomicLong(TraceLoader.cost(estimate));
-    Runnable settle = () -> promised.addAndGet(-owed.getAndSet(0));
+    var outstanding = new AtomicLong(TraceLoader.cost(estimate));
+    Runnable release = () -> reserved.addAndGet(-outstanding.getAndSet(0));
     try (HashedFile file = tar.get()) {
-      return pipeline.create(upload, file, estimate, settle)
+      return pipeline.create(upload, file, estimate, release)
           ? UploadReceipt.of(UploadReceipt.Kind.CREATED)
           : pipeline.repeat(upload, file);
     } finally {
-      settle.run();
+      release.run();
     }
   }
 

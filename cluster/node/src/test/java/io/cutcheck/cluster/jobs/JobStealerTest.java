@@ -7,7 +7,7 @@ import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.Lane;
+import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.QueueTable;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
@@ -38,7 +38,8 @@ class JobStealerTest {
             var run =
                 new RunRecord(
                     Sha256.of(new byte[i]), List.of(), List.of(), 1, 1, 1, true, "", 0, i);
-            var job = CheckRecord.pending(null, new JobClaim("first", Lane.BACKGROUND, 0, null));
+            var job =
+                CheckRecord.pending(null, new JobClaim("first", JobOrigin.BACKGROUND, 0, null));
             catalog
                 .change(catalog.runs().read("r" + i))
                 .put(run)
@@ -84,7 +85,7 @@ class JobStealerTest {
                   && update(
                       node,
                       queue.getFirst().id(),
-                      job -> job.with(job.claim().withStrikes(1, null)))) {
+                      job -> job.with(job.claim().withAttempts(1, null)))) {
                 node.tasks().clock().sleep(JOB_TIME);
                 update(node, queue.getFirst().id(), job -> job.with(null));
               }

@@ -21,7 +21,7 @@ class JobSubmitterTest {
       var orders =
           new JobSubmitter(
               node.catalog(),
-              new OwnerSelector(peers, node.store(), new Random()),
+              new OwnerSelector(peers, node.store()::nodesFor, new Random()),
               Long.MAX_VALUE,
               Clock.SYSTEM);
       for (int atOnce : new int[] {100, 1}) {

@@ -8,7 +8,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.Lane;
+import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
@@ -31,7 +31,7 @@ class JobTakeoverTest {
       var run =
           new RunRecord(
               keeper.keep("run", "logs"), List.of("a", "b"), List.of(), 1, 1, 1, true, "", 0, 0);
-      var job = CheckRecord.pending(null, new JobClaim("a", Lane.UPLOAD, 0, null));
+      var job = CheckRecord.pending(null, new JobClaim("a", JobOrigin.UPLOAD, 0, null));
       assertThat(catalog.change(catalog.runs().read("run")).put(run).add(id, job).commit())
           .isTrue();
 
@@ -39,14 +39,14 @@ class JobTakeoverTest {
           new JobTakeover(
               catalog,
               cutOff.peers(),
-              new OwnerSelector(cutOff.peers(), cutOff.store(), new Random()),
+              new OwnerSelector(cutOff.peers(), cutOff.store()::nodesFor, new Random()),
               new SimpleMeterRegistry());
       var owners = new StringBuilder();
       for (int second : List.of(0, 1, 8, 9, 16, 24, 60, 61)) {
         String owner = catalog.checks().read(id).orElseThrow().record().claim().owner();
         owners.append(owner);
         takeover.refused(owner, TimeUnit.SECONDS.toNanos(second));
-        takeover.rescueFromClosed();
+        takeover.moveFromUnreachable();
       }
       assertThat(owners).as("it rests while the refusals go on").hasToString("ababaaab");
     }

@@ -8,7 +8,7 @@ import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.Lane;
+import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
@@ -43,7 +43,7 @@ class VerdictPublisherTest {
     publisher = new VerdictPublisher(catalog, node.store(), new SimpleMeterRegistry());
     trace = node.keep("run", "logs");
     node.record(catalog.runs().read("run"), trace);
-    var job = CheckRecord.pending(null, new JobClaim(node.self(), Lane.UPLOAD, 4, null));
+    var job = CheckRecord.pending(null, new JobClaim(node.self(), JobOrigin.UPLOAD, 4, null));
     assertThat(catalog.change(catalog.runs().read("run")).add(ID, job).commit()).isTrue();
   }
 
@@ -55,7 +55,7 @@ class VerdictPublisherTest {
   @Test
   void partialResultsAddUpAndALateOneTakesNothingBack() throws Exception {
     publisher.publish(ID, trace, report(held(1), RUNNING));
-    assertThat(check().record().claim().strikes()).isEqualTo(1);
+    assertThat(check().record().claim().attempts()).isEqualTo(1);
     assertThat(catalog.queues().of(node.self())).hasSize(1);
     publisher.publish(ID, trace, report(RUNNING, NEVER));
     publisher.publish(ID, trace, report(held(1), RUNNING));

@@ -12,31 +12,31 @@ class ForwardingLoadTest {
 
   @Test
   void passingOnARunNowAndThenChangesNothing() {
-    ForwardingLoad strain = after(1, Duration.ofSeconds(2));
-    assertThat(strain.stretch(0)).isZero();
-    assertThat(strain.stretch(RUN)).isEqualTo(RUN);
+    ForwardingLoad load = after(1, Duration.ofSeconds(2));
+    assertThat(load.effectiveBacklog(0)).isZero();
+    assertThat(load.effectiveBacklog(RUN)).isEqualTo(RUN);
   }
 
   @Test
   void aHotNodeLooksBusyAtAnEmptyGateUntilTheTrafficStops() {
-    ForwardingLoad strain = after(1, Duration.ofMillis(150));
-    assertThat(strain.stretch(0)).isGreaterThan(2 * RUN);
-    assertThat(strain.stretch(RUN)).isGreaterThan(strain.stretch(0) + 2 * RUN);
+    ForwardingLoad load = after(1, Duration.ofMillis(150));
+    assertThat(load.effectiveBacklog(0)).isGreaterThan(2 * RUN);
+    assertThat(load.effectiveBacklog(RUN)).isGreaterThan(load.effectiveBacklog(0) + 2 * RUN);
     nanos += Duration.ofSeconds(5).toNanos();
-    assertThat(strain.stretch(0)).isZero();
+    assertThat(load.effectiveBacklog(0)).isZero();
   }
 
   @Test
   void theSameTrafficIsNothingToManyCores() {
-    assertThat(after(16, Duration.ofMillis(150)).stretch(0)).isZero();
+    assertThat(after(16, Duration.ofMillis(150)).effectiveBacklog(0)).isZero();
   }
 
   private ForwardingLoad after(int cores, Duration betweenRuns) {
-    var strain = new ForwardingLoad(cores, () -> nanos);
+    var load = new ForwardingLoad(cores, () -> nanos);
     for (int i = 0; i < 100; i++) {
       nanos += betweenRuns.toNanos();
-      strain.passingOn(RUN);
+      load.recordForwarded(RUN);
     }
-    return strain;
+    return load;
   }
 }

@@ -8,7 +8,7 @@ import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.Lane;
+import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Sha256;
@@ -98,7 +98,8 @@ final class RunClient {
                 .change(run)
                 .put(record)
                 .add(
-                    check, CheckRecord.pending(null, new JobClaim(node.id(), Lane.UPLOAD, 0, null)))
+                    check,
+                    CheckRecord.pending(null, new JobClaim(node.id(), JobOrigin.UPLOAD, 0, null)))
                 .commit();
           }
         });

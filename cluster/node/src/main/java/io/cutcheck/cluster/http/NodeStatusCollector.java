@@ -17,13 +17,13 @@ import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
 /**
- * Collects the nodes' statuses, and stops at a deadline whatever they do.
+ * Collects every node's status for {@code /v1/cluster}, and stops at a deadline whatever they do.
  *
- * <p>One core can't greet a thousand peers in that time, so the nodes are cut into groups, and one
- * of each asks the rest. Those not heard of halfway are asked again through nodes that were, which
- * gets round a bad link and a bad delegate alike.
+ * <p>One core can't connect to a thousand peers in that time, so the nodes are cut into groups, and
+ * one delegate in each asks the rest. Those not heard of halfway are asked again through nodes that
+ * were, which gets round both a bad link and a bad delegate.
  */
-final class Survey {
+final class NodeStatusCollector {
   private static final int GROUPS = 32;
   private static final Duration ROUND = Duration.ofMillis(950);
   private static final Duration IN_A_GROUP = Duration.ofMillis(750);
@@ -43,7 +43,7 @@ final class Survey {
   private final Map<String, NodeStatus> heard = new ConcurrentHashMap<>();
   private final ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor();
 
-  Survey(Peers peers, Supplier<NodeStatus> own) {
+  NodeStatusCollector(Peers peers, Supplier<NodeStatus> own) {
     this.peers = peers;
     this.own = own;
   }

@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.catalog;
 
 /** Why a job exists, which decides its place in the queue. The most urgent comes first. */
-public enum Lane {
+public enum JobOrigin {
   AD_HOC,
   UPLOAD,
   BACKGROUND

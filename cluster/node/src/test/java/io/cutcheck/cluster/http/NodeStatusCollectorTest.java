@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What {@code /v1/cluster} says when nodes, or the links to them, are bad. */
-class SurveyTest {
+class NodeStatusCollectorTest {
   private final List<Neighbour> nodes = new ArrayList<>();
   @TempDir private Path folder;
   private LoneStore keeper;
