@@ -21,21 +21,26 @@ final class AggregateExpansion {
   private final TermBuilder terms;
   private final Expr.Aggregate aggregate;
   private final LoopPlan plan;
+  private final boolean isRunningTotal;
 
   /** By loop, its members for each state that they are taken from, or for null. */
   private final List<Map<State, MemberLookup>> indexes = new ArrayList<>();
 
-  private Optional<InequalityJoin> inequalityJoin;
+  private final Map<MemberLookup, Optional<InequalityJoin>> inequalityJoins = new HashMap<>();
 
   AggregateExpansion(Grounding grounding, Expr.Aggregate aggregate) {
     this.grounding = grounding;
     this.terms = grounding.terms;
     this.aggregate = aggregate;
     this.plan = LoopPlan.of(aggregate);
+    this.isRunningTotal = RunningTotal.suits(aggregate);
     plan.loops().forEach(_ -> indexes.add(new HashMap<>()));
   }
 
   GroundTerm term(Bindings outer) {
+    if (isRunningTotal) {
+      return RunningTotal.of(grounding, aggregate, outer);
+    }
     List<Tuple> tuples = new ArrayList<>();
     GroundTerm selected = grounding.all(plan.first(), outer);
     if (selected.max() != 0) {
@@ -48,19 +53,22 @@ final class AggregateExpansion {
       int depth, Bindings outer, GroundTerm count, GroundTerm selected, List<Tuple> tuples) {
     if (depth == plan.loops().size()) {
       boolean hasValue = !LoopPlan.isLogical(aggregate.fold()) && aggregate.fold() != Fold.COUNT;
-      terms.made(2);
-      tuples.add(
-          new Tuple(
-              count,
-              selected,
-              hasValue ? grounding.ground(aggregate.body(), outer) : GroundTerm.ONE));
+      GroundTerm value = hasValue ? grounding.ground(aggregate.body(), outer) : GroundTerm.ONE;
+      if (aggregate.fold() != Fold.SUM || !GroundTerm.ZERO.equals(value)) {
+        terms.made(2);
+        tuples.add(new Tuple(count, selected, value));
+      }
       return;
     }
     Loop loop = plan.loops().get(depth);
     MemberLookup index = index(depth, outer);
     Bindings.Value partner = loop.partner() == null ? null : outer.get(loop.partner());
-    if (depth == plan.loops().size() - 1 && canJoinByMaximum(loop, index, partner, outer)) {
-      GroundTerm some = inequalityJoin.orElseThrow().someMatch(grounding, outer);
+    Optional<InequalityJoin> join =
+        depth == plan.loops().size() - 1
+            ? byMaximum(loop, index, partner, outer)
+            : Optional.empty();
+    if (join.isPresent()) {
+      GroundTerm some = join.get().someMatch(grounding, outer);
       tuples.add(new Tuple(count, terms.and(selected, some), GroundTerm.ONE));
       return;
     }
@@ -91,21 +99,20 @@ final class AggregateExpansion {
   }
 
   /** In a pair, the maximum takes in the partner too, which must not match itself. */
-  private boolean canJoinByMaximum(
+  private Optional<InequalityJoin> byMaximum(
       Loop loop, MemberLookup index, Bindings.Value partner, Bindings outer) {
-    if (inequalityJoin == null) {
-      try {
-        inequalityJoin =
-            LoopPlan.isLogical(aggregate.fold()) && loop.domain().source().isEmpty()
-                ? InequalityJoin.of(grounding, loop, index.all())
-                : Optional.empty();
-      } catch (ArithmeticException _) {
-        inequalityJoin = Optional.empty();
-      }
+    if (!LoopPlan.isLogical(aggregate.fold())) {
+      return Optional.empty();
     }
-    return inequalityJoin.isPresent()
-        && (partner == null
-            || grounding.all(loop.joining(), new Bindings(loop.name(), partner, outer)).max() == 0);
+    return inequalityJoins
+        .computeIfAbsent(index, _ -> InequalityJoin.of(grounding, loop, index.all()))
+        .filter(
+            _ ->
+                partner == null
+                    || grounding
+                            .all(loop.joining(), new Bindings(loop.name(), partner, outer))
+                            .max()
+                        == 0);
   }
 
   /** For {@code any} and {@code all}, it only matters whether a count is positive. */

@@ -2,6 +2,7 @@ package io.cutcheck.verify.ground;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
+import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Expr.MessageStage;
 import io.cutcheck.query.Glob;
 import io.cutcheck.verify.ground.Bindings.State;
@@ -9,8 +10,10 @@ import io.cutcheck.verify.ground.LoopPlan.Condition;
 import io.cutcheck.verify.ground.LoopPlan.Loop;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
+import io.cutcheck.verify.term.SmallSupport;
 import io.cutcheck.verify.term.StepFunctions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -18,6 +21,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Lists all that a loop's name can stand for at any cut, leaving out what its own conditions never
@@ -122,21 +127,56 @@ final class DomainMembers {
   private void addStates(State source, int first, int last) {
     StateReader states = grounding.states;
     int process = source.process();
-    for (int state = first; state <= last; state++) {
-      int number = state;
-      add(
-          new State(process, true, number),
-          () -> states.at(source, states.hasReached(process, number)));
+    distinctStates(process, first, last)
+        .forEach(
+            number ->
+                add(
+                    new State(process, true, number),
+                    () -> states.at(source, states.hasReached(process, number))));
+  }
+
+  /**
+   * Unless the aggregate counts, a state adds nothing if it reads the same as the one before, which
+   * is a member whenever it is.
+   */
+  private IntStream distinctStates(int process, int first, int last) {
+    List<Expr> reads = readsOfName(inScope());
+    if (aggregate.fold() == Fold.SUM
+        || aggregate.fold() == Fold.COUNT
+        || isSourceOfAnotherLoop()
+        || !reads.stream().allMatch(DomainMembers::isOfOneState)) {
+      return IntStream.rangeClosed(first, last);
     }
+    var current = new Bindings(loop.name(), State.current(process), null);
+    List<Local> locals =
+        reads.stream()
+            .map(read -> grounding.ground(read, current))
+            .filter(Local.class::isInstance)
+            .map(Local.class::cast)
+            .toList();
+    IntStream changes =
+        IntStream.of(SmallSupport.breakpoints(locals, process)).filter(state -> state > first);
+    return IntStream.concat(IntStream.of(first), changes).filter(state -> state <= last);
+  }
+
+  /** Whether the value depends on the state and on nothing else. */
+  private static boolean isOfOneState(Expr read) {
+    return switch (read) {
+      case Expr.VariableOf _, Expr.NameOf _, Expr.StateProperty _, Expr.MapSize _ -> true;
+      default -> false;
+    };
+  }
+
+  private boolean isSourceOfAnotherLoop() {
+    return aggregate.clauses().stream()
+        .anyMatch(it -> NameUses.source(it.domain()).equals(Optional.of(loop.name())));
   }
 
   /** Each condition drops whole groups before the groups are divided any further. */
   private List<IntArrayList> messageGroups(MessageStage stage) {
-    List<Expr> reads = readsOfName(aggregate.children());
+    List<Expr> reads = readsOfName(inScope());
     boolean byAttributes =
-        reads.stream().allMatch(DomainMembers::isAttribute)
-            && aggregate.clauses().stream()
-                .noneMatch(it -> NameUses.source(it.domain()).equals(Optional.of(loop.name())));
+        reads.stream().allMatch(DomainMembers::isAttribute) && !isSourceOfAnotherLoop();
     MessageGroups groups = new MessageGroups(grounding.columns, grounding.meter);
     for (Condition condition : loop.own()) {
       List<Expr> own = readsOfName(List.of(condition.expr()));
@@ -155,6 +195,15 @@ final class DomainMembers {
     }
     return groups.singly(
         message -> stage != MessageStage.RECEIVED || run.receive(message) != Run.LOST);
+  }
+
+  /** The body, and the filters from this loop's clause on. */
+  private List<Expr> inScope() {
+    Stream<Expr> filters =
+        aggregate.clauses().stream()
+            .dropWhile(it -> it.domain() != loop.domain())
+            .flatMap(it -> it.filter().stream());
+    return Stream.concat(Stream.of(aggregate.body()), filters).toList();
   }
 
   private List<Expr> readsOfName(List<Expr> exprs) {

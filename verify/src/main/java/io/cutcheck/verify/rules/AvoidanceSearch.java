@@ -6,10 +6,11 @@ import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.CheckerLimitReached;
 import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.NearbyEvaluator;
 import io.cutcheck.verify.term.RelevantEvents;
-import io.cutcheck.verify.term.Restriction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
@@ -33,12 +34,13 @@ final class AvoidanceSearch {
     RelevantEvents changes = new RelevantEvents(term, whole, meter);
     BitSet relevant = changes.asSet();
     int[] processes = changes.processes();
+    NearbyEvaluator evaluator = new NearbyEvaluator(term, run, meter);
     Set<IntArrayList> seen = new HashSet<>();
     Deque<int[]> open = new ArrayDeque<>();
     open.push(whole.lower());
     while (!open.isEmpty()) {
       int[] cut = open.pop();
-      if (Restriction.of(term, run, cut, cut, meter).min() != 0) {
+      if (evaluator.isTrue(cut)) {
         continue;
       }
       // As far as each process can go without an event that matters.
@@ -58,14 +60,21 @@ final class AvoidanceSearch {
         limit[run.processOf(event)]++;
         Optional<CutInterval> next = new CutInterval(order, cut, limit).with(meter, event);
         limit[run.processOf(event)]--;
-        if (next.isPresent() && seen.add(IntArrayList.wrap(next.get().lower()))) {
+        if (next.isPresent() && seen.add(statesOf(processes, next.get().lower()))) {
           open.push(next.get().lower());
         }
       }
-      if (seen.size() * (run.processes() + 24L) > MAX_STORED) {
+      if (seen.size() * (processes.length + 24L) + (long) open.size() * cut.length > MAX_STORED) {
         throw new CheckerLimitReached("there are too many schedules for the checker to try");
       }
     }
     return false;
+  }
+
+  /** These processes' states tell which relevant events a cut has. */
+  private static IntArrayList statesOf(int[] processes, int[] cut) {
+    int[] states = new int[processes.length];
+    Arrays.setAll(states, i -> cut[processes[i]]);
+    return IntArrayList.wrap(states);
   }
 }

@@ -48,6 +48,9 @@ class GroundCheckerTest {
           "any(i == \"1\" and p.log[i] != q.log[i] for p, q in pairs(procs) for i in q.log)",
           "any(p.a and q.up - q.x > p.up + 3 for p, q in pairs(procs) if q.b)",
           "all(p.up >= q.up - 1 for p, q in pairs(procs))",
+          "any(sum(s.x - prev(s).log[s.x] for s in history(prev(p)) if s.a) > p.up for p in procs)",
+          "count(any(seq(s) + s.x > p.x + seq(p) for s in history(p) if not s.a) for p in procs) =="
+              + " 1",
           "any(p.x + q.x <= -5 for p, q in pairs(procs))",
           "any(any(m.credits > p.up + 4 for m in inflight if name(sender(m)) != \"n0\") for p in"
               + " procs)",
@@ -148,7 +151,11 @@ class GroundCheckerTest {
   private static void forAll(Consumer<Trial> check) {
     for (int seed = SEED; seed < SEED + RUNS; seed++) {
       RandomRun logs =
-          seed % 10 == 0 ? RandomRuns.withHistory(seed, 20, 10) : RandomRuns.withHistory(seed);
+          switch (seed % 10) {
+            case 0 -> RandomRuns.withHistory(seed, 20, 8);
+            case 1 -> RandomRuns.withHistory(seed, 2, 40);
+            default -> RandomRuns.withHistory(seed);
+          };
       Trace trace = logs.trace();
       Run run = new TraceRun(trace);
       Fitter fitter = new Fitter(trace);
