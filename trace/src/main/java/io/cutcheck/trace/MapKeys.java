@@ -1,5 +1,6 @@
 package io.cutcheck.trace;
 
+import java.io.IOException;
 import java.util.BitSet;
 
 /**
@@ -12,13 +13,13 @@ final class MapKeys {
   private final LongIndex byCode;
   private final LongIndex byInteger;
 
-  MapKeys(long[] codes, StringTable texts) {
+  MapKeys(long[] codes, Strings strings) {
     this.codes = codes;
     this.integers = new long[codes.length];
     var isInteger = new BitSet();
     for (int key = 0; key < codes.length; key++) {
-      if (texts.isInteger(key)) {
-        integers[key] = texts.integer(key);
+      if (strings.table.isInteger((int) codes[key])) {
+        integers[key] = strings.table.integer((int) codes[key]);
         isInteger.set(key);
       }
     }
@@ -49,5 +50,13 @@ final class MapKeys {
 
   int ofInteger(long integer) {
     return byInteger.positionOf(integer);
+  }
+
+  void writeTo(ColumnOutput out) throws IOException {
+    out.longs(codes);
+  }
+
+  static MapKeys readFrom(ColumnInput in, Strings strings) {
+    return new MapKeys(in.longs(), strings);
   }
 }

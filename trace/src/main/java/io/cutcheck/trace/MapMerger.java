@@ -62,7 +62,7 @@ final class MapMerger {
       copyChanges(piece, keysOfPieces.get(index), states, keys, start);
       copyValues(piece, keys, values, start);
     }
-    var mapKeys = new MapKeys(keyCodes, keyTexts);
+    var mapKeys = new MapKeys(keyCodes, strings);
     return new MapVariable(any.name, any.type, mapKeys, strings, first, states, keys, values);
   }
 

@@ -8,7 +8,7 @@ public final class Strings {
   /** The code of a string that the run does not contain. */
   public static final int ABSENT = StringTable.ABSENT;
 
-  private final StringTable table;
+  final StringTable table;
 
   Strings(StringTable table) {
     this.table = table;

@@ -19,30 +19,34 @@ final class TraceFacts {
 
   static List<?> whenReadIn(RunSource run, int groups, Limits limits) throws IOException {
     try (var files = RunFiles.open(run, limits)) {
-      Trace trace = new RunReader(files, limits).read(Math.min(groups, 2), groups);
-      List<String> facts = of(trace);
-      for (int code = 0; code < trace.strings().size(); code++) {
-        facts.add(trace.strings().get(code));
-      }
-      for (MapVariable map : trace.maps().values()) {
-        for (int key = 0; key < map.keyCount(); key++) {
-          facts.add(map.keyText(key));
-        }
-        for (int change = 0; change < map.changeCount(); change++) {
-          facts.add("key " + map.key(change));
-        }
-      }
-      Timestamps ts = trace.timestamps();
-      for (int event = 0; event < trace.events().count(); event++) {
-        facts.add(
-            "ts " + ts.floorAt(trace.events().processOf(event), trace.events().numberOf(event)));
-      }
-      facts.add(ts.firstBeyond64Bits() + " " + ts.firstFractional() + " " + ts.firstIncomparable());
-      facts.add(trace.memoryBytes() + " bytes");
-      return facts;
+      return withNumbering(new RunReader(files, limits).read(Math.min(groups, 2), groups));
     } catch (RejectedRun rejected) {
       return rejected.problems();
     }
+  }
+
+  static List<String> withNumbering(Trace trace) {
+    List<String> facts = of(trace);
+    for (int code = 0; code < trace.strings().size(); code++) {
+      facts.add(trace.strings().get(code));
+    }
+    for (MapVariable map : trace.maps().values()) {
+      for (int key = 0; key < map.keyCount(); key++) {
+        facts.add(map.keyText(key));
+      }
+      for (int change = 0; change < map.changeCount(); change++) {
+        facts.add("key " + map.key(change));
+      }
+    }
+    Timestamps ts = trace.timestamps();
+    for (int event = 0; event < trace.events().count(); event++) {
+      facts.add(
+          "ts " + ts.floorAt(trace.events().processOf(event), trace.events().numberOf(event)));
+    }
+    facts.add(ts.firstBeyond64Bits() + " " + ts.firstFractional() + " " + ts.firstIncomparable());
+    facts.add(trace.memoryBytes() + " bytes");
+    facts.addAll(trace.warnings());
+    return facts;
   }
 
   static List<String> of(Trace trace) {
