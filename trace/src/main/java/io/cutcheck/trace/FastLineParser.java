@@ -7,6 +7,12 @@ package io.cutcheck.trace;
  */
 final class FastLineParser {
   private static final int STUCK = -1;
+
+  /**
+   * One line in 128 moves its steps to the front of their lists, so common ones are tried first.
+   */
+  private static final int SAMPLING_MASK = 127;
+
   private static final long TRUE = 0x65757274L;
   private static final long FALSE = 0x65736c6166L;
   private static final int[] POWERS_OF_TEN = {
@@ -40,7 +46,9 @@ final class FastLineParser {
   private int read(byte[] line, int from) {
     int done = 0;
     int at = from;
-    ShapeStep step = start.first;
+    boolean sampled = (partial.event() & SAMPLING_MASK) == 0;
+    ShapeStep.Place place = start;
+    ShapeStep step = place.first;
     while ((step = ShapeStep.find(step, line, at)) != null) {
       if (step.value == ShapeStep.END_OF_EVENT) {
         return at + step.length;
@@ -54,7 +62,11 @@ final class FastLineParser {
       } else {
         done += step.value == ShapeStep.NOTHING ? 0 : 1;
         at = end;
-        step = step.next.first;
+        if (sampled) {
+          place.promote(step);
+        }
+        place = step.next;
+        step = place.first;
       }
     }
     valuesDone = done;

@@ -44,6 +44,9 @@ final class MapBuilder {
   private int[] keyByRank = new int[8];
   private int rankCount;
 
+  /** A cache of keys plus one. Log indexes and counters find theirs here without a hash. */
+  private int[] keyByInteger = {};
+
   /** The keys that the current process has added since it last emptied the map. */
   private int[] added = new int[8];
 
@@ -72,12 +75,35 @@ final class MapBuilder {
 
   /** The key's number in {@link #keys}, or -1 if this patch has named it already. */
   int key(JsonString text) {
-    int found = keys.find(text);
-    int key = found == StringTable.ABSENT ? addKey(text) : found;
+    int integer = smallInteger(text);
+    int key = integer < keyByInteger.length ? keyByInteger[integer] - 1 : -1;
+    if (key < 0) {
+      key = lookUp(text, integer);
+    }
     if (byKey[KEY_WORDS * key + LAST_PATCH] == patch) {
       return -1;
     }
     byKey[KEY_WORDS * key + LAST_PATCH] = patch;
+    return key;
+  }
+
+  /** The number that up to seven plain digits spell; for any other text, the greatest int. */
+  private static int smallInteger(JsonString text) {
+    long word = ByteWords.word(text.bytes, text.from);
+    boolean plain =
+        text.length > 0
+            && text.length < 8
+            && ByteWords.leadingDigits(word) >= text.length
+            && (byte) word != '0';
+    return plain ? (int) ByteWords.decimal(word, text.length) : Integer.MAX_VALUE;
+  }
+
+  private int lookUp(JsonString text, int integer) {
+    int found = keys.find(text);
+    int key = found == StringTable.ABSENT ? addKey(text) : found;
+    if (integer < keyByInteger.length) {
+      keyByInteger[integer] = key + 1;
+    }
     return key;
   }
 
@@ -87,6 +113,7 @@ final class MapBuilder {
     if (KEY_WORDS * key == byKey.length) {
       byKey = Arrays.copyOf(byKey, 2 * byKey.length);
       keyByRank = Arrays.copyOf(keyByRank, 2 * key);
+      keyByInteger = Arrays.copyOf(keyByInteger, 8 * key);
     }
     return key;
   }

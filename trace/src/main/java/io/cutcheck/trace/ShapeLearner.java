@@ -111,7 +111,6 @@ final class ShapeLearner {
     return count;
   }
 
-  /** At the end, since what is common tends to be seen first. */
   private void append(ShapeStep step) {
     if (place.first == null) {
       place.first = step;

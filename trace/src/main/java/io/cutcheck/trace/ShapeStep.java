@@ -34,6 +34,18 @@ final class ShapeStep {
   /** A place between two steps. */
   static final class Place {
     ShapeStep first;
+
+    /** Makes one of this place's steps the first to be tried. */
+    void promote(ShapeStep step) {
+      for (ShapeStep before = first; before != null; before = before.alternative) {
+        if (before.alternative == step) {
+          before.alternative = step.alternative;
+          step.alternative = first;
+          first = step;
+          return;
+        }
+      }
+    }
   }
 
   /**

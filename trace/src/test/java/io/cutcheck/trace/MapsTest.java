@@ -3,6 +3,9 @@ package io.cutcheck.trace;
 import static io.cutcheck.trace.TestRuns.rejection;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +56,19 @@ class MapsTest {
     MapVariable dense = mapOf("'5':1,'3':1");
     assertThat(IntStream.rangeClosed(2, 6).map(dense::keyOfInteger))
         .containsExactly(-1, 1, -1, 0, -1);
+  }
+
+  @Test
+  void keysThatOnlyResembleAnIntegerAreKeptApartFromIt() throws Exception {
+    var keys = new ArrayList<String>();
+    for (int i = 0; i < 40; i++) {
+      keys.addAll(List.of("" + i, "0" + i, i + "x", "-" + i, "0000000" + i));
+    }
+    String entries = keys.stream().map("'%s':1"::formatted).collect(Collectors.joining(","));
+    String line = "{'set':{'m':{" + entries + "}}}\n";
+    MapVariable map = Traces.read(TestRuns.of("a.jsonl", line.repeat(3))).maps().get("m");
+    assertThat(IntStream.range(0, map.changeCount()).mapToObj(c -> map.keyText(map.key(c))))
+        .containsExactlyElementsOf(keys);
   }
 
   private static MapVariable mapOf(String entries) throws Exception {
