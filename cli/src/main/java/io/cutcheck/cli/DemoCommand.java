@@ -6,6 +6,7 @@ import io.cutcheck.generate.GeneratedQuery;
 import io.cutcheck.generate.GeneratedRun;
 import io.cutcheck.generate.Generator;
 import io.cutcheck.generate.Recipe;
+import io.cutcheck.generate.Shape;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -30,8 +31,9 @@ final class DemoCommand implements Callable<Integer> {
   private static final int NODES = 3;
   private static final int PROCESSES = 16;
   private static final int EVENTS = 10_000;
-  private static final String VIOLATED = "two_leases";
-  private static final Set<String> ASKED = Set.of(VIOLATED, "credits_over_limit", "batch_7");
+  private static final String VIOLATED = "split_outcome";
+  private static final Set<String> ASKED =
+      Set.of("two_lease_holders", VIOLATED, "money_not_conserved");
 
   @Spec private CommandSpec spec;
 
@@ -55,9 +57,12 @@ final class DemoCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     out.printf(
         """
-        A simulated payment cluster of %d processes has logged %s events. Somewhere
-        in them a replica takes the lease on a timeout, without having heard that the
-        last holder let go. By the timestamps, the two never hold it at once.
+        A simulated payment store of %d processes has logged %s events. Two things in
+        them look risky, though nothing went wrong as the run happened to go:
+        - Leases pass between replicas by the clock, with no message. That is safe if
+          each successor waits longer than the clocks can differ, which is 10 ms.
+        - One shard aborts a transaction on a timeout, and corrects that just before
+          the other shard commits it. That is safe only if the other had to wait.
         """,
         PROCESSES, TextFormat.number(EVENTS));
     Path run = plantedRun().writeTo(folder.resolve("payments"));
@@ -85,7 +90,8 @@ final class DemoCommand implements Callable<Integer> {
   /** The first seed in which, of the three questions asked, only the one is violated. */
   private static GeneratedRun plantedRun() {
     return LongStream.iterate(1, seed -> seed + 1)
-        .mapToObj(seed -> Generator.generate(Recipe.of(seed, PROCESSES, EVENTS)))
+        .mapToObj(
+            seed -> Generator.generate(Recipe.of(seed, PROCESSES, EVENTS).shaped(Shape.SHARDED)))
         .map(run -> new GeneratedRun(run.recipe(), run.logs(), asked(run), OptionalLong.empty()))
         .filter(run -> run.queries().stream().allMatch(DemoCommand::isAsPlanned))
         .findFirst()
@@ -93,11 +99,11 @@ final class DemoCommand implements Callable<Integer> {
   }
 
   private static List<GeneratedQuery> asked(GeneratedRun run) {
-    return run.queries().stream().filter(claim -> ASKED.contains(claim.name())).toList();
+    return run.queries().stream().filter(query -> ASKED.contains(query.name())).toList();
   }
 
-  private static boolean isAsPlanned(GeneratedQuery claim) {
-    return (claim.held() != claim.heldWhenHealthy()) == claim.name().equals(VIOLATED);
+  private static boolean isAsPlanned(GeneratedQuery query) {
+    return (query.held() != query.heldWhenHealthy()) == query.name().equals(VIOLATED);
   }
 
   /** Shows a command, and runs it. */

@@ -121,7 +121,12 @@ class DocumentsTest {
   void theDemoShowsItsViolation() {
     Ran ran = Ran.cutcheck("demo");
     assertThat(ran.exit()).as(ran.err()).isEqualTo(0);
-    assertThat(ran.out()).contains("cluster up", "FAIL  two_leases", "2 as expected, 1 failed");
+    assertThat(ran.out())
+        .contains(
+            "cluster up",
+            "ok    two_lease_holders",
+            "FAIL  split_outcome",
+            "2 as expected, 1 failed");
   }
 
   @ParameterizedTest
