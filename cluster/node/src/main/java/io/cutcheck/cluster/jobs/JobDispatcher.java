@@ -51,7 +51,7 @@ public final class JobDispatcher {
     public void compute(RunEntry run, Trace trace, Permit permit)
         throws IOException, InterruptedException {
       Suite suite = suites.suite(job.id().name()).orElseThrow();
-      compute(new JobAttempt(job, run, suite, permit, clock), () -> trace);
+      compute(new JobAttempt(job, run, suite, permit, clock), () -> loader.uploaded(run, trace));
     }
 
     private void compute(JobAttempt begun, Callable<Trace> load) throws InterruptedException {

@@ -10,21 +10,39 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 
-/** Chooses the node for a job, among those that the store names for the job's run. */
-public record OwnerSelector(
-    Peers peers, Function<RunEntry, List<String>> nodesFor, RandomGenerator random) {
+/**
+ * Chooses the node for a job, among those that the store names for the job's run.
+ *
+ * @param cachesColumns whether nodes have a {@link ColumnCache}; the first of a run's nodes is the
+ *     likeliest to have the run in it
+ */
+public record OwnerSelector(Peers peers, Function<RunEntry, List<String>> nodesFor, RandomGenerator random, boolean cachesColumns) {
+  /** A job on cached columns is several times cheaper, so their node may take more jobs. */
+  private static final int CACHED_JOBS_PER_JOB = 4;
+
+  /** For nodes that cache no columns. */
+  public OwnerSelector(
+      Peers peers, Function<RunEntry, List<String>> nodesFor, RandomGenerator random) {
+    this(peers, nodesFor, random, false);
+  }
+
   /** Always the same one while it lives, so that a second question finds the trace in memory. */
   String usual(RunEntry run) {
     return candidates(run).getFirst();
   }
 
-  /** The one that has got the fewest so far, by the counts, which this raises. */
+  /** The one that has got the least work so far, by the counts, which this raises. */
   String leastUsed(RunEntry run, Map<String, Integer> counts) {
-    String owner =
-        Collections.min(
-            shuffled(candidates(run)), Comparator.comparing(n -> counts.getOrDefault(n, 0)));
+    List<String> nodes = candidates(run);
+    ToIntFunction<String> jobs = node -> counts.getOrDefault(node, 0);
+    String owner = Collections.min(shuffled(nodes), Comparator.comparingInt(jobs));
+    if (cachesColumns
+        && jobs.applyAsInt(nodes.getFirst()) < CACHED_JOBS_PER_JOB * (jobs.applyAsInt(owner) + 1)) {
+      owner = nodes.getFirst();
+    }
     counts.merge(owner, 1, Integer::sum);
     return owner;
   }

@@ -34,9 +34,11 @@ public final class TraceLoader {
   }
 
   private final RunStore store;
+  private final ColumnCache columns;
   private final Cache<Blob, Trace> cache;
 
-  public TraceLoader(RunStore store, long cacheBytes) {
+  public TraceLoader(RunStore store, ColumnCache columns, long cacheBytes) {
+ this.columns = columns;
 
     this.store = store;
     this.cache =
@@ -67,11 +69,21 @@ public final class TraceLoader {
   public Trace load(RunEntry run, boolean keep) throws IOException {
     Trace trace = cache.getIfPresent(run.record().trace());
     if (trace == null) {
-      trace = read(run, source -> Traces.read(source, ADMITTED));
+      trace = columns.load(run).orElse(null);
+      if (trace == null) {
+        trace = read(run, source -> Traces.read(source, ADMITTED));
+        columns.addStored(run, trace);
+      }
       if (keep) {
         cache.put(run.record().trace(), trace);
       }
     }
+    return trace;
+  }
+
+  /** Returns the trace that an upload has just read, and keeps its columns for later questions. */
+  Trace uploaded(RunEntry run, Trace trace) {
+    columns.addNew(run, trace);
     return trace;
   }
 

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.services;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.jobs.ColumnCache;
 import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.jobs.JobDispatcher;
 import io.cutcheck.cluster.jobs.JobExecutor;
@@ -36,6 +37,7 @@ import java.util.Optional;
 /** The parts of a node that take uploads, check runs and answer reads. */
 public record NodeServices(
     Scheduler scheduler,
+    ColumnCache columns,
     SuiteCache suites,
     UploadRouter uploads,
     JobSubmitter submitter,
@@ -60,10 +62,11 @@ public record NodeServices(
       BackgroundTasks tasks) {
     Clock clock = tasks.clock();
     var scheduler = new Scheduler(settings.cores(), settings.memoryBytes(), clock);
+    var columns = new ColumnCache(store.scratch(), settings.columnCacheBytes(), catalog);
     // Cached traces are softly held: they give way to checks, so they need no share of their own.
-    var loader = new TraceLoader(store, settings.memoryBytes() / 7);
+    var loader = new TraceLoader(store, columns, settings.memoryBytes() / 7);
     var suites = new SuiteCache(catalog);
-    var owners = new OwnerSelector(peers, store::nodesFor, tasks.random());
+    var owners = new OwnerSelector(peers, store::nodesFor, tasks.random(), columns.isOn());
     var publisher = new VerdictPublisher(catalog, store, metrics);
     var searches =
         new SearchService(
@@ -86,6 +89,7 @@ public record NodeServices(
     var digests = new DigestBuilder(catalog, publisher, clock);
     return new NodeServices(
         scheduler,
+ columns,
         suites,
         new UploadRouter(catalog, peers, store, scheduler, pipeline, metrics, tasks),
         submitter,
@@ -105,6 +109,7 @@ public record NodeServices(
 
   /** Starts on this node's queue. Closing the result ends the watch on it. */
   public Closeable start(BackgroundTasks tasks) {
+    columns.start(tasks);
     takeover.start(tasks);
     stealer.ifPresent(JobStealer::start);
     return dispatcher.start();
