@@ -40,9 +40,17 @@ public record Digest(
     WARNED
   }
 
-  /** One query: how many runs have each status, and those that need attention. */
+  /**
+   * One query: how many runs have each status, how many of those verdicts the checker confirmed
+   * only in part, and those that need attention.
+   */
   public record Row(
-      String name, String query, String expect, Map<String, Integer> counts, List<Group> groups) {}
+      String name,
+      String query,
+      String expect,
+      Map<String, Integer> counts,
+      int partlyConfirmed,
+      List<Group> groups) {}
 
   /** Runs with the same trouble. {@code kind} is a {@link Kind}, in lower case. */
   public record Group(String kind, String key, int count, List<String> runs) {}

@@ -50,7 +50,14 @@ record Markdown(Digest digest, String site) {
         ? "no verdicts"
         : row.counts().entrySet().stream()
             .map(count -> String.format(Locale.ROOT, "%,d %s", count.getValue(), count.getKey()))
-            .collect(joining(", "));
+            .collect(
+                joining(
+                    ", ",
+                    "",
+                    row.partlyConfirmed() == 0
+                        ? ""
+                        : String.format(
+                            Locale.ROOT, " (%,d confirmed only in part)", row.partlyConfirmed())));
   }
 
   private String item(Digest.Group group, String query) {

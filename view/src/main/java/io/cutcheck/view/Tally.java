@@ -1,5 +1,6 @@
 package io.cutcheck.view;
 
+import io.cutcheck.check.Certification;
 import io.cutcheck.check.Reason;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
@@ -26,20 +27,24 @@ public final class Tally {
    *
    * @param key what a verdict that needs attention is grouped by; null if it is not yet read
    */
-  public record Note(Status status, boolean warned, String key) {
+  public record Note(Status status, boolean warned, boolean partlyConfirmed, String key) {
     public static Note of(Verdict verdict) {
       String warning = verdict.warnings().isEmpty() ? "" : verdict.warnings().getFirst();
       String key =
           switch (verdict.outcome()) {
             case Outcome.Invalid invalid -> invalid.message();
             case Outcome.Incomplete _ -> "the budget ran out";
-case Outcome.Cancelled _ -> "cancelled";
+            case Outcome.Cancelled _ -> "cancelled";
             case Outcome _ when !verdict.isUnexpected() -> warning;
             case Outcome.Avoidable _ -> "some schedule avoids it";
             case Outcome.NeverHeld _ -> "false at every consistent cut";
             default -> Reason.in(verdict).map(Reason::key).orElse("held");
           };
-      return new Note(verdict.status(), !warning.isEmpty(), Words.shortened(key, LONGEST_KEY));
+      return new Note(
+          verdict.status(),
+          !warning.isEmpty(),
+          Certification.isPartial(verdict),
+          Words.shortened(key, LONGEST_KEY));
     }
 
     /** Null if the verdict needs no attention, or is still running. */
@@ -57,6 +62,7 @@ case Outcome.Cancelled _ -> "cancelled";
   private final int mostNames;
   private final List<Map<Status, Integer>> counts = new ArrayList<>();
   private final List<Groups> groups = new ArrayList<>();
+  private final int[] partlyConfirmed;
   private final Groups notices;
   private final List<String> some = new ArrayList<>();
   private int runs;
@@ -70,6 +76,7 @@ case Outcome.Cancelled _ -> "cancelled";
   public Tally(Suite suite, int mostNames) {
     this.questions = suite.questions();
     this.mostNames = mostNames;
+    this.partlyConfirmed = new int[questions.size()];
     this.notices = new Groups(mostNames);
     for (Question _ : questions) {
       counts.add(new EnumMap<>(Status.class));
@@ -89,6 +96,7 @@ case Outcome.Cancelled _ -> "cancelled";
     for (int index = 0; index < notes.size(); index++) {
       Note note = notes.get(index);
       counts.get(index).merge(note.status(), 1, Integer::sum);
+      partlyConfirmed[index] += note.partlyConfirmed() ? 1 : 0;
       Kind kind = note.trouble(questions.get(index).expect());
       if (kind != null) {
         groups.get(index).add(kind, note.key() == null ? "" : note.key(), run);
@@ -153,6 +161,7 @@ case Outcome.Cancelled _ -> "cancelled";
         Words.shortened(question.query().text(), LONGEST_QUERY),
         question.expect().word(),
         byWord,
+        partlyConfirmed[index],
         groups.get(index).list());
   }
 }

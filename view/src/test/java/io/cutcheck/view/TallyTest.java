@@ -10,7 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TallyTest {
-  private static final Note FINE = new Note(Status.NEVER_HELD, false, "");
+  private static final Note FINE = new Note(Status.NEVER_HELD, false, false, "");
 
   private final Tally tally;
 
@@ -23,11 +23,12 @@ class TallyTest {
   void onlyARunWithNothingTheMatterPasses() {
     tally.add("fine", List.of(FINE, FINE), null);
     tally.add("unsealed", List.of(FINE, FINE), "unsealed");
-    tally.add("warned", List.of(new Note(Status.NEVER_HELD, true, "typo?"), FINE), null);
-    tally.add("incomplete", List.of(new Note(Status.INCOMPLETE, false, "budget"), FINE), null);
-    tally.add("invalid", List.of(new Note(Status.INVALID, false, "no x"), FINE), null);
-    tally.add("running", List.of(new Note(Status.RUNNING, false, null), FINE), null);
-    tally.add("failed", List.of(FINE, new Note(Status.HELD, false, "x on a")), null);
+    tally.add("warned", List.of(new Note(Status.NEVER_HELD, true, false, "typo?"), FINE), null);
+    tally.add(
+        "incomplete", List.of(new Note(Status.INCOMPLETE, false, false, "budget"), FINE), null);
+    tally.add("invalid", List.of(new Note(Status.INVALID, false, false, "no x"), FINE), null);
+    tally.add("running", List.of(new Note(Status.RUNNING, false, false, null), FINE), null);
+    tally.add("failed", List.of(FINE, new Note(Status.HELD, false, false, "x on a")), null);
     tally.addWithout(Digest.Kind.REJECTED, "malformed", "rejected");
 
     Digest digest = tally.digest("b", "s");
@@ -44,7 +45,7 @@ class TallyTest {
   void aNightOfDifferentFailuresIsCountedWholeAndListedBriefly() {
     for (int run = 0; run < 20_000; run++) {
       String key = run % 4 == 3 ? "the usual" : "x on n" + run;
-      tally.add("r" + run, List.of(new Note(Status.HELD, false, key), FINE), null);
+      tally.add("r" + run, List.of(new Note(Status.HELD, false, false, key), FINE), null);
     }
     List<Digest.Group> groups = tally.digest("b", "s").queries().getFirst().groups();
     assertThat(groups.getFirst())
@@ -57,5 +58,15 @@ class TallyTest {
   void textFromLogsCannotLeaveItsCodeSpan() {
     tally.addWithout(Digest.Kind.REJECTED, "`\n\n# <img src=x> @all\u001b[2J", "r");
     assertThat(tally.digest("b", "s").markdown("")).contains("`' # <img src=x> @all [2J`: `r`\n");
+  }
+
+  @Test
+  void verdictsThatWereConfirmedOnlyInPartAreCounted() throws Exception {
+    Tally tally = new Tally(Suite.parse("[q]\nquery = 'possibly false'"), 10);
+    tally.add("whole", List.of(FINE), null);
+    tally.add("part", List.of(new Note(Status.NEVER_HELD, false, true, "")), null);
+
+    assertThat(tally.digest("batch", "suite").markdown(""))
+        .contains("2 never_held (1 confirmed only in part)");
   }
 }

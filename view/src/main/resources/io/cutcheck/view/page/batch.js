@@ -41,6 +41,8 @@ function queryCard(row, digest, expand) {
       html('span.counts', parts.map(([kind, count, words]) =>
         html(`span.${kind}`, `${number(count)} ${words}`))), bar(parts)),
     html('pre.query', row.query),
+    row.partly_confirmed > 0 && html('p.note.warned',
+      `The independent checker confirmed ${number(row.partly_confirmed)} of these only in part.`),
     row.groups.length > 0 && html('ul.groups', row.groups.map((g) => groupRow(g, target, expand))));
 }
 

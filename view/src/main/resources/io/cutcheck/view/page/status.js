@@ -17,10 +17,12 @@ export const gravity = (kind) => Object.keys(SIGNS).indexOf(kind);
 export const badge = (kind, text = kind) =>
   html(`span.badge.${kind}`, html('span', { 'aria-hidden': true }, SIGNS[kind]), text);
 
+export const partlyConfirmed = ({ certified }) => Boolean(certified) && certified !== 'confirmed in full';
+
 export function verdictBadge(verdict) {
   const kind = kindOf(verdict);
   const more = { failed: `, expected ${verdict.expect}`, warned: ', with a warning' }[kind] ?? '';
-  return badge(kind, verdict.status + more);
+  return badge(kind, verdict.status + more + (partlyConfirmed(verdict) ? ', not confirmed in full' : ''));
 }
 
 /** Parts are [kind, count]. */

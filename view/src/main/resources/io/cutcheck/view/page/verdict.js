@@ -5,7 +5,7 @@ import { cancelButton } from './cancel.js';
 import { diagram } from './diagram.js';
 import { button, complaint, copyButton, html, number, path, pointAt, refill, table } from './dom.js';
 import { aboutRun, loadReport } from './run.js';
-import { kindOf, verdictBadge, warningNotes } from './status.js';
+import { kindOf, partlyConfirmed, verdictBadge, warningNotes } from './status.js';
 
 function sentences(verdict) {
   switch (verdict.status) {
@@ -83,6 +83,7 @@ export async function verdictScreen({ show, signal, options }, run, { suite, nam
       html(`section.card.tally.reason.${kindOf(verdict)}`,
         html('pre.query', verdict.error ? pointAt(verdict.query, verdict.error) : verdict.query),
         sentences(verdict).map((sentence) => html('p.sentence', sentence))),
+      partlyConfirmed(verdict) && html('p.note.warned', `The independent checker: ${verdict.certified}`),
       warningNotes(report.warnings), warningNotes(verdict.warnings), figure, evidence);
     if (!running) draw(figure, evidence);
     return running && 1;

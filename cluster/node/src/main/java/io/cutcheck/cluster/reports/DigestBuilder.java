@@ -125,6 +125,7 @@ public final class DigestBuilder {
                 new Note(
                     StatusLetters.status(letters, at),
                     StatusLetters.warned(letters, at),
+                    record.partlyConfirmed().contains(at),
                     StatusLetters.status(letters, at) == Status.CANCELLED
                         ? "cancelled"
                         : keys.verdicts().get(at)))
