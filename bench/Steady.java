@@ -1,0 +1,125 @@
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.client.UploadResult;
+import io.cutcheck.cluster.security.Tls;
+
+/**
+ * Keeps a running cluster under a steady load of any runs, through the real client, and compares
+ * every report with a local one. Faults are for the operator to inject meanwhile.
+ *
+ * <pre>
+ * for run in *.tar; do cutcheck check $run --suite suite.toml --json > $run.json; done
+ * java -cp "$JAR" bench/Steady.java URL,URL... CREDENTIALS suite.toml MODE *.tar
+ * </pre>
+ *
+ * MODE is {@code open:RUNS:SECONDS} to keep so many runs open, {@code rate:RUNS_A_SECOND:SECONDS},
+ * or {@code store:AT_ONCE:RUNS} to fill the cluster with unchecked runs. Checked runs are deleted
+ * again. It prints the Unix time at which each run was due and its wait, and then a summary.
+ */
+class Steady {
+  static final ObjectMapper JSON = new ObjectMapper();
+
+  record Result(double due, double finished) {}
+
+  final String batch = "steady-" + System.currentTimeMillis();
+  final AtomicInteger numbers = new AtomicInteger();
+  final Queue<Result> results = new ConcurrentLinkedQueue<>();
+  ClusterClient cluster;
+  String suite;
+  List<Path> tars;
+
+  void main(String[] arguments) throws Exception {
+    Path credentials = Path.of(arguments[1]);
+    cluster =
+        new ClusterClient(
+            Stream.of(arguments[0].split(",")).map(URI::create).toList(),
+            Files.readString(credentials.resolve("write.token")).strip(),
+            Tls.trusting(credentials.resolve("ca.pem")),
+            Duration.ofMinutes(2));
+    suite = cluster.addSuiteVersion("steady", Files.readString(Path.of(arguments[2])));
+    tars = Stream.of(arguments).skip(4).map(Path::of).toList();
+    String[] mode = arguments[3].split(":");
+    double amount = Double.parseDouble(mode[1]);
+    int length = Integer.parseInt(mode[2]);
+    double start = now();
+    var work = new ArrayList<Callable<Void>>();
+    for (int i = 0; i < (mode[0].equals("rate") ? amount * length : amount); i++) {
+      double due = start + i / amount;
+      work.add(
+          switch (mode[0]) {
+            case "rate" -> () -> decide(due);
+            case "open" -> () -> decideUntil(start + length);
+            default -> () -> store(length);
+          });
+    }
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Void> done : threads.invokeAll(work)) {
+        done.get();
+      }
+    }
+    summarize(start + length / 4.0, start + length);
+  }
+
+  Void store(int runs) throws Exception {
+    for (int number; (number = numbers.getAndIncrement()) < runs; ) {
+      upload(number, null);
+    }
+    return null;
+  }
+
+  Void decideUntil(double end) throws Exception {
+    while (now() < end) {
+      decide(now());
+    }
+    return null;
+  }
+
+  Void decide(double due) throws Exception {
+    Thread.sleep(Math.max(0, (long) (1000 * (due - now()))));
+    int number = numbers.getAndIncrement();
+    String run = upload(number, suite);
+    JsonNode report = cluster.awaitReport(run, suite, false);
+    results.add(new Result(due, now()));
+    System.out.printf("%.1f %.1f %s%n", due, now() - due, run);
+    JsonNode local = JSON.readTree(new File(tars.get(number % tars.size()) + ".json"));
+    if (!verdicts(report).equals(verdicts(local))) {
+      throw new AssertionError("the report of " + run + " differs from the local one");
+    }
+    cluster.delete(run);
+    return null;
+  }
+
+  String upload(int number, String against) throws Exception {
+    String run = batch + "-" + number;
+    var result = cluster.upload(run, tars.get(number % tars.size()), against, batch);
+    if (!(result instanceof UploadResult.Stored)) {
+      throw new AssertionError(run + ": " + result);
+    }
+    return run;
+  }
+
+  void summarize(double from, double to) {
+    double[] waits = results.stream().mapToDouble(r -> r.finished - r.due).sorted().toArray();
+    if (waits.length > 0) {
+      long steady = results.stream().filter(r -> r.finished > from && r.finished <= to).count();
+      System.out.printf(
+          "%d runs, all as local; %.0f an hour over the last %.0f s; waits: median %.1f s, slowest"
+              + " 1%% %.1f s%n",
+          waits.length,
+          3600 * steady / (to - from),
+          to - from,
+          waits[waits.length / 2],
+          waits[(int) (0.99 * waits.length)]);
+    }
+  }
+
+  static List<JsonNode> verdicts(JsonNode report) {
+    return report.path("verdicts").valueStream().<JsonNode>map(v -> ((ObjectNode) v).without("stats")).toList();
+  }
+
+  static double now() {
+    return System.currentTimeMillis() / 1000.0;
+  }
+}
