@@ -25,6 +25,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** From logs and query text to verdicts. A failing property prints the seed that repeats it. */
 class CheckerTest {
@@ -80,6 +82,21 @@ class CheckerTest {
           .as(question.query().text())
           .isEqualTo(atStart);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "p.both[p.s] == 1 and p.both[p.n] == 2, HELD",
+    "p.both[p.s] == 2 or p.s in p.log, NEVER_HELD",
+    "any(k == p.s for k in p.log), NEVER_HELD"
+  })
+  void anUnsetStringIsTheEmptyKeyAndAnUnsetIntegerIsTheKeyZero(String condition, Status status)
+      throws Exception {
+    String log = "{\"set\":{\"both\":{\"\":1,\"0\":2},\"log\":{\"0\":1}}}";
+    Checker checker = new Checker(new RandomRun("two keys", Map.of("a.jsonl", log)).trace());
+    String table = "[q]\nunset = { s = '', n = 0 }\nquery = 'possibly any(%s for p in procs)'";
+    Question question = Suite.parse(table.formatted(condition)).questions().getFirst();
+    assertThat(checker.check(question, WITH_PROOFS).status()).isEqualTo(status);
   }
 
   private static void compareWithBruteForce(RandomRun run, List<Question> questions)

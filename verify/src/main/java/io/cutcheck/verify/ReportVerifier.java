@@ -5,6 +5,7 @@ import io.cutcheck.query.Rejection;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
 import io.cutcheck.query.Suite;
+import io.cutcheck.query.UnsetType;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RejectedRun;
@@ -16,6 +17,7 @@ import io.cutcheck.verify.run.Run;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
@@ -85,7 +87,7 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
       Finding finding =
           objection
               .filter(Finding::isRefused)
-              .orElseGet(() -> verifier.verify(verdict, report.proofs()));
+              .orElseGet(() -> verifier.verify(verdict, report.proofs(), unsetOf(verdict)));
       findings.accept(
           verdict.name(),
           finding.level() == Finding.Level.IN_FULL ? objection.orElse(finding) : finding);
@@ -99,6 +101,15 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
     if (answered.isEmpty()) {
       findings.accept(REPORT, Finding.unconfirmed("it has no verdicts"));
     }
+  }
+
+  private Map<String, UnsetType> unsetOf(Verdict verdict) {
+    return suite.stream()
+        .flatMap(it -> it.questions().stream())
+        .filter(question -> question.name().equals(verdict.name()))
+        .findFirst()
+        .map(Question::unset)
+        .orElse(Map.of());
   }
 
   /** The trace is dropped before the checker's own reader starts, so only one is in memory. */

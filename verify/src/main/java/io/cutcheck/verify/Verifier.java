@@ -10,6 +10,7 @@ import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
+import io.cutcheck.query.UnsetType;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
@@ -26,7 +27,9 @@ import io.cutcheck.verify.rules.GroundChecker;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.TraceRun;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * The independent checker, for one run. Its questions share their work. Safe to share between
@@ -90,7 +93,7 @@ public final class Verifier {
    * @throws OutOfSteps if the meter runs out first
    */
   public Optional<String> witnessFault(Question question, int[] cut, Meter meter) {
-    return joins.witnessFault(CheckedPredicate.of(question), cut, meter);
+    return joins.witnessFault(CheckedPredicate.of(UnsetKeys.resolved(question, run)), cut, meter);
   }
 
   /** Checks an outcome that is about to be published. The query must fit the run. */
@@ -111,6 +114,11 @@ public final class Verifier {
    * @param withProofs whether its report was made with proofs, so that none may be missing
    */
   public Finding verify(Verdict verdict, boolean withProofs) {
+    return verify(verdict, withProofs, Map.of());
+  }
+
+  /** The same, knowing what the verdict's suite declares unset. */
+  Finding verify(Verdict verdict, boolean withProofs, Map<String, UnsetType> unset) {
     if (!verdict.status().isDecided()) {
       return Finding.unconfirmed(
           "it is " + verdict.status().word() + ", so there is nothing to confirm");
@@ -132,10 +140,15 @@ public final class Verifier {
         && proof.isEmpty()) {
       return Finding.refused("its schedule is missing");
     }
-    return verify(query, verdict.skew(), verdict.outcome(), proof);
+    var question =
+        new Question(
+            verdict.name(), query, verdict.expect(), OptionalLong.empty(), unset, verdict.skew());
+    return verify(question, verdict.outcome(), proof);
   }
 
-  private Finding verify(Query query, ClockSkew skew, Outcome outcome, Optional<Proof> given) {
+  private Finding verify(Question question, Outcome outcome, Optional<Proof> given) {
+    Query query = question.query();
+    ClockSkew skew = question.skew();
     Proof proof = given.orElse(Proof.UNAIDED);
     if (proof.gap() != null && !proof.gap().claim().equals(ClaimDigest.digest(run, query, skew))) {
       return Finding.refused("its proof was made for another query or another run");
@@ -147,7 +160,7 @@ public final class Verifier {
             ? (freeSteps + steps) * (proof.gap() == null ? MARGIN : 1)
             : freeSteps + steps / UNAIDED_SHARE;
     Meter meter = Meter.of(allowed, SafePoint.ON_INTERRUPT);
-    Finding finding = check(Question.of("", query).withSkew(skew), outcome, proof, meter);
+    Finding finding = check(question, outcome, proof, meter);
     if (!finding.isOpen() || given.isEmpty() || !needsProof(query, outcome.status())) {
       return finding;
     }
@@ -168,7 +181,8 @@ public final class Verifier {
             _ ->
                 new GroundChecker(
                     new HappenedBefore(run, skew.bound().map(joins::ticks)), columns));
-    return new VerdictCheck(run, joins, ground, question, proof, meter).of(outcome);
+    return new VerdictCheck(run, joins, ground, UnsetKeys.resolved(question, run), proof, meter)
+        .of(outcome);
   }
 
   private static Optional<Proof> proofOf(Verdict verdict) throws IOException {

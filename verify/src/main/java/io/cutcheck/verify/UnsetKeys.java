@@ -1,0 +1,57 @@
+package io.cutcheck.verify;
+
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Query;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.UnsetType;
+import io.cutcheck.trace.ValueType;
+import io.cutcheck.verify.run.Run;
+import java.util.Map;
+
+/**
+ * The checker reads whatever the run lacks as 0. That is right for every type except where the
+ * value meets a key: there a string is the key "", and an integer the key "0". This writes the
+ * empty string in those places, where the question's {@code unset} declares one.
+ */
+record UnsetKeys(Run run, Map<String, UnsetType> unset) {
+  static Question resolved(Question question, Run run) {
+    Query query = question.query();
+    Expr predicate = new UnsetKeys(run, question.unset()).resolved(query.predicate(), false);
+    return new Question(
+        question.name(),
+        new Query(query.text(), query.modality(), predicate),
+        question.expect(),
+        question.budget(),
+        question.unset(),
+        question.skew());
+  }
+
+  private Expr resolved(Expr expr, boolean meetsKey) {
+    if (meetsKey && isAbsentString(expr)) {
+      return new Expr.StringLiteral("", expr.span());
+    }
+    boolean childrenMeetKey =
+        switch (expr) {
+          case Expr.MapEntry _, Expr.HasKey _ -> true;
+          case Expr.Comparison _ ->
+              expr.children().stream().anyMatch(Expr.KeyName.class::isInstance);
+          case Expr.Conditional _ -> meetsKey;
+          default -> false;
+        };
+    return expr.mapChildren(child -> resolved(child, childrenMeetKey));
+  }
+
+  private boolean isAbsentString(Expr expr) {
+    return switch (expr) {
+      case Expr.VariableOf it ->
+          isString(it.variable()) && run.variableType(it.variable()).isEmpty();
+      case Expr.FieldOf it -> isString(it.field()) && run.fieldType(it.field()).isEmpty();
+      case Expr.MapEntry it -> isString(it.map().map()) && run.map(it.map().map()).isEmpty();
+      default -> false;
+    };
+  }
+
+  private boolean isString(String name) {
+    return unset.containsKey(name) && unset.get(name).value() == ValueType.STRING;
+  }
+}
