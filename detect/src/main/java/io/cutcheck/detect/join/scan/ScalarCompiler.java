@@ -128,7 +128,7 @@ final class ScalarCompiler {
 
   KeyHistory historyOf(Scalar.OfEntry entry) {
     return histories.computeIfAbsent(
-        List.of(entry.state().base(), entry.map(), entry.key()),
+        List.of(entry.state().base(), entry.map(), entry.key(), entry.keyIsText()),
         _ -> new KeyHistory(entry.map(), entry.keyIsText()));
   }
 
