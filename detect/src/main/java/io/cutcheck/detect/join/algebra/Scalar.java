@@ -53,7 +53,10 @@ public sealed interface Scalar {
 
     /** Whether both read the same entry of the same state. */
     public boolean isSameEntry(OfEntry other) {
-      return state.equals(other.state) && map == other.map && key.equals(other.key);
+      return state.equals(other.state)
+          && map == other.map
+          && key.equals(other.key)
+          && keyIsText == other.keyIsText;
     }
   }
 
