@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -23,7 +22,6 @@ public final class EventPrecedence {
   private final Run run;
   private final ClockSkew skew;
   private final Meter meter;
-  private final Supplier<List<int[]>> grouping;
   private final List<ChainLabels> processLabels = new ArrayList<>();
   private final IntArrayList labelledProcesses = new IntArrayList();
   private final long[] walked;
@@ -39,16 +37,10 @@ public final class EventPrecedence {
   private ChainLabels[] chains;
   private int[] times;
 
-  /**
-   * @param grouping disjoint sets of processes, each ascending, that are worth vector clocks. Any
-   *     choice is sound
-   */
-  public EventPrecedence(
-      RunClocks clocks, ClockSkew skew, Supplier<List<int[]>> grouping, Meter meter) {
+  public EventPrecedence(RunClocks clocks, ClockSkew skew, Meter meter) {
     this.clocks = clocks;
     this.run = clocks.run();
     this.skew = skew;
-    this.grouping = grouping;
     this.meter = meter;
     this.walked = new long[run.processes()];
     this.reached = new int[run.processes()];
@@ -93,12 +85,20 @@ public final class EventPrecedence {
     return skew.isBounded();
   }
 
-  /** The vector clocks of the group that has both processes, or null. */
-  GroupVectorClocks clocksOf(int process, int other) {
+  /** Whether the two are one process, or have vector clocks together. */
+  public boolean areGrouped(int process, int other) {
     if (groupOf == null) {
-      formGroups();
+      groupOf = clocks.groups();
+      groupClocks = new GroupVectorClocks[groupOf.length];
+      memberOf = new int[groupOf.length];
+      Arrays.setAll(memberOf, member -> Arrays.binarySearch(groupOf[member], member));
     }
-    if (groupOf[process] == null || groupOf[process] != groupOf[other]) {
+    return groupOf[process] == groupOf[other];
+  }
+
+  /** The vector clocks of the group that has these two different processes, or null. */
+  GroupVectorClocks clocksOf(int process, int other) {
+    if (!areGrouped(process, other)) {
       return null;
     }
     if (groupClocks[process] == null) {
@@ -112,20 +112,27 @@ public final class EventPrecedence {
     return memberOf[process];
   }
 
-  private void formGroups() {
-    groupOf = new int[run.processes()][];
-    memberOf = new int[run.processes()];
-    groupClocks = new GroupVectorClocks[run.processes()];
-    long entries = 0;
-    for (int[] group : grouping.get()) {
-      if (entries + clocks.entriesOf(group) <= RunClocks.MOST_CLOCK_ENTRIES) {
-        entries += clocks.entriesOf(group);
-        for (int member = 0; member < group.length; member++) {
-          groupOf[group[member]] = group;
-          memberOf[group[member]] = member;
-        }
-      }
+  /** The last state of the hub that its group's clocks put in the event's past, or 0. */
+  public int pastOn(int hub, int event) {
+    int process = run.processOf(event);
+    int state = event - run.first(process) + 1;
+    GroupVectorClocks group = process == hub ? null : clocksOf(hub, process);
+    return group != null
+        ? group.known(memberOf[process], state, memberOf[hub])
+        : process == hub ? state : 0;
+  }
+
+  /** The first state of the hub that they put in its future, or {@link ChainLabels#NEVER}. */
+  public int futureOn(int hub, int event) {
+    int process = run.processOf(event);
+    int state = event - run.first(process) + 1;
+    GroupVectorClocks group = process == hub ? null : clocksOf(hub, process);
+    if (group == null) {
+      return process == hub ? state : ChainLabels.NEVER;
     }
+    int last =
+        group.lastKnowingAtMost(memberOf[hub], 0, run.length(hub), memberOf[process], state - 1);
+    return last == run.length(hub) ? ChainLabels.NEVER : last + 1;
   }
 
   /** The language's {@code before}, for a state of each of two processes. */
@@ -135,20 +142,20 @@ public final class EventPrecedence {
     }
     int earlier = run.first(process) + state - 1;
     int later = run.first(laterProcess) + laterState - 1;
+    GroupVectorClocks group = clocksOf(process, laterProcess);
+    if (group != null
+        && group.known(memberOf[laterProcess], laterState, memberOf[process]) >= state) {
+      return true;
+    }
     for (ChainLabels chain : chains()) {
       if (chain.orders(earlier, later)) {
         return true;
       }
     }
-    if (lamportTimes()[earlier] >= times[later]
-        || labelledProcesses.contains(process)
-        || labelledProcesses.contains(laterProcess)) {
-      return false;
-    }
-    GroupVectorClocks group = clocksOf(process, laterProcess);
-    return group != null
-            && group.known(memberOf[laterProcess], laterState, memberOf[process]) >= state
-        || walk(earlier, later);
+    return lamportTimes()[earlier] < times[later]
+        && !labelledProcesses.contains(process)
+        && !labelledProcesses.contains(laterProcess)
+        && walk(earlier, later);
   }
 
   /** Searches back from the later event, breadth first, through all that may follow the earlier. */

@@ -72,4 +72,26 @@ final class GroupVectorClocks {
   int known(int member, int state, int other) {
     return clocks[member][state * size + other];
   }
+
+  /**
+   * The member's last state in the range that knows at most so many of the other's events; or the
+   * one before the range.
+   */
+  int lastKnowingAtMost(int member, int from, int to, int other, int events) {
+    if (known(member, to, other) <= events) {
+      return to;
+    }
+    int low = from - 1;
+    int high = to;
+    // The answer is most often near the start, so the steps begin small.
+    for (int step = 4; high - low > 1; step = Math.min(4 * step, high - low)) {
+      int middle = low + Math.min(step, (high - low) / 2);
+      if (known(member, middle, other) <= events) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
 }

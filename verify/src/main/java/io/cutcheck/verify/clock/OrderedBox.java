@@ -88,14 +88,35 @@ public final class OrderedBox extends TrailedBox {
 
   /** Drops states of the process that the clocks show to be inconsistent with the pinned ones. */
   public void tighten(int process) {
-    if (ordered && tightenedAt[process] != version()) {
+    if (ordered) {
+      tightenNow(process);
+    }
+  }
+
+  /** The same, whether or not tightening is turned on. */
+  public void tightenNow(int process) {
+    if (tightenedAt[process] != version()) {
       tightenedAt[process] = version();
       if (pinned.size() > (isPinned(process) ? 1 : 0)) {
         tightenByGroup(process);
-        updateWindows();
-        tightenByChains(process);
+        if (!isLocalTo(process)) {
+          updateWindows();
+          tightenByChains(process);
+        }
       }
     }
+  }
+
+  /**
+   * Whether all pinned processes are in this one's group, whose clocks leave chains little to add.
+   */
+  public boolean isLocalTo(int process) {
+    for (int i = 0; i < pinned.size(); i++) {
+      if (!precedence.areGrouped(process, pinned.getInt(i))) {
+        return false;
+      }
+    }
+    return schedule == null && !precedence.hasSkew();
   }
 
   public void tightenPinned() {
@@ -111,20 +132,11 @@ public final class OrderedBox extends TrailedBox {
       if (group != null) {
         int member = precedence.memberOf(process);
         int otherMember = precedence.memberOf(other);
-        int from = group.known(otherMember, lower[other], member);
-        int to = upper[process];
-        if (group.known(member, to, otherMember) > upper[other]) {
-          int beyond = to;
-          for (to = Math.max(from, lower[process]) - 1; beyond - to > 1; ) {
-            int middle = (to + beyond) >> 1;
-            if (group.known(member, middle, otherMember) > upper[other]) {
-              beyond = middle;
-            } else {
-              to = middle;
-            }
-          }
-        }
-        narrow(process, from, to);
+        int from = Math.max(lower[process], group.known(otherMember, lower[other], member));
+        narrow(
+            process,
+            from,
+            group.lastKnowingAtMost(member, from, upper[process], otherMember, upper[other]));
       }
     }
   }

@@ -3,10 +3,10 @@ package io.cutcheck.verify.clock;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.Ticks;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The logical clocks of one run, which are built when first needed and shared by its questions. The
@@ -15,11 +15,11 @@ import java.util.Map;
  */
 public final class RunClocks {
   /** The most entries of vector clocks that are kept, at four bytes each. */
-  static final long MOST_CLOCK_ENTRIES = 24_000_000;
+  private static final long MOST_CLOCK_ENTRIES = 32_000_000;
 
   private final Run run;
-  private final Map<IntArrayList, GroupVectorClocks> groups = new HashMap<>();
-  private long clockEntries;
+  private final Map<Integer, GroupVectorClocks> groupClocks = new HashMap<>();
+  private int[][] groups;
   private int[] lamportTimes;
   private ChainLabels longestChain;
   private BigDecimal skew;
@@ -91,26 +91,29 @@ public final class RunClocks {
     return tickLabels;
   }
 
-  synchronized GroupVectorClocks ofGroup(int[] processes, Meter meter) {
-    GroupVectorClocks clocks = groups.get(IntArrayList.wrap(processes));
-    if (clocks == null) {
-      long entries = entriesOf(processes);
-      if (clockEntries + entries > MOST_CLOCK_ENTRIES) {
-        groups.clear();
-        clockEntries = 0;
+  /** By process, the members of its group. A group whose clocks would not fit is broken up. */
+  synchronized int[][] groups() {
+    if (groups == null) {
+      groups = TrafficClusters.of(run);
+      long entries = 0;
+      for (int process = 0; process < groups.length; process++) {
+        int[] group = groups[process];
+        long own = group[0] == process ? entriesOf(group) : 0;
+        if (entries + own > MOST_CLOCK_ENTRIES) {
+          IntStream.of(group).forEach(member -> groups[member] = new int[] {member});
+        } else {
+          entries += own;
+        }
       }
-      clocks = new GroupVectorClocks(run, processes, meter);
-      groups.put(IntArrayList.wrap(processes), clocks);
-      clockEntries += entries;
     }
-    return clocks;
+    return groups;
   }
 
-  long entriesOf(int[] group) {
-    long states = 0;
-    for (int process : group) {
-      states += run.length(process) + 1;
-    }
-    return states * group.length;
+  private long entriesOf(int[] group) {
+    return IntStream.of(group).mapToLong(process -> run.length(process) + 1).sum() * group.length;
+  }
+
+  synchronized GroupVectorClocks ofGroup(int[] group, Meter meter) {
+    return groupClocks.computeIfAbsent(group[0], _ -> new GroupVectorClocks(run, group, meter));
   }
 }

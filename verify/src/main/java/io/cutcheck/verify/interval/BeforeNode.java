@@ -2,9 +2,9 @@ package io.cutcheck.verify.interval;
 
 import io.cutcheck.verify.clock.ChainLabels;
 import io.cutcheck.verify.clock.EventPrecedence;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * {@code before(a, b)}. It can only turn false as a gets later, and only true as b does, so two
@@ -13,14 +13,32 @@ import java.util.List;
 public final class BeforeNode extends IntervalNode {
   private final StateLocator earlier;
   private final StateLocator later;
+  private final EventPrecedence order;
 
-  /** The Lamport times of both states, then for each chain one's future and the other's past. */
-  private List<IntervalNode> labels;
+  /** A label for each of the two states. That of state 0 is -1. */
+  private record LabelPair(IntervalNode early, IntervalNode late) {
+    LabelPair evaluated() {
+      early.evaluate();
+      late.evaluate();
+      return this;
+    }
+
+    boolean orders() {
+      return evaluated().early.max <= late.min;
+    }
+  }
+
+  private LabelPair times;
+  private LabelPair byHub;
+  private LabelPair byChain;
+  private LabelPair bySkew;
+  private int hub;
 
   public BeforeNode(StateLocator earlier, StateLocator later) {
     super(List.of(), new LinkedHashSet<>(List.of(earlier.name, later.name)), false);
     this.earlier = earlier;
     this.later = later;
+    this.order = earlier.context.precedence;
   }
 
   @Override
@@ -29,7 +47,6 @@ public final class BeforeNode extends IntervalNode {
       compareLabels();
       return;
     }
-    EventPrecedence order = earlier.context.precedence;
     earlier.locate();
     later.locate();
     long split = Math.max(earlier.hintInMiddle(), later.hintInMiddle());
@@ -42,30 +59,41 @@ public final class BeforeNode extends IntervalNode {
   }
 
   private void compareLabels() {
-    EventPrecedence order = earlier.context.precedence;
-    if (labels == null) {
-      labels = new ArrayList<>();
-      labels.add(LeafNodes.risingLabel(earlier, order.lamportTimes()));
-      labels.add(LeafNodes.risingLabel(later, order.lamportTimes()));
-      for (ChainLabels chain : order.sharedChains()) {
-        labels.add(LeafNodes.risingLabel(earlier, chain.future()));
-        labels.add(LeafNodes.risingLabel(later, chain.past()));
-      }
+    if (times == null) {
+      int[] lamport = order.lamportTimes();
+      times = pair(event -> lamport[event], event -> lamport[event]);
+      byHub = pair(event -> order.futureOn(hub, event), event -> order.pastOn(hub, event));
+      bySkew = order.hasSkew() ? pair(order.sharedChains().getFirst()) : null;
     }
-    labels.forEach(IntervalNode::evaluate);
-    // State 0 has the label -1, and only the time is needed to place it.
+    times.evaluated();
     boolean possibly =
-        labels.get(0).min < labels.get(1).max
-            || order.hasSkew() && labels.get(2).min <= labels.get(3).max;
-    // An event of a chain is labelled as in its own past, so the times must differ too.
-    int last = labels.size() - 1;
+        times.early.min < times.late.max
+            || bySkew != null && bySkew.evaluated().early.min <= bySkew.late.max;
+    // Labels put an event of their own chain before itself, so the times must differ too.
     boolean surely =
-        labels.get(last - 1).max <= labels.get(last).min && labels.get(0).max < labels.get(1).min
-            || order.hasSkew() && labels.get(1).min > 0 && labels.get(2).max <= labels.get(3).min;
-    long split = SplitHint.NONE;
-    for (StateLocator state : List.of(earlier, later)) {
-      split = Math.max(split, state.name.slice == null ? state.hintInMiddle() : split);
+        possibly
+            && (times.early.max < times.late.min && isOrderedByMessages()
+                || bySkew != null && times.late.min > 0 && bySkew.orders());
+    StateLocator ranged = earlier.name.slice == null ? earlier : later;
+    setTruth(surely, possibly, ranged.hintInMiddle());
+  }
+
+  private boolean isOrderedByMessages() {
+    hub = (earlier.name.slice != null ? earlier : later).name.slice.hub();
+    if (byHub.orders()) {
+      return true;
     }
-    setTruth(surely, possibly, split);
+    if (byChain == null) {
+      byChain = pair(order.sharedChains().getLast());
+    }
+    return byChain.orders();
+  }
+
+  private LabelPair pair(ChainLabels chain) {
+    return pair(event -> chain.future()[event], event -> chain.past()[event]);
+  }
+
+  private LabelPair pair(IntUnaryOperator early, IntUnaryOperator late) {
+    return new LabelPair(LeafNodes.risingLabel(earlier, early), LeafNodes.risingLabel(later, late));
   }
 }

@@ -26,7 +26,7 @@ public final class CaseContext {
   public long undecidedMembers;
 
   private final Meter meter;
-  private final List<QuantifiedName> fixedStates = new ArrayList<>();
+  private final List<QuantifiedName> names = new ArrayList<>();
 
   /** For each change to the range of a fixed state: its dimension, and its former range. */
   private final IntArrayList trail = new IntArrayList();
@@ -48,16 +48,14 @@ public final class CaseContext {
   }
 
   public QuantifiedName newName(QuantifiedName.Kind kind) {
-    var name = new QuantifiedName(kind, processes() + fixedStates.size());
-    if (kind == QuantifiedName.Kind.FIXED_STATE) {
-      fixedStates.add(name);
-    }
+    var name = new QuantifiedName(kind, processes() + names.size());
+    names.add(name);
     return name;
   }
 
   /** The name whose range is this dimension, or null if that is a process's range in the box. */
   public QuantifiedName fixedState(int dimension) {
-    return dimension < processes() ? null : fixedStates.get(dimension - processes());
+    return dimension < processes() ? null : names.get(dimension - processes());
   }
 
   /** Narrows a dimension until the next undo. False if nothing is left of it. */

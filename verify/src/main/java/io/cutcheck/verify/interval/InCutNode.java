@@ -1,10 +1,8 @@
 package io.cutcheck.verify.interval;
 
 import io.cutcheck.query.Expr.MessageStage;
-import io.cutcheck.verify.clock.ChainLabels;
 import io.cutcheck.verify.clock.OrderedBox;
 import io.cutcheck.verify.run.Run;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -19,8 +17,7 @@ public final class InCutNode extends IntervalNode {
   private final Run run;
   private final QuantifiedName name;
 
-  /** For each chain: the past and future labels of the entering event, then of the leaving one. */
-  private final List<IntervalNode> labels = new ArrayList<>();
+  private SliceDating dating;
 
   public InCutNode(CaseContext context, QuantifiedName name) {
     super(List.of(), Set.of(name), true);
@@ -37,7 +34,8 @@ public final class InCutNode extends IntervalNode {
     return name.stage == MessageStage.RECEIVED ? run.receive(name.member) : run.send(name.member);
   }
 
-  private int leaving() {
+  /** The event with which it leaves, or a negative number if it never does. */
+  int leaving() {
     if (name.kind == QuantifiedName.Kind.CURRENT_STATE) {
       return name.to == run.length(name.member) ? NO_EVENT : context.first[name.member] + name.to;
     }
@@ -47,7 +45,8 @@ public final class InCutNode extends IntervalNode {
   @Override
   protected void compute() {
     if (name.slice != null) {
-      compareLabels();
+      dating = dating == null ? new SliceDating(context, name, this) : dating;
+      dating.date(this);
     } else if (name.kind == QuantifiedName.Kind.FIXED_STATE) {
       compareRange();
     } else {
@@ -118,49 +117,5 @@ public final class InCutNode extends IntervalNode {
   @Override
   public boolean narrows() {
     return true;
-  }
-
-  private void compareLabels() {
-    OrderedBox box = context.box;
-    set(0, 1, SplitHint.NONE);
-    if (box.pinnedCount() == 0) {
-      return;
-    }
-    ChainLabels[] chains = box.updateWindows();
-    for (int chain = 0; chain < box.lastingChains() && min != max; chain++) {
-      if (labels.size() == 4 * chain) {
-        for (boolean enters : new boolean[] {true, false}) {
-          labels.add(label(chains[chain].past(), enters));
-          labels.add(label(chains[chain].future(), enters));
-        }
-      }
-      int floor = box.floor(chain);
-      int ceiling = box.ceiling(chain);
-      boolean open = ceiling == ChainLabels.NEVER;
-      if (!open && labelled(4 * chain).min >= ceiling || labelled(4 * chain + 3).max <= floor) {
-        setExactly(0);
-      } else if (labelled(4 * chain + 1).max <= floor && labelled(4 * chain + 2).min >= ceiling) {
-        setExactly(1);
-      }
-    }
-  }
-
-  private IntervalNode labelled(int index) {
-    IntervalNode node = labels.get(index);
-    node.evaluate();
-    return node;
-  }
-
-  private IntervalNode label(int[] labels, boolean enters) {
-    boolean fixed = name.kind == QuantifiedName.Kind.FIXED_STATE;
-    long none = enters ? 0 : ChainLabels.NEVER;
-    return new IntervalNode(List.of(), Set.of(name), false) {
-      @Override
-      protected void compute() {
-        int event = enters ? entering(name.from) : leaving();
-        int last = enters && fixed ? entering(name.to) : event;
-        set(event < 0 ? none : labels[event], last < 0 ? none : labels[last], SplitHint.NONE);
-      }
-    };
   }
 }

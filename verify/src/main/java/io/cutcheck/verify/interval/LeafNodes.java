@@ -4,6 +4,7 @@ import io.cutcheck.verify.clock.OrderedBox;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 
 /** The simple nodes that have no operands. */
 public final class LeafNodes {
@@ -39,6 +40,23 @@ public final class LeafNodes {
     };
   }
 
+  /** {@code ts(s)} for a single state. It reads the series only if the event has no timestamp. */
+  public static IntervalNode timestamp(StateLocator state, IntervalNode series) {
+    return new IntervalNode(series) {
+      @Override
+      protected void compute() {
+        state.locate();
+        int event = state.context.first[state.process] + state.from - 1;
+        if (state.from > 0 && state.context.run.hasTimestamp(event)) {
+          setExactly(state.context.run.timestampFloor(event));
+        } else {
+          series.evaluate();
+          setExactly(series.min);
+        }
+      }
+    };
+  }
+
   /** {@code seq(s)}. */
   public static IntervalNode number(StateLocator state) {
     return new IntervalNode(List.of(), Set.of(state.name), false) {
@@ -64,22 +82,31 @@ public final class LeafNodes {
 
   /** A number that tells apart all that the name can stand for in one box. */
   public static IntervalNode identity(CaseContext context, QuantifiedName name) {
-    return name.kind == QuantifiedName.Kind.FIXED_STATE
-        ? place(StateLocator.of(context, name))
-        : ofMember(name, member -> member);
+    IntervalNode place = place(StateLocator.of(context, name));
+    return new IntervalNode(List.of(), Set.of(name), false) {
+      @Override
+      protected void compute() {
+        if (name.isState() && name.detached) {
+          place.evaluate();
+          set(context.processes() + place.min, context.processes() + place.max, place.hint);
+        } else {
+          setExactly(name.member);
+        }
+      }
+    };
   }
 
-  /** A label of the state's event, from labels that rise along each process and are positive. */
-  static IntervalNode risingLabel(StateLocator state, int[] labels) {
+  /** A label of the state's event, from labels that never fall along a process. */
+  static IntervalNode risingLabel(StateLocator state, IntUnaryOperator labels) {
     return new IntervalNode(List.of(), Set.of(state.name), false) {
       @Override
       protected void compute() {
         state.locate();
         int base = state.context.first[state.process] - 1;
-        set(
-            state.from == 0 ? -1 : labels[base + state.from],
-            state.to == 0 ? -1 : labels[base + state.to],
-            SplitHint.NONE);
+        setExactly(state.from == 0 ? -1 : labels.applyAsInt(base + state.from));
+        if (state.to > state.from) {
+          set(min, labels.applyAsInt(base + state.to), SplitHint.NONE);
+        }
       }
     };
   }

@@ -17,6 +17,7 @@ public final class MapIndex {
   private final CaseContext context;
   private final MapChanges map;
   private final int[] firstOfKey;
+  private final int[] holders;
   private final char[] processes;
   private final KeysOfProcess[] keysOfProcess;
   private final int[] scratch;
@@ -35,6 +36,7 @@ public final class MapIndex {
     processes = new char[changes];
     keysOfProcess = new KeysOfProcess[context.processes()];
     scratch = new int[map.keyCount()];
+    holders = new int[map.keyCount()];
     firstOfKey = new int[map.keyCount() + 1];
     for (int change = 0; change < changes; change++) {
       firstOfKey[map.key(change) + 1]++;
@@ -50,7 +52,9 @@ public final class MapIndex {
 
   private void addChanges(int process, int[] nextSlot) {
     for (int change = map.first(process), end = map.first(process + 1); change < end; change++) {
-      int slot = nextSlot[map.key(change)]++;
+      int key = map.key(change);
+      int slot = nextSlot[key]++;
+      holders[key] += slot == firstOfKey[key] || processes[slot - 1] != process ? 1 : 0;
       places[slot] = place(process, map.state(change));
       values[slot] = map.value(change);
       removals[slot] = map.isRemoval(change);
@@ -65,6 +69,11 @@ public final class MapIndex {
   /** The key's first slot; the key count gives the total. */
   public int firstSlot(int key) {
     return firstOfKey[key];
+  }
+
+  /** How many processes ever have the key. */
+  int holders(int key) {
+    return holders[key];
   }
 
   public int process(int slot) {

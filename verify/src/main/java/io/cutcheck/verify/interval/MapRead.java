@@ -11,6 +11,7 @@ import java.util.Set;
  */
 public final class MapRead extends IntervalNode {
   private static final int LONGEST_SCAN = 16;
+  private static final long NO_RANGE = -1;
 
   public final StateLocator state;
   public final IntervalNode key;
@@ -27,6 +28,18 @@ public final class MapRead extends IntervalNode {
   private MinMaxTree outcomes;
   private long lastKeyValue;
   private int lastKey;
+  private boolean takenAsAbsent;
+
+  /** The key and process last read, their slots, and the place of the process's state 0. */
+  private int slotsKey = MapChanges.NO_KEY;
+
+  private int slotsProcess;
+  private int ownStart;
+  private int ownEnd;
+  private int base;
+
+  /** The range of states last read, if the outcome is the initial one all through it. */
+  private long steadyRange = NO_RANGE;
 
   /** The slots that change the entry within the located range, and its outcome before them. */
   private int firstSlot;
@@ -105,8 +118,32 @@ public final class MapRead extends IntervalNode {
     return lastKey;
   }
 
-  /** Finds the slots, unless the result is settled without them. */
-  private boolean findSlots() {
+  /** How many changes that key has, on all processes. */
+  public int changesOfKey() {
+    return lastKey == MapChanges.NO_KEY
+        ? 0
+        : index().firstSlot(lastKey + 1) - index.firstSlot(lastKey);
+  }
+
+  /** How many processes ever have that key. */
+  public int holders() {
+    return lastKey == MapChanges.NO_KEY ? 0 : index().holders(lastKey);
+  }
+
+  /** Whether a condition that has this node in it is surely false where the entry is absent. */
+  public boolean isNeededBy(IntervalNode condition) {
+    takenAsAbsent = true;
+    condition.evaluate();
+    takenAsAbsent = false;
+    return condition.max == 0;
+  }
+
+  /** Evaluates the key and locates the state. False if the result has been set without them. */
+  private boolean locate() {
+    if (takenAsAbsent) {
+      setExactly(whenAbsent);
+      return false;
+    }
     if (state.name.slice != null || !evaluateKey()) {
       long keyHint = state.name.slice != null ? SplitHint.NONE : key.hint;
       if (test != null) {
@@ -122,14 +159,29 @@ public final class MapRead extends IntervalNode {
       return false;
     }
     state.locate();
-    int base = index().place(state.process, 0);
-    int start = index.firstSlot(lastKey);
-    int end = index.firstSlot(lastKey + 1);
-    firstSlot = index.firstBeyond(start, end, base + state.from);
-    endSlot = index.firstBeyond(firstSlot, end, base + state.to);
-    boolean wasSet = firstSlot > start && index.places[firstSlot - 1] >= base;
-    initial = wasSet ? outcome(firstSlot - 1) : whenAbsent;
     return true;
+  }
+
+  private void findSlots() {
+    steadyRange = NO_RANGE;
+    if (lastKey != slotsKey || state.process != slotsProcess) {
+      findSlotsOfProcess();
+    }
+    firstSlot = index.firstBeyond(ownStart, ownEnd, base + state.from);
+    endSlot = index.firstBeyond(firstSlot, ownEnd, base + state.to);
+    initial = firstSlot > ownStart ? outcome(firstSlot - 1) : whenAbsent;
+  }
+
+  /** Holders are mostly taken in order, so the search goes on from the last one where it can. */
+  private void findSlotsOfProcess() {
+    int start =
+        lastKey == slotsKey && state.process > slotsProcess ? ownEnd : index().firstSlot(lastKey);
+    int end = index.firstSlot(lastKey + 1);
+    slotsKey = lastKey;
+    slotsProcess = state.process;
+    base = index.place(slotsProcess, 0);
+    ownStart = index.firstBeyond(start, end, base - 1);
+    ownEnd = index.firstBeyond(ownStart, end, index.place(slotsProcess + 1, 0) - 1);
   }
 
   private long outcome(int slot) {
@@ -150,13 +202,22 @@ public final class MapRead extends IntervalNode {
   }
 
   private int stateOf(int slot) {
-    return index.places[slot] - index.place(state.process, 0);
+    return index.places[slot] - base;
   }
 
   @Override
   protected void compute() {
-    if (findSlots()) {
+    if (!locate()) {
+      return;
+    }
+    // An inner loop asks again and again for the same entry of an outer name.
+    long range = (long) state.from << Integer.SIZE | state.to;
+    if (range == steadyRange && lastKey == slotsKey && state.process == slotsProcess) {
+      setExactly(initial);
+    } else {
+      findSlots();
       bound();
+      steadyRange = min == max ? range : NO_RANGE;
     }
   }
 
@@ -183,9 +244,10 @@ public final class MapRead extends IntervalNode {
 
   @Override
   public void assume() {
-    if (!findSlots()) {
+    if (!locate()) {
       return;
     }
+    findSlots();
     int from = state.from;
     int to = state.to;
     for (int tries = 0; initial == 0 && firstSlot < endSlot && tries < LONGEST_SCAN; tries++) {

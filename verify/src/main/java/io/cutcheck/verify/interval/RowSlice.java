@@ -4,4 +4,10 @@ package io.cutcheck.verify.interval;
 public interface RowSlice {
   /** Sets the node's interval to one that holds for every row. It reads only the slice's name. */
   void bound(IntervalNode node);
+
+  /** The process that most rows of the bucket concern, against which they are dated. */
+  int hub();
+
+  /** Whether all rows of the bucket concern only processes of the hub's group. */
+  boolean isWithinGroup();
 }

@@ -72,7 +72,7 @@ public final class RunColumns {
   }
 
   private StateSeries byEvent(int process, boolean labels) {
-    var copy = new StateSeries();
+    var copy = new StateSeries(run.length(process) / 2 + 1);
     int first = context.first[process];
     for (int event = first; event < context.first[process + 1]; event++) {
       if (labels || run.hasTimestamp(event)) {

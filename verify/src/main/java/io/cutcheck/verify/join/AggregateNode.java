@@ -33,7 +33,7 @@ final class AggregateNode extends IntervalNode {
   private long version;
 
   AggregateNode(CaseContext context, BindingPlan plan, Fold fold, IntervalNode value) {
-    super(List.of(), outerNames(plan, value), true);
+    super(List.of(), outerNames(plan, value), readsCut(plan, value));
     this.context = context;
     this.inside = Stream.concat(Stream.of(plan.conjuncts), Stream.of(value)).toList();
     this.loop = new FoldLoop(context, plan, fold, value);
@@ -47,6 +47,20 @@ final class AggregateNode extends IntervalNode {
     Stream.of(plan.conjuncts).forEach(conjunct -> names.addAll(conjunct.names()));
     Stream.of(plan.steps).forEach(step -> names.remove(step.name));
     return names;
+  }
+
+  /**
+   * An aggregate over the history or keys of one process's current state is a function of that
+   * state, and may be tabulated like any other. All others are taken to read the cut.
+   */
+  private static boolean readsCut(BindingPlan plan, IntervalNode value) {
+    List<QuantifiedName> outer = List.copyOf(outerNames(plan, value));
+    return outer.size() != 1
+        || outer.getFirst().kind != QuantifiedName.Kind.CURRENT_STATE
+        || value.readsCut()
+        || Stream.of(plan.conjuncts).anyMatch(IntervalNode::readsCut)
+        || Stream.of(plan.steps)
+            .anyMatch(step -> step.name.kind == QuantifiedName.Kind.CURRENT_STATE);
   }
 
   private void findParameters(IntervalNode node) {

@@ -20,7 +20,6 @@ abstract class BindingLoop {
 
   private static final int MOST_DEPTH = 1_000;
   private static final int LARGEST_UNSLICED = 16;
-  private static final int SMALLEST_SLICE = 4;
   private static final int STEPS_PER_CASE = 6;
 
   final CaseContext context;
@@ -33,6 +32,7 @@ abstract class BindingLoop {
   long hint;
 
   private int depth;
+  private long closer;
 
   BindingLoop(CaseContext context, BindingPlan plan) {
     this.context = context;
@@ -54,6 +54,11 @@ abstract class BindingLoop {
   /** Whether this loop may bisect the hint's dimension. */
   abstract boolean canSplit(long split);
 
+  /** Whether to take the upper half of a slice of the last name first. */
+  boolean prefersUpperHalf(SlicedBucket bucket, int slice) {
+    return false;
+  }
+
   long mark() {
     return context.mark();
   }
@@ -67,8 +72,12 @@ abstract class BindingLoop {
     long still = open;
     long best = SplitHint.NONE;
     int steps = STEPS_PER_CASE;
-    for (long rest = open; rest != 0 && still != CLOSED; rest &= rest - 1) {
-      IntervalNode conjunct = plan.conjuncts[Long.numberOfTrailingZeros(rest)];
+    for (long rest = open; rest != 0 && still != CLOSED; ) {
+      // Once the case has been narrowed, the conjunct that closed the last one is the best bet.
+      long bit =
+          Long.lowestOneBit((rest & plan.narrowing) == 0 && (rest & closer) != 0 ? closer : rest);
+      rest ^= bit;
+      IntervalNode conjunct = plan.conjuncts[Long.numberOfTrailingZeros(bit)];
       if (narrowing) {
         conjunct.assume();
       } else {
@@ -77,8 +86,9 @@ abstract class BindingLoop {
       steps += conjunct.cost();
       if (conjunct.max == 0 || narrowing && context.box.isEmpty()) {
         still = CLOSED;
+        closer = conjunct.readsCut() || (bit & plan.narrowing) != 0 ? closer : bit;
       } else if (conjunct.min != 0) {
-        still ^= Long.lowestOneBit(rest);
+        still ^= bit;
       } else {
         best = Math.max(best, conjunct.hint);
       }
@@ -134,31 +144,24 @@ abstract class BindingLoop {
     if (bucket >= 0) {
       int from = table.firstRow(bucket);
       int to = table.firstRow(bucket + 1);
-      if (step.byKey != null && changesOfKey(step.byKey) < to - from) {
+      if (step.prefersMap(to - from)) {
         bindThroughMap(level, open | step.placed);
       } else {
         SlicedBucket slices = to - from > LARGEST_UNSLICED ? step.slices(bucket) : null;
         if (slices == null) {
           bindRows(level, open | step.openInTable, from, to);
         } else {
-          bindSlice(level, open | step.openInTable, slices, 0, slices.size);
+          bindSlice(level, open | step.openInTable, slices, SlicedBucket.WHOLE, 0, slices.size);
         }
       }
     }
     return SplitHint.NONE;
   }
 
-  private static int changesOfKey(MapRead read) {
-    int key = read.keyNumber();
-    return key == MapChanges.NO_KEY
-        ? 0
-        : read.index().firstSlot(key + 1) - read.index().firstSlot(key);
-  }
-
   private void bindThroughMap(int level, long open) {
     BindingStep step = plan.steps[level];
     QuantifiedName name = step.name;
-    MapRead read = step.byKey;
+    MapRead read = step.byKey != null ? step.byKey : step.optionalKey;
     MapIndex index = read.index();
     if (!name.isState()) {
       read.state.locate();
@@ -168,7 +171,7 @@ abstract class BindingLoop {
     }
     int key = read.keyNumber();
     int end = key == MapChanges.NO_KEY ? 0 : index.firstSlot(key + 1);
-    for (int slot = end - changesOfKey(read);
+    for (int slot = end - read.changesOfKey();
         slot < end && !done;
         slot = index.nextProcess(slot, key)) {
       int process = index.process(slot);
@@ -209,14 +212,15 @@ abstract class BindingLoop {
     undo(mark);
   }
 
-  private void bindSlice(int level, long conjuncts, SlicedBucket bucket, int from, int to) {
+  private void bindSlice(
+      int level, long conjuncts, SlicedBucket bucket, int slice, int from, int to) {
     BindingStep step = plan.steps[level];
-    if (to - from < SMALLEST_SLICE) {
+    if (to - from < SlicedBucket.SMALLEST) {
       bindRows(level, conjuncts, bucket.firstRow + from, bucket.firstRow + to);
       return;
     }
     boolean last = level + 1 == plan.steps.length;
-    bucket.select(from, to);
+    bucket.select(slice, from, to);
     long open = checkSlice(conjuncts, step.inCut);
     long split = hint;
     boolean settled = open == CLOSED || last && finishSlice(open, bucket);
@@ -229,12 +233,20 @@ abstract class BindingLoop {
     boolean halveRange = last && SplitHint.outweighs(split, to - from) && canSplit(split);
     bucket.sort();
     int middle = (from + to) >>> 1;
-    for (int half = 0; half < 2 && !done; half++) {
+    boolean upperFirst = last && !halveRange && prefersUpperHalf(bucket, slice);
+    for (int turn = 0; turn < 2 && !done; turn++) {
+      boolean upper = upperFirst == (turn == 0);
       long mark = mark();
       if (!halveRange) {
-        bindSlice(level, open, bucket, half == 0 ? from : middle, half == 0 ? middle : to);
-      } else if (takeHalf(split, half == 1)) {
-        bindSlice(level, open, bucket, from, to);
+        bindSlice(
+            level,
+            open,
+            bucket,
+            2 * slice + (upper ? 1 : 0),
+            upper ? middle : from,
+            upper ? to : middle);
+      } else if (takeHalf(split, upper)) {
+        bindSlice(level, open, bucket, slice, from, to);
       }
       undo(mark);
     }

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * How to find all bindings of some names that satisfy some conjuncts: a step for each name, and
@@ -26,6 +27,9 @@ final class BindingPlan {
   /** The conjuncts that need none of the names. */
   final long initial;
 
+  /** The conjuncts that may narrow a case. */
+  final long narrowing;
+
   /** Whether the loop may narrow the box, which only the outermost one does. */
   final boolean outermost;
 
@@ -37,7 +41,13 @@ final class BindingPlan {
       boolean suggested) {
     this.outermost = outermost;
     this.conjuncts = arrange(context, names, given);
-    List<QuantifiedName> order = new JoinOrdering(List.of(conjuncts)).best(names, suggested);
+    List<QuantifiedName> order =
+        new JoinOrdering(List.of(conjuncts), context.processes()).best(names, suggested);
+    this.narrowing =
+        IntStream.range(0, conjuncts.length)
+            .filter(i -> conjuncts[i].narrows())
+            .mapToLong(i -> 1L << i)
+            .sum();
     this.initial = notReading(order);
     this.steps = new BindingStep[order.size()];
     // A step is told about the later ones, so they are made first.

@@ -41,6 +41,9 @@ final class BindingStep {
   /** A conjunct that leads to the candidates through a map's index, or null. */
   MapRead byKey;
 
+  /** Failing that: an entry of this name's state, without which one conjunct may be false. */
+  MapRead optionalKey;
+
   /** Null until {@link #probe}, and after it if all candidates come through the map. */
   CandidateTable table;
 
@@ -58,6 +61,7 @@ final class BindingStep {
   private final BitSet visited = new BitSet();
   private final Int2ObjectOpenHashMap<SlicedBucket> sliced = new Int2ObjectOpenHashMap<>();
   private long own;
+  private IntervalNode needingKey;
   private IntervalNode[] probes;
 
   /** The first of the unbound names is this step's. */
@@ -79,6 +83,9 @@ final class BindingStep {
         equalities.put(equality, bit);
       } else if (link instanceof RequiredKey(MapRead read) && byKey == null) {
         byKey = read;
+      } else if (optionalKey == null) {
+        optionalKey = JoinLink.soleEntry(conjunct, name, unbound);
+        needingKey = conjunct;
       }
     }
     if (name.isState()) {
@@ -121,6 +128,17 @@ final class BindingStep {
       hint = Math.max(hint, probes[i].hint);
     }
     return known;
+  }
+
+  /** After a probe: whether the key's holders will do, and are fewer than so many rows. */
+  boolean prefersMap(int rows) {
+    if (byKey != null) {
+      return byKey.holders() < rows;
+    }
+    return optionalKey != null
+        && optionalKey.evaluateKey()
+        && optionalKey.holders() < rows
+        && optionalKey.isNeededBy(needingKey);
   }
 
   private void prepare() {

@@ -98,6 +98,14 @@ final class FoldLoop extends InnerLoop {
     return false;
   }
 
+  /** An extreme that is found early rules out most other slices. */
+  @Override
+  boolean prefersUpperHalf(SlicedBucket bucket, int slice) {
+    return (fold == Fold.MAX || fold == Fold.MIN)
+        && value.owner() == plan.steps[plan.steps.length - 1].name
+        && bucket.upperHalfReachesFurther(slice, value, fold == Fold.MAX);
+  }
+
   private boolean changesNothing() {
     return switch (fold) {
       case MAX -> anySure && value.max <= min;

@@ -140,9 +140,7 @@ public final class JoinChecker {
 
   private CaseContext context(
       CheckedPredicate predicate, ChainLabels schedule, int[] lower, int[] upper, Meter meter) {
-    var precedence =
-        new EventPrecedence(
-            clocks, predicate.skew(), () -> ProcessGrouping.of(run, predicate.expr()), meter);
+    var precedence = new EventPrecedence(clocks, predicate.skew(), meter);
     return new CaseContext(
         run, precedence, new OrderedBox(precedence, schedule, lower, upper, meter), meter);
   }

@@ -8,6 +8,7 @@ import io.cutcheck.verify.interval.MapRead;
 import io.cutcheck.verify.interval.QuantifiedName;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 
 /**
  * A conjunct through which an index can find the candidates for a name, from names bound before.
@@ -45,6 +46,23 @@ sealed interface JoinLink {
       return findsStates || findsKeys ? new RequiredKey(read) : null;
     }
     return null;
+  }
+
+  /** The map entry, at a bound key, that is all the conjunct reads of the name; or null. */
+  static MapRead soleEntry(
+      IntervalNode conjunct, QuantifiedName name, Collection<QuantifiedName> unbound) {
+    IntervalNode node = conjunct;
+    while (!node.namesReadDirectly().contains(name)) {
+      List<IntervalNode> reading =
+          node.operands().stream().filter(it -> it.names().contains(name)).toList();
+      if (reading.size() != 1) {
+        return null;
+      }
+      node = reading.getFirst();
+    }
+    return name.isState() && node instanceof MapRead read && isKnown(read.key, unbound)
+        ? read
+        : null;
   }
 
   private static boolean isKnown(IntervalNode node, Collection<QuantifiedName> unbound) {

@@ -2,6 +2,7 @@ package io.cutcheck.verify.join;
 
 import io.cutcheck.verify.interval.IntervalNode;
 import io.cutcheck.verify.interval.QuantifiedName;
+import io.cutcheck.verify.run.MapChanges;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,17 +10,28 @@ import java.util.List;
  * Chooses the order in which to bind names: one in which the fewest have no index to come from. Any
  * order gives the same answer.
  */
-record JoinOrdering(List<IntervalNode> conjuncts) {
+record JoinOrdering(List<IntervalNode> conjuncts, int processes) {
+  /** Where keys change more often than this, it is better to go through a process's states once. */
+  private static final int MOST_CHANGES_PER_KEY = 32;
+
   /** Of equally good orders, a suggested one wins, and otherwise the nearest to the given one. */
   List<QuantifiedName> best(List<QuantifiedName> names, boolean suggested) {
     List<QuantifiedName> best = suggested || names.isEmpty() ? names : null;
     for (QuantifiedName start : names) {
       List<QuantifiedName> order = greedy(start, names);
-      if (best == null || scans(order) < scans(best)) {
+      if (best == null || cost(order) < cost(best)) {
         best = order;
       }
     }
     return best;
+  }
+
+  /** A map's index is sorted by key, so to start with a key reads it from end to end. */
+  private int cost(List<QuantifiedName> order) {
+    MapChanges map = order.getFirst().map;
+    boolean byKey =
+        map != null && map.first(processes) <= (long) MOST_CHANGES_PER_KEY * map.keyCount();
+    return 2 * scans(order) + (byKey ? 0 : 1);
   }
 
   private List<QuantifiedName> greedy(QuantifiedName start, List<QuantifiedName> names) {

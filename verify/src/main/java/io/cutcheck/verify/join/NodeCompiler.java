@@ -23,6 +23,7 @@ import io.cutcheck.verify.join.QuantifierForms.AtLeast;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Turns expressions of the syntax tree into {@link IntervalNode}s. */
@@ -177,12 +178,23 @@ final class NodeCompiler {
     return new ComparisonNode(relation, sides[0], sides[1]);
   }
 
+  /** A key may be looked for among both strings and integers, which are tested apart. */
   private IntervalNode inList(Expr.InList it, boolean positive, NameScope scope) {
-    ValueTest test =
-        ValueTest.among(
-            it.literals().stream().mapToLong(one -> valueOf(compile(one, scope))).toArray());
-    Expr sample = it.literals().isEmpty() ? it : it.literals().getFirst();
-    return LogicNodes.test(side(it.value(), sample, scope), positive ? test : test.negated());
+    List<IntervalNode> tests = new ArrayList<>();
+    for (List<Expr> literals :
+        it.literals().stream()
+            .collect(Collectors.partitioningBy(Expr.StringLiteral.class::isInstance))
+            .values()) {
+      if (!literals.isEmpty()) {
+        ValueTest test =
+            ValueTest.among(
+                literals.stream().mapToLong(one -> valueOf(compile(one, scope))).toArray());
+        tests.add(
+            LogicNodes.test(
+                side(it.value(), literals.getFirst(), scope), positive ? test : test.negated()));
+      }
+    }
+    return tests.size() == 1 ? tests.getFirst() : new ConnectiveNode(!positive, tests);
   }
 
   private static boolean isConstant(IntervalNode node) {
@@ -205,8 +217,10 @@ final class NodeCompiler {
   }
 
   IntervalNode ascending(QuantifiedName lower, QuantifiedName upper) {
-    return new ComparisonNode(
-        Relation.LESS, LeafNodes.identity(context, lower), LeafNodes.identity(context, upper));
+    return lower.kind == QuantifiedName.Kind.CURRENT_STATE
+        ? DomainBinder.compareProcesses(Relation.LESS, domains.state(lower), domains.state(upper))
+        : new ComparisonNode(
+            Relation.LESS, LeafNodes.identity(context, lower), LeafNodes.identity(context, upper));
   }
 
   private IntervalNode combine(
@@ -299,6 +313,12 @@ final class NodeCompiler {
           .map(operand -> flattened(operand, positive, scope))
           .reduce(ExistentialBlock.TRUE, ExistentialBlock::and);
     }
-    return ExistentialBlock.of(() -> condition(condition, positive, scope));
+    ExistentialBlock block = ExistentialBlock.TRUE;
+    if (positive && condition instanceof Expr.Or or && !isLarge()) {
+      for (Expr factor : CommonFactors.of(or)) {
+        block = block.and(flattened(factor, scope));
+      }
+    }
+    return block.and(ExistentialBlock.of(() -> condition(condition, positive, scope)));
   }
 }

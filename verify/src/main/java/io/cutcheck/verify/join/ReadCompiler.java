@@ -40,7 +40,10 @@ final class ReadCompiler {
     return switch (property) {
       case SEQ -> LeafNodes.number(state);
       case LABEL -> new SeriesRead(state, context.columns.labels(), false);
-      case TS -> new SeriesRead(state, context.columns.timestamps(), false);
+      case TS -> {
+        IntervalNode series = new SeriesRead(state, context.columns.timestamps(), false);
+        yield state.name.isState() ? series : LeafNodes.timestamp(state, series);
+      }
     };
   }
 

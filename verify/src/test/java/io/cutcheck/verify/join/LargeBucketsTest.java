@@ -1,0 +1,170 @@
+package io.cutcheck.verify.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Queries;
+import io.cutcheck.query.Query;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.meter.SafePoint;
+import io.cutcheck.testkit.BruteForce;
+import io.cutcheck.testkit.RandomRun;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.run.TraceRun;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What tiny runs never reach: slices of large buckets, groups of processes, and limits on work. */
+class LargeBucketsTest {
+  private static final int SEEDS = Integer.getInteger("runs", 3);
+  private static final int MESSAGES = 100_000;
+
+  /** Each message is lost, has a key of its own and one key that all share. */
+  private static final Trace LOST =
+      new RandomRun(
+              "lost messages",
+              Map.of(
+                  "a.jsonl",
+                  IntStream.range(0, MESSAGES)
+                      .mapToObj(
+                          i ->
+                              "{\"ts\":%d,\"send\":[{\"id\":\"m%1$d\",\"to\":\"a\",\"data\":{\"k\":%1$d,\"hot\":1}}]}\n"
+                                  .formatted(i))
+                      .collect(Collectors.joining())))
+          .trace();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(any(m.k == n.k for n in inflight) for m in inflight) >= 100000",
+        "all(count(n.hot == m.hot and n.k < m.k for n in sent) == m.k for m in sent)",
+        "all(sum(n.k for n in sent if n.hot == m.hot and n.k < m.k) * 2 == m.k * (m.k - 1) for m in"
+            + " sent)",
+        "all(max(n.k for n in sent if before(sender(n), sender(m))) <= m.k for m in sent)",
+        "not any(m.hot == n.hot and src(m) != src(n) for m in sent for n in sent)",
+        "not any(before(sender(m), sender(n)) and ts(sender(n)) < ts(sender(m)) for m in sent for n"
+            + " in sent)"
+      })
+  void aWitnessTakesFarFewerStepsThanItHasPairs(String predicate) {
+    assertThat(witnessFault(predicate, Meter.of(2_000L * MESSAGES, SafePoint.ON_INTERRUPT)))
+        .isEmpty();
+  }
+
+  @Test
+  void aWitnessCheckThatIsQuadraticCanBeLimitedAndCancelled() {
+    String predicate = "count((m.k + n.k) % 7 == 0 for m in sent for n in sent) > 0 + 0";
+    assertThatThrownBy(() -> witnessFault(predicate, Meter.of(10_000_000, SafePoint.ON_INTERRUPT)))
+        .isInstanceOf(OutOfSteps.class);
+    int[] safePoints = {0};
+    SafePoint hundredth =
+        () -> {
+          if (++safePoints[0] == 100) {
+            throw new CancellationException();
+          }
+        };
+    assertThatThrownBy(() -> witnessFault(predicate, Meter.of(Long.MAX_VALUE, hundredth)))
+        .isInstanceOf(CancellationException.class);
+  }
+
+  private static Optional<String> witnessFault(String text, Meter meter) {
+    var predicate =
+        new CheckedPredicate(Queries.parse("possibly " + text).predicate(), ClockSkew.UNBOUNDED);
+    return new JoinChecker(new TraceRun(LOST))
+        .witnessFault(predicate, LOST.events().fullCut(), meter);
+  }
+
+  /**
+   * The threshold is raised until the checker finds no cut, so a wrongly closed case would show.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "any(p.x - q.x >= %d for p, q in pairs(procs))",
+        "any(p.team == q.team and p.x + q.x >= %d and p.x != q.x for p, q in pairs(procs))",
+        "any(m.v + n.v >= %d and m != n for m in inflight for n in inflight)",
+        "any(m.key == n.key and m.v - n.v >= %d for m in inflight for n in received)",
+        "any(m.v + p.x >= %d for p in procs for m in inflight)",
+        "any(p.x + sum(m.v for m in inflight) >= %d for p in procs)",
+        "any(m.v >= %d and not any(n.key == m.key and n.v > m.v for n in received) for m in"
+            + " inflight)",
+        "any(m.v + n.v >= %d and not before(sender(m), sender(n)) and not before(sender(n),"
+            + " sender(m)) and m != n for m in inflight for n in sent)",
+        "any(p.x - count(e.x > p.x for e in events) >= %d for p in procs)",
+        "any(p.x - max(s.x for s in history(prev(p))) + q.x >= %d for p, q in pairs(procs))",
+        "any(sum(q.store[k] for q in procs) + p.x >= %d for p in procs for k in p.store)",
+        "any(count(q.store[m.key] >= m.v for q in procs) + m.v >= %d for m in inflight)",
+        "sum(p.x for p in procs) - 200 >= %d"
+      })
+  void findsTheExactThresholdOnARunOfManyProcesses(String template) {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Trace trace = tokenRun(seed);
+      ClockSkew skew = ClockSkew.parse(seed % 3 == 2 ? "12" : "inf");
+      var checker = new JoinChecker(new TraceRun(trace));
+      var truth = new BruteForce(trace, skew);
+      int reached = -1_000;
+      int beyond = 2_000;
+      while (beyond - reached > 1) {
+        int threshold = (reached + beyond) >> 1;
+        Query query = Queries.parse("possibly " + template.formatted(threshold));
+        Optional<int[]> cut =
+            checker.trueCut(
+                new CheckedPredicate(query.predicate(), skew), List.of(), Meter.unlimited());
+        assertThat(cut.stream().allMatch(it -> truth.isWitness(query, it)))
+            .as("seed %d", seed)
+            .isTrue();
+        reached = cut.isPresent() ? threshold : reached;
+        beyond = cut.isPresent() ? beyond : threshold;
+      }
+      Query refuted = Queries.parse("possibly " + template.formatted(beyond));
+      assertThat(truth.cuts().stream().noneMatch(cut -> truth.isTrue(refuted, cut)))
+          .as("seed %d", seed)
+          .isTrue();
+    }
+  }
+
+  /** Two tokens wander among six teams of three, mostly within a team, so that cuts stay few. */
+  private static Trace tokenRun(int seed) {
+    var random = new Random(seed);
+    Map<String, String> logs = new TreeMap<>();
+    for (int process = 0; process < 18; process++) {
+      logs.put(
+          "n" + process + ".jsonl", "{\"init\":{\"team\":%d,\"x\":0}}\n".formatted(process / 3));
+    }
+    int[] holders = {0, 3};
+    String[] awaited = {"", ""};
+    for (int step = 0; step < 90; step++) {
+      int token = random.nextInt(2);
+      int process = holders[token];
+      holders[token] =
+          random.nextInt(5) == 0 ? random.nextInt(18) : process / 3 * 3 + random.nextInt(3);
+      String line =
+          """
+          {"ts":%d,"recv":[%s],"set":{"x":%d,"store":{"k%d":%d}},\
+          "send":[{"id":"m%1$d","to":"n%d","data":{"key":"k%d","v":%d}}]}
+          """
+              .formatted(
+                  step,
+                  awaited[token],
+                  random.nextInt(50),
+                  random.nextInt(3),
+                  random.nextInt(50),
+                  holders[token],
+                  random.nextInt(2),
+                  random.nextInt(50));
+      logs.merge("n" + process + ".jsonl", line, String::concat);
+      awaited[token] = "\"m" + step + "\"";
+    }
+    return new RandomRun("tokens " + seed, logs).trace();
+  }
+}
