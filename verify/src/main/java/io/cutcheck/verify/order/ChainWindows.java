@@ -70,9 +70,9 @@ public final class ChainWindows implements Windows {
     return windows;
   }
 
-  /** The same windows, narrowed to the cuts of a smaller interval that meet the constraint. */
-  public ChainWindows narrowed(CutInterval smaller, CutConstraint constraint, Meter meter) {
-    ChainWindows narrowed = new ChainWindows(smaller, chain, members, meter);
+  /** The same windows, narrowed to the cuts that meet the constraint. */
+  public ChainWindows narrowed(CutConstraint constraint, Meter meter) {
+    ChainWindows narrowed = new ChainWindows(cuts, chain, members, meter);
     narrowed.sweep(true, constraint, meter);
     narrowed.sweep(false, constraint, meter);
     int[] may = narrowed.mayFrom.labels;

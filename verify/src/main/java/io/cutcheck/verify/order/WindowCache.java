@@ -23,17 +23,19 @@ public final class WindowCache {
     return whole;
   }
 
-  /** Nothing, if the events are no chain. */
-  public Optional<ChainWindows> of(int[] chain, Meter meter) {
-    return byChain.get(IntArrayList.wrap(chain), meter, own -> ChainWindows.of(whole, chain, own));
+  /** Nothing, if the events are no chain. Only the windows of the whole run are kept. */
+  public Optional<ChainWindows> of(CutInterval cuts, int[] chain, Meter meter) {
+    return cuts.isWhole()
+        ? byChain.get(IntArrayList.wrap(chain), meter, own -> ChainWindows.of(whole, chain, own))
+        : ChainWindows.of(cuts, chain, meter);
   }
 
-  /** The same, but a long chain is thinned evenly. */
+  /** The same for the whole run, but a long chain is thinned evenly. */
   public Optional<ChainWindows> ofThinned(int[] chain, Meter meter) {
     int stride = 1 + chain.length / MOST_THINNED_WINDOWS;
     int[] thinned = new int[chain.length / stride];
     Arrays.setAll(thinned, i -> chain[i * stride + stride - 1]);
-    return of(thinned, meter);
+    return of(whole, thinned, meter);
   }
 
   /** The windows of a long chain among these events. */

@@ -24,7 +24,9 @@ import io.cutcheck.verify.term.WindowBounds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -38,6 +40,7 @@ final class RefutationReplay {
   private final WindowCache windowCache;
   private final Refuter refuter;
   private final Meter meter;
+  private final Map<GroundTerm, SumBoundCheck> sumChecks = new IdentityHashMap<>();
 
   RefutationReplay(LinearForms forms, WindowCache windowCache, Meter meter) {
     this.forms = forms;
@@ -104,7 +107,7 @@ final class RefutationReplay {
         SumFacts known = facts;
         for (SumBound bound : it.bounds()) {
           bound.windows().forEach(window -> requireWellFormed(window.flow()));
-          known = check.establish(bound, known);
+          known = check.establish(bound, open.cuts(), known);
         }
         yield replay(it.rest(), open, known);
       }
@@ -150,7 +153,8 @@ final class RefutationReplay {
   }
 
   private SumBoundCheck sums(OpenCase open) {
-    return new SumBoundCheck(open.term(), open.cuts(), forms, windowCache, meter);
+    return sumChecks.computeIfAbsent(
+        open.term(), term -> new SumBoundCheck(term, forms, windowCache, meter));
   }
 
   /** The checker's term may be no disjunction, or have other disjuncts than the engine's. */
@@ -250,10 +254,7 @@ final class RefutationReplay {
   }
 
   private List<OpenCase> timeSplit(Derivation.TimeSplit step, OpenCase open, SumFacts facts) {
-    Optional<ChainWindows> checked =
-        open.cuts().isWhole()
-            ? windowCache.of(step.chain(), meter)
-            : ChainWindows.of(open.cuts(), step.chain(), meter);
+    Optional<ChainWindows> checked = windowCache.of(open.cuts(), step.chain(), meter);
     if (checked.isEmpty() || step.windows().size() != step.chain().length + 1) {
       return List.of(open);
     }

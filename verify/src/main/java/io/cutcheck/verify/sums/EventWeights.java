@@ -35,7 +35,7 @@ public final class EventWeights {
   }
 
   /** The name that derivations use. It only finds candidates: equality does not rely on it. */
-  long id() {
+  public long id() {
     return id;
   }
 

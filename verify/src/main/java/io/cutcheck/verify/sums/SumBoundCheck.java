@@ -24,13 +24,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Checks the bounds that a derivation claims for the sums of one case. */
+/** Checks the bounds that a derivation claims for the sums of one term. */
 public final class SumBoundCheck {
   /** Evidence for a sum that the term does not have is tried on so many of those that it has. */
   private static final int MOST_GUESSES = 4;
 
   private final GroundTerm term;
-  private final CutInterval cuts;
+
   private final LinearForms forms;
   private final WindowCache windowCache;
   private final Meter meter;
@@ -39,11 +39,10 @@ public final class SumBoundCheck {
   private final List<Multiple> wanted = new ArrayList<>();
   private ConjunctSlice slice;
 
-  /** The term is not restricted to the interval, since sums are named by the whole run. */
-  public SumBoundCheck(
-      GroundTerm term, CutInterval cuts, LinearForms forms, WindowCache windowCache, Meter meter) {
+  /** The term is not restricted to an interval, since sums are named by the whole run. */
+  public SumBoundCheck(GroundTerm term, LinearForms forms, WindowCache windowCache, Meter meter) {
     this.term = term;
-    this.cuts = cuts;
+
     this.forms = forms;
     this.windowCache = windowCache;
     this.meter = meter;
@@ -80,7 +79,7 @@ public final class SumBoundCheck {
    * The facts, with whatever bound the evidence shows. That need not be the one that it claims. The
    * flows must name only events of the run.
    */
-  public SumFacts establish(SumBound bound, SumFacts facts) {
+  public SumFacts establish(SumBound bound, CutInterval cuts, SumFacts facts) {
     List<Multiple> mix = new ArrayList<>();
     for (SumBound.Multiple named : bound.mix()) {
       sum(named.sum())
@@ -93,30 +92,26 @@ public final class SumBoundCheck {
     List<List<Multiple>> mixes =
         mix.isEmpty() ? wanted.stream().limit(MOST_GUESSES).map(List::of).toList() : List.of(mix);
     ChainWindows windows =
-        mixes.isEmpty() ? null : windowCache.of(bound.chain(), meter).orElse(null);
+        mixes.isEmpty() ? null : windowCache.of(cuts, bound.chain(), meter).orElse(null);
     for (int i = 0; windows != null && i < mixes.size(); i++) {
-      facts = facts.and(mixes.get(i), ceiling(total(mixes.get(i)), windows, bound));
+      facts = facts.and(mixes.get(i), ceiling(total(mixes.get(i), cuts), cuts, windows, bound));
     }
     return facts;
   }
 
   /** Narrowing the windows to the slice costs two passes, so it is done only where it is needed. */
-  private long ceiling(GroundTerm sum, ChainWindows windows, SumBound bound) {
+  private long ceiling(GroundTerm sum, CutInterval cuts, ChainWindows windows, SumBound bound) {
     if (slice == null) {
       slice = new ConjunctSlice(term, meter);
     }
     var ceiling = new SumCeiling(sum, slice, new ArcCheck(cuts, slice, meter), meter);
-    if (cuts.isWhole()) {
-      long most = ceiling.over(windows, bound.windows(), bound.most(), cuts.run());
-      if (most <= bound.most() || slice.isTrivial()) {
-        return most;
-      }
-    }
-    return ceiling.over(
-        windows.narrowed(cuts, slice, meter), bound.windows(), bound.most(), cuts.run());
+    long most = ceiling.over(windows, bound.windows(), bound.most(), cuts.run());
+    return most <= bound.most() || slice.isTrivial()
+        ? most
+        : ceiling.over(windows.narrowed(slice, meter), bound.windows(), bound.most(), cuts.run());
   }
 
-  private GroundTerm total(List<Multiple> mix) {
+  private GroundTerm total(List<Multiple> mix, CutInterval cuts) {
     List<Part> parts = new ArrayList<>();
     for (Multiple multiple : mix) {
       GroundTerm total = multiple.weights().total(cuts.run(), meter);

@@ -3,7 +3,6 @@ package io.cutcheck.verify.sums;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
-import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Sum;
 import io.cutcheck.verify.term.GroundTerm.Threshold;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
@@ -112,15 +111,19 @@ public record SumFacts(List<Fact> facts) {
 
     @Override
     protected GroundTerm replace(GroundTerm term) {
-      boolean isLinear =
-          term instanceof Traffic
-              || term instanceof Sum sum && sum.parts().stream().allMatch(Part::isLinear);
-      GroundTerm rebuilt = isLinear ? term : withRewrittenOperands(term);
-      if (!(rebuilt instanceof Sum || rebuilt instanceof Traffic)) {
-        return rebuilt;
+      if (!(term instanceof Sum || term instanceof Traffic)) {
+        return withRewrittenOperands(term);
       }
-      LinearForm form = forms.of(rebuilt);
+      LinearForm form = forms.of(term);
+      GroundTerm rebuilt = form.isExact() ? term : withRewrittenOperands(term);
       WeightRange range = ranges.getOrDefault(form.weights(), WeightRange.ANY);
+      // What the term's own bounds say of the weight may be needed for a mix.
+      narrow(ranges, form.weights(), form.unit(), Math.subtractExact(term.max(), form.low()));
+      narrow(
+          ranges,
+          form.weights(),
+          Math.negateExact(form.unit()),
+          Math.subtractExact(form.high(), term.min()));
       Long below = range.floor(form.unit());
       Long above = range.floor(Math.negateExact(form.unit()));
       long min =

@@ -244,7 +244,12 @@ public class ArithmeticBuilder {
       return combine(operation, a, b);
     }
     if (operation == Basic.MULTIPLY && (a instanceof Constant || b instanceof Constant)) {
-      return sum(0, List.of(a instanceof Constant ? new Part(a.min(), b) : new Part(b.min(), a)));
+      Part part = a instanceof Constant ? new Part(a.min(), b) : new Part(b.min(), a);
+      // The operand may have tighter bounds than its parts show.
+      GroundTerm product = sum(0, List.of(part));
+      return product instanceof Sum it
+          ? new Sum(it.constant(), it.parts(), part.min(), part.max())
+          : product;
     }
     long min = operation.bound(false, a.min(), a.max(), b.min(), b.max());
     long max = operation.bound(true, a.min(), a.max(), b.min(), b.max());
