@@ -25,7 +25,8 @@ import java.util.function.Consumer;
  * Checks many runs against one suite in this process: as many at once as threads and memory allow,
  * with the results in the order of the runs. A failure on one run does not stop the others.
  */
-public record Batch(Suite suite, CheckOptions options, Limits limits, int threads) {
+public record Batch(
+    Suite suite, CheckOptions options, Limits limits, int threads, FollowUp followUp) {
   /** Deciding takes about as much memory again as reading does; the rest is the collector's. */
   private static final int MEMORY_PER_READ = 3;
 
@@ -40,6 +41,16 @@ public record Batch(Suite suite, CheckOptions options, Limits limits, int thread
 
     /** The tool failed on this run: it ran out of memory, could not read, or has a bug. */
     void failed(RunSource run, Throwable failure) throws IOException;
+  }
+
+  /** More work on a report, done while its run is still in memory. */
+  @FunctionalInterface
+  public interface FollowUp {
+    Report apply(Trace trace, Checker checker, Report report);
+  }
+
+  public Batch(Suite suite, CheckOptions options, Limits limits, int threads) {
+    this(suite, options, limits, threads, (_, _, report) -> report);
   }
 
   private record Job(RunSource run, long bytes, Future<RunResult> result) {}
@@ -143,7 +154,10 @@ public record Batch(Suite suite, CheckOptions options, Limits limits, int thread
     }
     long readMillis = Checker.millisSince(start);
     Consumer<Question> starting = question -> listener.working(run.name() + ": " + question.name());
-    Report report = new Checker(trace).report(run.name(), suite, options, ownThreads, starting);
+    Checker checker = new Checker(trace);
+    Report report =
+        followUp.apply(
+            trace, checker, checker.report(run.name(), suite, options, ownThreads, starting));
     return report.withStats(
         Map.of("read_millis", readMillis, "millis", Checker.millisSince(start)));
   }

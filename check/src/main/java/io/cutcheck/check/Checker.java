@@ -3,9 +3,11 @@ package io.cutcheck.check;
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.SkewAwareDetector;
 import io.cutcheck.detect.search.Budget;
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Fit;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
+import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
@@ -118,6 +120,11 @@ public final class Checker {
     }
     return new Explanation(
         detector.explain(fit.query(), question.skew(), safePoint), fit.warnings());
+  }
+
+  /** The values and messages that make a query's predicate true at a consistent cut. */
+  public Reason factsAt(Query query, ClockSkew skew, int[] cut, SafePoint safePoint) {
+    return reasons.factsAt(query, skew, cut, safePoint);
   }
 
   /** How a query would be decided, and the warnings that its verdict would carry. */

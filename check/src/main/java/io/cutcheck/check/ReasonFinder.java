@@ -29,13 +29,32 @@ final class ReasonFinder {
   }
 
   Reason find(Query query, ClockSkew skew, int[] cut, SafePoint safePoint) {
+    return find(query, skew, cut, safePoint, true);
+  }
+
+  /** The same without the closing sentence, which speaks of a verdict. */
+  Reason factsAt(Query query, ClockSkew skew, int[] cut, SafePoint safePoint) {
+    return find(query, skew, cut, safePoint, false);
+  }
+
+  private Reason find(
+      Query query, ClockSkew skew, int[] cut, SafePoint safePoint, boolean isVerdict) {
     long size = (long) trace.events().count() + trace.messages().count();
     Meter meter = Meter.of(STEPS + STEPS_PER_EVENT * size, safePoint);
     CutEvaluator evaluator = checker.at(new CheckedPredicate(query.predicate(), skew), cut, meter);
     var facts = new DecidingFacts(trace, cut, descriptions);
     List<String> sentences =
         new ArrayList<>(new PredicateWalk(query, evaluator, facts).sentences());
-    List<String> current = facts.currentProcesses();
+    if (isVerdict) {
+      conclude(query, skew, facts.currentProcesses(), sentences);
+    }
+    var cause = new FailureCause(trace, cut, facts, descriptions);
+    return new Reason(
+        cause.key(), sentences, facts.bindings(), facts.values(), facts.messages(), cause.leadUp());
+  }
+
+  private static void conclude(
+      Query query, ClockSkew skew, List<String> current, List<String> sentences) {
     if (query.modality() == Modality.DEFINITELY) {
       sentences.add("Every schedule passes a cut at which the predicate is true; this is one.");
     } else if (current.size() > 1) {
@@ -53,8 +72,5 @@ final class ReasonFinder {
               ? "The predicate is true whatever the processes do."
               : "The state of " + current.getFirst() + " alone makes it true.");
     }
-    var cause = new FailureCause(trace, cut, facts, descriptions);
-    return new Reason(
-        cause.key(), sentences, facts.bindings(), facts.values(), facts.messages(), cause.leadUp());
   }
 }

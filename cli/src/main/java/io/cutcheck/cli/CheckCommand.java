@@ -2,12 +2,14 @@ package io.cutcheck.cli;
 
 import io.cutcheck.check.Batch;
 import io.cutcheck.check.CheckOptions;
+import io.cutcheck.check.diagnosis.Diagnoser;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.RunSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -44,6 +46,19 @@ final class CheckCommand implements Callable<Integer> {
 
   @Option(names = "--proofs", description = "Add each verdict's full evidence to the JSON.")
   private boolean proofs;
+
+  @Option(
+      names = "--diagnose",
+      negatable = true,
+      description =
+          "For each failure, say whether it happened by the timestamps, or where it came nearest"
+              + " (default: unless --json).")
+  private Boolean diagnose;
+
+  @Option(
+      names = "--margin",
+      description = "For each possibly that held, also find the least clock skew at which it can.")
+  private boolean margin;
 
   @Option(
       names = "--certify",
@@ -84,7 +99,13 @@ final class CheckCommand implements Callable<Integer> {
             .withProofs(proofs)
             .withCertify(certify)
             .withWorkers(Workers.threads(threads));
-    Batch batch = new Batch(suite, options, limits.limits(), threads);
+    boolean diagnosing = margin || Objects.requireNonNullElse(diagnose, !output.json());
+    Batch.FollowUp followUp =
+        (trace, checker, report) ->
+            diagnosing
+                ? new Diagnoser(trace, checker, options).annotate(report, suite, margin)
+                : report;
+    Batch batch = new Batch(suite, options, limits.limits(), threads, followUp);
     CommandLine line = spec.commandLine();
     ResultPrinter results =
         output.open(line.getOut(), line.getErr(), sources.size(), suite, limits.limits());

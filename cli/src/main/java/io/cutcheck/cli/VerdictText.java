@@ -1,6 +1,7 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.check.Reason;
+import io.cutcheck.check.diagnosis.Diagnosis;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Verdict;
 import java.util.ArrayList;
@@ -19,6 +20,20 @@ final class VerdictText {
     if (verdict.status() == verdict.expect()) {
       return List.of();
     }
+    List<String> lines = new ArrayList<>(outcome(verdict, excerpts));
+    Diagnosis.in(verdict)
+        .ifPresent(
+            diagnosis -> {
+              lines.addAll(diagnosis.sentences());
+              diagnosis
+                  .nearest()
+                  .ifPresent(
+                      miss -> lines.addAll(ReasonText.of(miss.facts(), miss.cut(), excerpts)));
+            });
+    return lines;
+  }
+
+  private static List<String> outcome(Verdict verdict, LogExcerpts excerpts) {
     String query = verdict.query().strip();
     return switch (verdict.outcome()) {
       case Outcome.Held held -> {

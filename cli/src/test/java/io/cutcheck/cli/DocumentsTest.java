@@ -59,6 +59,7 @@ class DocumentsTest {
       strings = {
         "README.md",
         "docs/tutorial.md",
+        "docs/diagnosing.md",
         "docs/cookbook.md",
         "docs/inspecting.md",
         "docs/writing-logs.md"

@@ -55,6 +55,16 @@ class PageCallsTest {
   }
 
   @Test
+  void aFailureIsDiagnosedOnRequest() throws Exception {
+    String diagnosis = "/v1/runs/leases/checks/suite/diagnosis?name=two_leases";
+    JsonNode brief = api.get(diagnosis).is(200).json();
+    assertThat(brief.get("in_timestamp_order").asBoolean()).isFalse();
+    assertThat(brief.has("margin")).isFalse();
+    assertThat(api.get(diagnosis + "&margin=true").is(200).json().get("margin").asInt())
+        .isEqualTo(3);
+  }
+
+  @Test
   void badRequestsAreRefusedAndExtremeOnesBounded() throws Exception {
     api.get("/page/Page.class").is(404);
     api.get("/page/..%2FPage.class").is(400);

@@ -33,7 +33,9 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
     routes.get(
         "/v1/runs/{run}/queries/{query}/diagram",
         call -> diagram(call, CheckId.adHoc(call.name("run"), call.name("query"))));
-    routes.add("POST", "/v1/runs/{run}/plans", Role.READ, this::plan);
+    routes.get("/v1/runs/{run}/checks/{suite}/diagnosis", call -> diagnosis(call, lookup.check(call)));
+ routes.get("/v1/runs/{run}/queries/{query}/diagnosis", call -> diagnosis(call, CheckId.adHoc(call.name("run"), call.name("query"))));
+ routes.add("POST", "/v1/runs/{run}/plans", Role.READ, this::plan);
     routes.get("/v1/batches/{batch}/checks/{suite}/digest", call -> call.reply(200, digest(call)));
     routes.get("/v1/batches/{batch}/checks/{suite}/digest.md", this::markdown);
   }
@@ -49,7 +51,25 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
   private void diagram(HttpCall call, CheckId id) throws IOException, InterruptedException {
     Window.Request request = request(call);
     RunEntry run = lookup.run(call);
-    HttpProblem missing = HttpProblem.notFound("such check of " + id.run());
+ AnsweredQuestion asked = answeredQuestion(call, id);
+ try {
+   call.reply(200, jobs.views().window(run, asked.question(), asked.verdict(), request, call::clientHasGone));
+ } catch (IllegalArgumentException lanes) {
+   throw new HttpProblem(400, lanes.getMessage());
+ } }
+
+ private void diagnosis(HttpCall call, CheckId id) throws IOException, InterruptedException {
+   boolean withMargin = call.flag("margin");
+   RunEntry run = lookup.run(call);
+   AnsweredQuestion asked = answeredQuestion(call, id);
+   call.reply(200, jobs.views().diagnosis(run, asked.question(), asked.verdict().status(), withMargin, call::clientHasGone));
+ }
+
+ private record AnsweredQuestion(Question question, Verdict verdict) {}
+
+ /** The query that the call names, or else the check's first. */
+ private AnsweredQuestion answeredQuestion(HttpCall call, CheckId id) throws IOException, InterruptedException {
+ HttpProblem missing = HttpProblem.notFound("such check of " + id.run());
     CheckEntry check = lookup.catalog().checks().read(id).orElseThrow(() -> missing);
     List<Question> questions = lookup.questions().of(check).questions();
     List<String> names = questions.stream().map(Question::name).toList();
@@ -59,13 +79,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
     }
     Verdict verdict =
         jobs.reports().await(id, Duration.ZERO).orElseThrow(() -> missing).verdicts().get(index);
-    try {
-      call.reply(
-          200,
-          jobs.views().window(run, questions.get(index), verdict, request, call::clientHasGone));
-    } catch (IllegalArgumentException lanes) {
-      throw new HttpProblem(400, lanes.getMessage());
-    }
+ return new AnsweredQuestion(questions.get(index), verdict);
   }
 
   private static Window.Request request(HttpCall call) {

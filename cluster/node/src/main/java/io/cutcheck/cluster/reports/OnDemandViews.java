@@ -1,5 +1,8 @@
 package io.cutcheck.cluster.reports;
 
+import io.cutcheck.check.diagnosis.Diagnoser;
+import io.cutcheck.check.diagnosis.Diagnosis;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.check.CheckOptions;
@@ -73,7 +76,12 @@ public final class OnDemandViews {
         new Checker(trace).check(question.withBudget(budget), work.options().withProofs(true)));
   }
 
-  /** See {@link Checker#explain}. */
+  /** See {@link Diagnoser#diagnose}. */
+ public Diagnosis diagnosis(RunEntry run, Question question, Status status, boolean withMargin, BooleanSupplier clientGone) throws IOException, InterruptedException {
+   return work.call(run, clientGone, trace -> new Diagnoser(trace, new Checker(trace), work.options()).diagnose(question, status, withMargin));
+ }
+
+ /** See {@link Checker#explain}. */
   public Checker.Explanation plan(RunEntry run, Question question, BooleanSupplier clientGone)
       throws IOException, InterruptedException {
     return work.call(

@@ -1,0 +1,285 @@
+package io.cutcheck.check.diagnosis;
+
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.check.Checker;
+import io.cutcheck.check.Reason;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Modality;
+import io.cutcheck.query.Outcome;
+import io.cutcheck.query.Query;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Report;
+import io.cutcheck.query.Schedule;
+import io.cutcheck.query.Status;
+import io.cutcheck.query.Suite;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.trace.Timestamps;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.join.CheckedPredicate;
+import io.cutcheck.verify.join.JoinChecker;
+import io.cutcheck.verify.run.TraceRun;
+import io.cutcheck.verify.term.CheckerLimitReached;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Makes the {@link Diagnosis} of a run's failed verdicts. Every finding is the answer to a further
+ * question, about a looser predicate, one schedule or a tighter bound on skew, so it needs no
+ * method of its own for any kind of query. For one thread at a time.
+ */
+public final class Diagnoser {
+  /** Advice that nobody asked for by name must not keep a verdict waiting. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private static final long STEPS = 50_000_000;
+  private static final long STEPS_PER_EVENT = 1_000;
+
+  private final Trace trace;
+  private final Checker checker;
+  private final CheckOptions options;
+  private final JoinChecker evaluator;
+  private Schedule timestampOrder;
+  private volatile long startNanos;
+  private volatile boolean patient;
+
+  private static final class PatienceExhausted extends CancellationException {}
+
+  public Diagnoser(Trace trace, Checker checker, CheckOptions options) {
+    this.trace = trace;
+    this.checker = checker;
+    this.options =
+        options.withSafePoint(
+            () -> {
+              options.safePoint().reach();
+              if (!patient && System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+                throw new PatienceExhausted();
+              }
+            });
+    this.evaluator = new JoinChecker(new TraceRun(trace));
+  }
+
+  /** The report, with a diagnosis in each verdict that failed. The suite must be the report's. */
+  public Report annotate(Report report, Suite suite, boolean withMargin) {
+    List<Verdict> verdicts = new ArrayList<>();
+    for (Verdict verdict : report.verdicts()) {
+      Question question = suite.questions().get(verdicts.size());
+      verdicts.add(
+          verdict.isUnexpected()
+              ? verdict.withDetail(
+                  Diagnosis.DETAIL, diagnose(question, verdict.status(), withMargin))
+              : verdict);
+    }
+    return report.withVerdicts(verdicts);
+  }
+
+  /** The margin takes about ten more checks of the question, and so is found only on request. */
+  public Diagnosis diagnose(Question question, Status status, boolean withMargin) {
+    startNanos = System.nanoTime();
+    patient = withMargin;
+    try {
+      return findOut(question, status, withMargin);
+    } catch (PatienceExhausted _) {
+      return Diagnosis.saying(List.of("Finding out more about it would take too long."));
+    }
+  }
+
+  private Diagnosis findOut(Question question, Status status, boolean withMargin) {
+    if (status == Status.HELD && question.query().modality() == Modality.POSSIBLY) {
+      return ofHeld(question, withMargin);
+    }
+    List<String> sentences = new ArrayList<>();
+    Optional<Diagnosis.NearMiss> nearest =
+        switch (status) {
+          case NEVER_HELD -> amongAllCuts(question, sentences);
+          case AVOIDABLE -> ofAvoidable(question, sentences);
+          default -> Optional.empty();
+        };
+    return new Diagnosis(sentences, Optional.empty(), Optional.empty(), nearest);
+  }
+
+  private Diagnosis ofHeld(Question question, boolean withMargin) {
+    Timestamps times = trace.timestamps();
+    if (!times.any() || times.firstIncomparable() >= 0) {
+      return Diagnosis.saying(
+          withMargin ? List.of("The run has no usable timestamps, and so no margin.") : List.of());
+    }
+    Meter meter = meter();
+    timestampOrder = timestampOrder == null ? TimestampOrder.of(trace, meter) : timestampOrder;
+    Optional<Boolean> happened =
+        withinLimits(
+            () ->
+                Optional.of(
+                    evaluator
+                        .trueCutOn(CheckedPredicate.of(question), timestampOrder, meter)
+                        .isPresent()));
+    List<String> sentences = new ArrayList<>();
+    happened.ifPresent(
+        did ->
+            sentences.add(
+                did
+                    ? "By the timestamps it did happen: it is true at some point in their order."
+                    : "By the timestamps it did not happen, but it could have: in their order it is"
+                        + " never true."));
+    Optional<BigDecimal> margin =
+        withMargin
+            ? SkewMargin.of(
+                trace,
+                skew ->
+                    ask(question.withSkew(skew), question.query(), Status.HELD, options).status())
+            : Optional.empty();
+    if (withMargin) {
+      sentences.add(
+          margin
+              .map(
+                  skew ->
+                      "Its margin is "
+                          + skew.toPlainString()
+                          + ": that is the least clock skew, in the unit of ts, that the run allows"
+                          + " and under which it can hold.")
+              .orElse("Its margin could not be found within the budget."));
+    }
+    return new Diagnosis(sentences, happened, margin, Optional.empty());
+  }
+
+  private Optional<Diagnosis.NearMiss> amongAllCuts(Question question, List<String> sentences) {
+    return NearMissSearch.of(
+            question.query().predicate(), predicate -> trueCut(question, predicate))
+        .map(found -> describe(question, found, "The nearest miss: ", sentences));
+  }
+
+  private Optional<Diagnosis.NearMiss> ofAvoidable(Question question, List<String> sentences) {
+    CheckOptions quick = options.withCertify(false);
+    Query possibly =
+        new Query(question.query().text(), Modality.POSSIBLY, question.query().predicate());
+    if (ask(question.withBudget(0), possibly, Status.HELD, quick).status() == Status.NEVER_HELD) {
+      sentences.add("It is true at no consistent cut at all.");
+      return amongAllCuts(question, sentences);
+    }
+    long budget = Math.min(question.budget().orElse(options.budget()), CheckOptions.DEFAULT_BUDGET);
+    return ask(
+                question.withBudget(budget),
+                question.query(),
+                Status.AVOIDABLE,
+                quick.withProofs(true))
+            instanceof Outcome.Avoidable avoidable
+        ? alongSchedule(question, avoidable.schedule().orElseThrow().turns(), sentences)
+        : Optional.empty();
+  }
+
+  private Optional<Diagnosis.NearMiss> alongSchedule(
+      Question question, Schedule schedule, List<String> sentences) {
+    Meter meter = meter();
+    Function<Expr, CheckedPredicate> bounded =
+        predicate -> new CheckedPredicate(predicate, question.skew());
+    return NearMissSearch.of(
+            question.query().predicate(),
+            predicate ->
+                withinLimits(() -> evaluator.trueCutOn(bounded.apply(predicate), schedule, meter)))
+        .map(
+            found -> {
+              Diagnosis.NearMiss miss =
+                  describe(
+                      question,
+                      found,
+                      "Where a schedule that avoids it comes closest: ",
+                      sentences);
+              CheckedPredicate loosened = bounded.apply(found.loosening().by(found.slack()));
+              withinLimits(
+                      () ->
+                          Optional.of(
+                              new ScheduleCuts(trace, schedule)
+                                  .eventThatEnds(
+                                      found.cut(),
+                                      cut -> evaluator.at(loosened, cut, meter).isTrue())))
+                  .ifPresent(
+                      slip ->
+                          sentences.add(
+                              slip.isPresent()
+                                  ? "It slips past when %s takes its step at %s:%d."
+                                      .formatted(
+                                          trace
+                                              .processNames()
+                                              .get(trace.events().processOf(slip.getAsInt())),
+                                          trace.fileOf(trace.events().processOf(slip.getAsInt())),
+                                          trace.lineOf(slip.getAsInt()))
+                                  : "It is no closer when the run ends."));
+              return miss;
+            });
+  }
+
+  private Diagnosis.NearMiss describe(
+      Question question, NearMissSearch.Found found, String opening, List<String> sentences) {
+    String text = question.query().text();
+    Loosening loosening = found.loosening();
+    String part = loosening.part().span().in(text).replaceAll("\\s+", " ");
+    sentences.add(
+        opening
+            + part
+            + " "
+            + loosening.inWords(found.slack())
+            + (loosening.part() == loosening.predicate() ? "." : ", and all the rest is true."));
+    Query shortfall = new Query(text, Modality.POSSIBLY, loosening.shortfall(found.slack()));
+    Reason facts = checker.factsAt(shortfall, question.skew(), found.cut(), options.safePoint());
+    // An enclosing "any" is true only as loosened, so what is said of it would mislead.
+    List<String> aboutParts =
+        facts.sentences().stream().filter(it -> !it.startsWith("any(")).toList();
+    return new Diagnosis.NearMiss(
+        part,
+        Outcome.Witness.of(trace.processNames(), found.cut()),
+        new Reason(
+            facts.key(),
+            aboutParts,
+            facts.bindings(),
+            facts.values(),
+            facts.messages(),
+            facts.leadUp()));
+  }
+
+  /** Only the fast methods are used, and a question that they leave open counts as a no. */
+  private Optional<int[]> trueCut(Question question, Expr predicate) {
+    Query query = new Query(question.query().text(), Modality.POSSIBLY, predicate);
+    return ask(
+                question.withBudget(0),
+                query,
+                Status.HELD,
+                options.withCertify(false).withProofs(false))
+            instanceof Outcome.Held held
+        ? Optional.of(held.witness().cut())
+        : Optional.empty();
+  }
+
+  /** Expecting a witness spares the checker the work of giving its reason. */
+  private Outcome ask(Question settings, Query query, Status expect, CheckOptions how) {
+    return checker
+        .check(
+            new Question(
+                settings.name(),
+                query,
+                expect,
+                settings.budget(),
+                settings.unset(),
+                settings.skew()),
+            how)
+        .outcome();
+  }
+
+  private Meter meter() {
+    return Meter.of(STEPS + STEPS_PER_EVENT * trace.events().count(), options.safePoint());
+  }
+
+  private static <T> Optional<T> withinLimits(Supplier<Optional<T>> work) {
+    try {
+      return work.get();
+    } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.cutcheck.check.diagnosis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.check.Checker;
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Status;
+import io.cutcheck.query.fit.LeastSkew;
+import io.cutcheck.testkit.BruteForce;
+import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Traces;
+import java.math.BigDecimal;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class DiagnoserTest {
+  /** b is told to start only after a has stopped; c starts when it likes, by its clock at 7.5. */
+  private static final Map<String, String> LOGS =
+      Map.of(
+          "a.jsonl",
+          """
+          {"ts":1,"set":{"on":true,"load":4}}
+          {"ts":5,"set":{"on":false},"send":[{"id":"go","to":"b"}]}
+          """,
+          "b.jsonl",
+          """
+          {"ts":6,"recv":["go"],"set":{"on":true,"load":7}}
+          {"ts":9,"set":{"on":false}}
+          """,
+          "c.jsonl",
+          """
+          {"ts":7.5,"set":{"on":true,"load":1}}
+          {"ts":20,"set":{"on":false}}
+          """);
+
+  @Test
+  void aHeldSaysWhetherItHappenedAndItsMargin() throws Exception {
+    Diagnosis happened = diagnose("possibly proc(\"b\").on and proc(\"c\").on", Status.HELD);
+    assertThat(happened.happened()).contains(true);
+    assertThat(happened.margin()).contains(BigDecimal.ZERO);
+
+    Diagnosis couldHave = diagnose("possibly proc(\"a\").on and proc(\"c\").on", Status.HELD);
+    assertThat(couldHave.happened()).contains(false);
+    assertThat(couldHave.margin()).contains(new BigDecimal("2.5"));
+  }
+
+  @Test
+  void aNeverHeldSaysByHowMuchItMissed() throws Exception {
+    Diagnosis sum =
+        diagnose("possibly sum(p.load for p in procs if p.on) >= 20", Status.NEVER_HELD);
+    assertThat(sum.sentences()).singleElement().asString().endsWith(">= 20 misses by 12.");
+    assertThat(sum.nearest().orElseThrow().cut().states()).containsExactly(2, 1, 1);
+
+    Diagnosis inner =
+        diagnose("possibly any(p.on and p.load == 9 for p in procs)", Status.NEVER_HELD);
+    assertThat(inner.sentences()).singleElement().asString().contains("p.load == 9 misses by 2");
+    assertThat(inner.nearest().orElseThrow().facts().values())
+        .allMatch(it -> it.since().process().equals("b"));
+  }
+
+  @Test
+  void anAvoidableNamesThePartTheProcessAndTheStepThatSlipsPast() throws Exception {
+    Diagnosis diagnosis =
+        diagnose("definitely all(p.on for p in procs if name(p) != \"a\")", Status.AVOIDABLE);
+    assertThat(diagnosis.sentences().getFirst()).endsWith("has one exception.");
+    assertThat(diagnosis.sentences().getLast())
+        .matches("It slips past when ([bc]) takes its step at \\1.jsonl:2.");
+    assertThat(diagnosis.nearest().orElseThrow().facts().sentences())
+        .anyMatch(it -> it.matches(".* is false for [bc]\\."));
+  }
+
+  @Test
+  void theMarginAgreesWithBruteForce() {
+    int compared = 0;
+    for (long seed = 0; seed < 150; seed++) {
+      Trace trace = RandomRuns.withHistory(seed).trace();
+      Question question =
+          Question.adHoc("possibly seq(proc(\"n0\")) >= 2 and seq(proc(\"n1\")) < 2");
+      if (trace.timestamps().any()
+          && new BruteForce(trace).status(question.query()) == Status.HELD) {
+        BigDecimal margin =
+            diagnoser(trace).diagnose(question, Status.HELD, true).margin().orElseThrow();
+        assertThat(new BruteForce(trace, ClockSkew.of(margin)).status(question.query()))
+            .as("seed %d", seed)
+            .isEqualTo(Status.HELD);
+        if (margin.compareTo(LeastSkew.of(trace).skew()) > 0) {
+          ClockSkew less = ClockSkew.of(margin.subtract(new BigDecimal("0.01")));
+          assertThat(new BruteForce(trace, less).status(question.query()))
+              .as("seed %d", seed)
+              .isEqualTo(Status.NEVER_HELD);
+          compared++;
+        }
+      }
+    }
+    assertThat(compared).isGreaterThan(5);
+  }
+
+  private static Diagnosis diagnose(String query, Status status) throws Exception {
+    Trace trace = Traces.read(RunSource.ofLogs("run", LOGS));
+    Question question = Question.adHoc(query);
+    assertThat(new Checker(trace).check(question, CheckOptions.DEFAULT).status()).isEqualTo(status);
+    return diagnoser(trace).diagnose(question, status, true);
+  }
+
+  private static Diagnoser diagnoser(Trace trace) {
+    return new Diagnoser(trace, new Checker(trace), CheckOptions.DEFAULT);
+  }
+}
