@@ -35,6 +35,7 @@ import io.cutcheck.detect.rules.possibly.EliminationRule;
 import io.cutcheck.detect.rules.possibly.ExactSumRule;
 import io.cutcheck.detect.rules.possibly.ExclusiveAddendsRule;
 import io.cutcheck.detect.rules.possibly.ExclusiveGuardsRule;
+import io.cutcheck.detect.rules.possibly.FactoringRule;
 import io.cutcheck.detect.rules.possibly.FewerConjunctsRule;
 import io.cutcheck.detect.rules.possibly.HullRule;
 import io.cutcheck.detect.rules.possibly.PairGoal;
@@ -104,6 +105,11 @@ public final class RuleTable {
               "weaken",
               new WeakeningRule(),
               "counts simpler conditions that those asked for imply"),
+          method(
+              WHOLE,
+              "factor",
+              new FactoringRule(),
+              "writes a count over pairs as a product of counts"),
           step(WHOLE, "possibly", new WholeFormulaRule(), "looks for a true cut"),
           method(
               POSSIBLY,
@@ -193,7 +199,7 @@ public final class RuleTable {
               new DistributionRule(),
               "takes each choice of an inner \"or\" in turn"),
           method(
-              REMAINDER,
+              CONJUNCTION,
               "blend",
               new CuttingPlanesRule(),
               "weighs several sums against each other, and bounds their blends by flows"),

@@ -9,8 +9,10 @@ import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.SumBound;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -36,6 +38,7 @@ public final class BranchAndCut {
   private static final int WINDOW_EVENTS = 8_192;
   private static final int WINDOW_TO_OVERLAP = 3;
   private static final long STEPS_PER_DISPUTED_EVENT = 50;
+  private static final int FLOWS_PER_EASY_WINDOW = 3;
   private static final int MOST_SPLITS_DEEP = 100;
 
   private final EventOrder order;
@@ -48,6 +51,11 @@ public final class BranchAndCut {
   /** The mixes that closed the last window, which often close the next one too. */
   private List<long[]> goodMixes;
 
+  /** For each sum, how many more mixes have pushed it up than down. */
+  private final int[] pushed;
+
+  private int flows;
+
   public BranchAndCut(EventOrder order, FunctionOfSums function, Meter meter) {
     this.order = order;
     this.function = function;
@@ -55,6 +63,7 @@ public final class BranchAndCut {
     this.maximiser = new MixMaximiser(order, function.weights, meter);
     this.ids = function.sums.stream().mapToLong(it -> it.id(order.trace().events())).toArray();
     this.scales = function.weights.stream().mapToDouble(BranchAndCut::rootMeanSquare).toArray();
+    this.pushed = new int[ids.length];
     this.goodMixes = List.of(new long[ids.length]);
   }
 
@@ -67,6 +76,16 @@ public final class BranchAndCut {
   }
 
   public Result solve() {
+    Optional<Derivation> byValues =
+        new SumSpaceSearch(function, ids, scales, List.of(), meter).refute();
+    if (byValues.isPresent()) {
+      return new NeverTrue(byValues.get());
+    }
+    List<CuttingPlane> overall = new ArrayList<>();
+    return withBounds(overall, byWindows(overall));
+  }
+
+  private Result byWindows(List<CuttingPlane> overall) {
     Timeline timeline = order.timeline();
     IntArrayList chain = new IntArrayList();
     List<Derivation> windows = new ArrayList<>();
@@ -77,8 +96,13 @@ public final class BranchAndCut {
       while (last < timeline.lastTick() && timeline.eventsOpenDuring(first, last + 1) <= most) {
         last++;
       }
+      if (overall.isEmpty()
+          && first > 0
+          && flows > FLOWS_PER_EASY_WINDOW * (windows.size() + FLOWS_PER_EASY_WINDOW)) {
+        overall.addAll(boundsOnEachSum());
+      }
       Result result =
-          settle(timeline.leastFrom(first), timeline.greatestUpTo(last), List.of(), List.of(), 0);
+          settle(timeline.leastFrom(first), timeline.greatestUpTo(last), overall, List.of(), 0);
       if (!(result instanceof NeverTrue(Derivation derivation))) {
         return result;
       }
@@ -91,6 +115,28 @@ public final class BranchAndCut {
         chain.isEmpty()
             ? windows.getFirst()
             : new Derivation.TimeSplit(order.inRun(chain.toIntArray()), windows));
+  }
+
+  /** Each sum's own extreme over the whole order, on the side where the mixes have pushed it. */
+  private List<CuttingPlane> boundsOnEachSum() {
+    List<CuttingPlane> planes = new ArrayList<>();
+    for (int sum = 0; sum < ids.length; sum++) {
+      long sign = pushed[sum] < 0 ? -1 : 1;
+      long[] factors = new long[ids.length];
+      factors[sum] = sign;
+      long[] weights =
+          sign > 0
+              ? function.weights.get(sum)
+              : Arrays.stream(function.weights.get(sum)).map(it -> -it).toArray();
+      planes.add(
+          CuttingPlane.overall(
+              order,
+              factors,
+              weights,
+              sign * function.sums.get(sum).weightAt(order.least()),
+              meter));
+    }
+    return planes;
   }
 
   /** The planes hold in this box, and the cuts lie in it. */
@@ -113,8 +159,12 @@ public final class BranchAndCut {
         if (function.isTrueThroughout(SumBox.at(optimum.sums()))) {
           return new TrueAt(optimum.cut());
         }
+        flows++;
+        for (int sum = 0; sum < mix.length; sum++) {
+          pushed[sum] += Long.signum(mix[sum]);
+        }
         seen.add(optimum);
-        planes.add(new CuttingPlane(mix, optimum));
+        planes.add(CuttingPlane.through(optimum, mix));
       }
       SumSpaceSearch search = new SumSpaceSearch(function, ids, scales, planes, meter);
       if (search.refute().orElse(null) instanceof Derivation derivation) {
@@ -143,7 +193,12 @@ public final class BranchAndCut {
     if (depth == 0 && !needed.isEmpty() && needed.size() <= ids.length) {
       goodMixes = needed.stream().map(it -> it.factors).toList();
     }
-    List<SumBound> bounds = needed.stream().map(it -> it.asBound(ids)).toList();
+    return withBounds(needed, result);
+  }
+
+  private Result withBounds(List<CuttingPlane> planes, Result result) {
+    List<SumBound> bounds =
+        planes.stream().filter(it -> it.needed).map(it -> it.asBound(ids)).toList();
     return result instanceof NeverTrue(Derivation rest) && !bounds.isEmpty()
         ? new NeverTrue(new Derivation.SumBounds(bounds, rest))
         : result;

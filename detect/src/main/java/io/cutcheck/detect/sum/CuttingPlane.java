@@ -1,24 +1,52 @@
 package io.cutcheck.detect.sum;
 
+import io.cutcheck.detect.closure.MaximumClosure;
 import io.cutcheck.detect.closure.MixMaximiser;
-import io.cutcheck.query.proof.Flow;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.SumBound;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A mix of some sums is at most so much at every cut of a box, as a flow shows. */
+/** A mix of some sums is at most so much at every cut of a box, as flows show. */
 final class CuttingPlane {
   final long[] factors;
   final long most;
-  private final Flow flow;
+  private final int[] chain;
+  private final List<SumBound.Window> windows;
 
   /** Whether a refutation rests on it. The others are left out of the proof. */
   boolean needed;
 
-  CuttingPlane(long[] factors, MixMaximiser.Optimum optimum) {
+  private CuttingPlane(long[] factors, long most, int[] chain, List<SumBound.Window> windows) {
     this.factors = factors;
-    this.most = SumBox.at(optimum.sums()).leastOf(factors);
-    this.flow = optimum.flow();
+    this.most = most;
+    this.chain = chain;
+    this.windows = windows;
+  }
+
+  /** For the box in which this is the optimum. */
+  static CuttingPlane through(MixMaximiser.Optimum optimum, long[] factors) {
+    long most = SumBox.at(optimum.sums()).leastOf(factors);
+    return new CuttingPlane(
+        factors, most, new int[0], List.of(new SumBound.Window(0, 0, optimum.flow())));
+  }
+
+  /** For all cuts of the order. The weights are those of the mix. */
+  static CuttingPlane overall(
+      EventOrder order, long[] factors, long[] weights, long atLeastCut, Meter meter) {
+    MaximumClosure closure = new MaximumClosure(order, weights);
+    int[] cut = closure.heaviestCut(meter);
+    int[] least = order.least();
+    long open = 0;
+    for (int process = 0; process < cut.length; process++) {
+      int first = order.events().first(process);
+      open += Arrays.stream(weights, first + least[process], first + cut[process]).sum();
+    }
+    var beyond = (MaximumClosure.NotReached) closure.reach(open + 1, meter);
+    return new CuttingPlane(
+        factors, atLeastCut + open, order.inRun(order.timeline().chain()), beyond.windows());
   }
 
   boolean excludes(SumBox box) {
@@ -31,6 +59,6 @@ final class CuttingPlane {
             .filter(sum -> factors[sum] != 0)
             .mapToObj(sum -> new SumBound.Multiple(ids[sum], factors[sum]))
             .toList();
-    return new SumBound(mix, most, new int[0], List.of(new SumBound.Window(0, 0, flow)));
+    return new SumBound(mix, most, chain, windows);
   }
 }

@@ -72,10 +72,6 @@ public final class FunctionOfSums {
     }
   }
 
-  public int sumCount() {
-    return sums.size();
-  }
-
   /** What one evaluation costs. */
   int size() {
     return nodes;

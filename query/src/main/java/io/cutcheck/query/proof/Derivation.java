@@ -94,6 +94,12 @@ public sealed interface Derivation {
   /** Each inequality that counts conditions on several processes is replaced by a weaker one. */
   record CountWeakening(Weakening weakening, Derivation rest) implements Derivation {}
 
+  /**
+   * Each sum of products of two local conditions is written as products of counts, with the same
+   * value.
+   */
+  record Factoring(Derivation rest) implements Derivation {}
+
   /** The ways to weaken an inequality that has non-linear parts. */
   enum Weakening {
     /** Each counted conjunction is replaced by one conjunct about one process or about messages. */

@@ -83,6 +83,7 @@ final class DerivationReader {
       case "count_weakening" ->
           new CountWeakening(
               Weakening.valueOf(text("weakening").toUpperCase(Locale.ROOT)), child("rest"));
+      case "factoring" -> new Derivation.Factoring(child("rest"));
       case "end_of_run" -> Derivation.END_OF_RUN;
       case "bottleneck" -> new Bottleneck(ints("after"), ints("before"), child("inside"));
       case "intermediate_value" -> new IntermediateValue(child("reached"));

@@ -90,6 +90,7 @@ final class DerivationWriter {
         json.writeStringField("weakening", it.weakening().name().toLowerCase(Locale.ROOT));
         child("rest", it.rest());
       }
+      case Derivation.Factoring it -> step("factoring").child("rest", it.rest());
       case EndOfRun _ -> step("end_of_run");
       case Bottleneck it ->
           step("bottleneck")

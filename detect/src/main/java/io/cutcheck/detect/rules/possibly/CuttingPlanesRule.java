@@ -15,14 +15,16 @@ import java.util.Optional;
  * product, by {@link BranchAndCut}. The problem is NP-hard, so it has a limit. Cost: usually a flow
  * or two for each window of the run.
  */
-public final class CuttingPlanesRule implements Rule<RemainderGoal> {
+public final class CuttingPlanesRule implements Rule<ConjunctionGoal> {
   private static final int MOST_PASSES = 600;
 
   @Override
-  public Optional<Finding> apply(RemainderGoal goal, PlanningContext context) {
+  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+    if (goal.linear().isPresent()) {
+      return Optional.empty();
+    }
     Optional<FunctionOfSums> function =
-        FunctionOfSums.of(goal.formula(), goal.order(), context.formulas(), context.linearizer())
-            .filter(it -> it.sumCount() > 1);
+        FunctionOfSums.of(goal.formula(), goal.order(), context.formulas(), context.linearizer());
     if (function.isEmpty()) {
       return Optional.empty();
     }
