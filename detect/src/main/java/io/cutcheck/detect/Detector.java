@@ -1,7 +1,7 @@
 package io.cutcheck.detect;
 
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Plan;
 import io.cutcheck.detect.plan.Planner;
 import io.cutcheck.detect.plan.RuleEntry;
@@ -51,28 +51,28 @@ public final class Detector {
   public Decision decide(Query query, Budget budget, Workers workers) {
     Plan plan = planner.plan(query, budget.planning());
     String method = describe(plan, RuleEntry::name, "+");
-    return switch (plan.finding()) {
-      case Finding.Witness(int[] cut) -> new Decision.Held(method, cut);
-      case Finding.Refuted(Derivation derivation) -> {
+    return switch (plan.conclusion()) {
+      case Conclusion.Witness(int[] cut) -> new Decision.Held(method, cut);
+      case Conclusion.Refuted(Derivation derivation) -> {
         String coverage = "all cuts: " + describe(plan, it -> it.name() + " " + it.summary(), "; ");
         yield new Decision.NeverHeld(method, coverage, derivation);
       }
-      case Finding.Unavoidable it ->
+      case Conclusion.Unavoidable it ->
           new Decision.Held(method, it.cut(), Optional.of(it.derivation()));
-      case Finding.Avoided it -> new Decision.Avoidable(method, it.schedule(), it.neverTrue());
-      case Finding.Open _, Finding.TooLarge _ when budget.stoppedPlanning() ->
+      case Conclusion.Avoided it -> new Decision.Avoidable(method, it.schedule(), it.neverTrue());
+      case Conclusion.Open _, Conclusion.TooLarge _ when budget.stoppedPlanning() ->
           new Decision.Incomplete(
               "search",
               "nothing: the budget ran out before the search began",
               Budget.DEFAULT_STEPS);
-      case Finding.Open open -> search(query.modality(), open, budget, workers);
-      case Finding.TooLarge _ ->
+      case Conclusion.Open open -> search(query.modality(), open, budget, workers);
+      case Conclusion.TooLarge _ ->
           new Decision.Incomplete("search", "nothing: " + TOO_LARGE, budget.steps());
     };
   }
 
   private static Decision search(
-      Modality modality, Finding.Open open, Budget budget, Workers workers) {
+      Modality modality, Conclusion.Open open, Budget budget, Workers workers) {
     if (modality == Modality.DEFINITELY) {
       return Search.definitely(open.order(), open.formula(), budget, workers);
     }
@@ -94,9 +94,10 @@ public final class Detector {
     Plan plan = planner.plan(query, new Budget(trace, Budget.DEFAULT_STEPS, safePoint).planning());
     List<String> lines = new ArrayList<>();
     plan.tree().forEach(node -> lines.addAll(node.lines()));
-    if (plan.finding() instanceof Finding.TooLarge) {
+    if (plan.conclusion() instanceof Conclusion.TooLarge) {
       lines.add("can't be decided: " + TOO_LARGE);
-    } else if (plan.finding() instanceof Finding.Open(EventOrder order, _, String obstacle, _)) {
+    } else if (plan.conclusion()
+        instanceof Conclusion.Open(EventOrder order, _, String obstacle, _)) {
       int events = trace.events().first(trace.processNames().size()); // without a skew's ticks
       long open = IntStream.range(0, events).filter(order::isOpen).count();
       lines.add("search: no fast method applies, because " + obstacle);

@@ -6,6 +6,6 @@ import io.cutcheck.detect.order.EventOrder;
 public interface Goal {
   EventOrder order();
 
-  /** The finding if no rule applies. */
-  Finding undecided();
+  /** The conclusion if no rule applies. */
+  Conclusion undecided();
 }

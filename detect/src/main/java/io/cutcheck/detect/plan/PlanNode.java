@@ -24,14 +24,14 @@ public final class PlanNode {
     this.children = children;
   }
 
-  static String resultOf(Finding finding) {
-    return switch (finding) {
-      case Finding.Witness _ -> "witness";
-      case Finding.Refuted _ -> "refuted";
-      case Finding.Unavoidable _ -> "unavoidable";
-      case Finding.Avoided _ -> "avoided";
-      case Finding.Open _ -> "left open";
-      case Finding.TooLarge _ -> "too large";
+  static String resultOf(Conclusion conclusion) {
+    return switch (conclusion) {
+      case Conclusion.Witness _ -> "witness";
+      case Conclusion.Refuted _ -> "refuted";
+      case Conclusion.Unavoidable _ -> "unavoidable";
+      case Conclusion.Avoided _ -> "avoided";
+      case Conclusion.Open _ -> "left open";
+      case Conclusion.TooLarge _ -> "too large";
     };
   }
 

@@ -45,7 +45,7 @@ public final class PlanningContext {
   }
 
   /** Applies the table's rules to a subgoal. */
-  public Finding solve(Goal goal) {
+  public Conclusion solve(Goal goal) {
     return driver.solve(goal, this);
   }
 
@@ -59,7 +59,7 @@ public final class PlanningContext {
 
   /**
    * The run's one instance of a cache. Questions may use it from several threads at once, and
-   * neither their findings nor their steps may depend on what it holds.
+   * neither their conclusions nor their steps may depend on what it holds.
    */
   public <T> T shared(Class<T> type, Supplier<T> create) {
     Object known = shared.get(type);

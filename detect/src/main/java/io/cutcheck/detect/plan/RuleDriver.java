@@ -20,23 +20,24 @@ final class RuleDriver {
     Class<?> lastFound;
 
     /**
-     * A refutation rests on all refuted subgoals, and any other finding on the last of its kind.
+     * A refutation rests on all refuted subgoals, and any other conclusion on the last of its kind.
      */
-    Set<RuleEntry<?>> methodsBehind(Finding finding) {
+    Set<RuleEntry<?>> methodsBehind(Conclusion conclusion) {
       boolean refutation =
-          finding instanceof Finding.Refuted
-              || finding instanceof Finding.Avoided avoided && avoided.neverTrue().isPresent();
-      if (lastFound == finding.getClass()) {
+          conclusion instanceof Conclusion.Refuted
+              || conclusion instanceof Conclusion.Avoided avoided
+                  && avoided.neverTrue().isPresent();
+      if (lastFound == conclusion.getClass()) {
         return lastFoundBy;
       }
       return refutation ? refutedBy : Set.of();
     }
 
-    void subgoalEnded(Finding finding, Set<RuleEntry<?>> methods) {
-      if (finding instanceof Finding.Refuted) {
+    void subgoalEnded(Conclusion conclusion, Set<RuleEntry<?>> methods) {
+      if (conclusion instanceof Conclusion.Refuted) {
         refutedBy.addAll(methods);
       } else {
-        lastFound = finding.getClass();
+        lastFound = conclusion.getClass();
         lastFoundBy = methods;
       }
     }
@@ -51,23 +52,23 @@ final class RuleDriver {
     this.meter = meter;
   }
 
-  Finding solve(Goal goal, PlanningContext context) {
+  Conclusion solve(Goal goal, PlanningContext context) {
     for (RuleEntry<?> entry : table) {
       if (entry.goalType() == goal.getClass()) {
-        Optional<Finding> finding = apply(entry, goal, context);
-        if (finding.isPresent()) {
-          return finding.get();
+        Optional<Conclusion> conclusion = apply(entry, goal, context);
+        if (conclusion.isPresent()) {
+          return conclusion.get();
         }
       }
     }
     return goal.undecided();
   }
 
-  Plan planFor(Finding finding) {
-    return new Plan(finding, List.copyOf(current.methodsBehind(finding)), current.children);
+  Plan planFor(Conclusion conclusion) {
+    return new Plan(conclusion, List.copyOf(current.methodsBehind(conclusion)), current.children);
   }
 
-  private Optional<Finding> apply(RuleEntry<?> entry, Goal goal, PlanningContext context) {
+  private Optional<Conclusion> apply(RuleEntry<?> entry, Goal goal, PlanningContext context) {
     Frame parent = current;
     Frame frame = new Frame();
     long before = meter.used();
@@ -75,17 +76,17 @@ final class RuleDriver {
     boolean applied = true;
     current = frame;
     try {
-      Optional<Finding> finding = entry.applyTo(goal, context);
-      applied = finding.isPresent();
-      result = applied ? PlanNode.resultOf(finding.get()) : "no answer";
+      Optional<Conclusion> conclusion = entry.applyTo(goal, context);
+      applied = conclusion.isPresent();
+      result = applied ? PlanNode.resultOf(conclusion.get()) : "no answer";
       if (applied) {
-        Set<RuleEntry<?>> behind = frame.methodsBehind(finding.get());
+        Set<RuleEntry<?>> behind = frame.methodsBehind(conclusion.get());
         Set<RuleEntry<?>> methods =
             new LinkedHashSet<>(entry.isMethod() || behind.isEmpty() ? Set.of(entry) : Set.of());
         methods.addAll(behind);
-        parent.subgoalEnded(finding.get(), methods);
+        parent.subgoalEnded(conclusion.get(), methods);
       }
-      return finding;
+      return conclusion;
     } finally {
       current = parent;
       long steps = meter.used() - before;

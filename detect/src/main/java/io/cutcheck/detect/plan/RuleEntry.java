@@ -22,7 +22,7 @@ public record RuleEntry<G extends Goal>(
     return new RuleEntry<>(goalType, name, rule, summary, false);
   }
 
-  Optional<Finding> applyTo(Goal goal, PlanningContext context) {
+  Optional<Conclusion> applyTo(Goal goal, PlanningContext context) {
     return rule.apply(goalType.cast(goal), context);
   }
 }

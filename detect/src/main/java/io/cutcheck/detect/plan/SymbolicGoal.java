@@ -12,7 +12,7 @@ public record SymbolicGoal(Modality modality, Expr predicate, EventOrder order) 
   }
 
   @Override
-  public Finding undecided() {
-    return new Finding.TooLarge();
+  public Conclusion undecided() {
+    return new Conclusion.TooLarge();
   }
 }

@@ -1,7 +1,7 @@
 package io.cutcheck.detect.rules.definitely;
 
 import io.cutcheck.detect.interval.Passage;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import java.util.List;
@@ -26,9 +26,9 @@ public enum BottleneckRule implements Rule<DefinitelyGoal> {
   private static final int MOST_RARE_EVENTS = 1 << 15;
 
   @Override
-  public Optional<Finding> apply(DefinitelyGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
     BottleneckCandidates candidates = goal.candidates();
-    Function<List<Passage>, Optional<Finding>> test =
+    Function<List<Passage>, Optional<Conclusion>> test =
         guesses ->
             goal.tester()
                 .firstTrue(guesses)

@@ -7,7 +7,7 @@ import io.cutcheck.detect.interval.Passage;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.MovingCut;
 import io.cutcheck.detect.order.Timeline;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.rules.possibly.SliceRule;
 import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
@@ -109,11 +109,11 @@ final class BottleneckTester {
     context.chargePasses(order, SliceRule.PASSES);
     for (Formula stronger : worthTrying(samples)) {
 
-      Finding finding = context.solve(new WholeFormulaGoal(box, context.negation(stronger)));
-      if (finding instanceof Finding.Refuted(Derivation derivation)) {
+      Conclusion conclusion = context.solve(new WholeFormulaGoal(box, context.negation(stronger)));
+      if (conclusion instanceof Conclusion.Refuted(Derivation derivation)) {
         return Optional.of(derivation);
       }
-      if (finding instanceof Finding.Witness(int[] cut) && !isTrue.test(cut)) {
+      if (conclusion instanceof Conclusion.Witness(int[] cut) && !isTrue.test(cut)) {
         falseCuts.add(cut);
         break;
       }

@@ -5,7 +5,7 @@ import io.cutcheck.detect.formula.FormulaEvaluator;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.Relation;
@@ -20,7 +20,7 @@ import java.util.Optional;
  */
 public final class CrossingRule implements Rule<DefinitelyGoal> {
   @Override
-  public Optional<Finding> apply(DefinitelyGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
     if (!(goal.bound() instanceof Formula.Compare(Relation relation, Term left, Term right))
         || relation != Relation.EQUAL
         || !context.terms().areModest(left, right)) {
@@ -35,11 +35,11 @@ public final class CrossingRule implements Rule<DefinitelyGoal> {
     Formula reached =
         context.formulas().compare(startsBelow ? Relation.AT_LEAST : Relation.AT_MOST, gap, 0);
     return switch (context.solve(new DefinitelyGoal(goal.order(), reached, context))) {
-      case Finding.Unavoidable(_, Derivation derivation) ->
+      case Conclusion.Unavoidable(_, Derivation derivation) ->
           Optional.of(
-              new Finding.Unavoidable(
+              new Conclusion.Unavoidable(
                   goal.trials().firstInSweep(), new Derivation.IntermediateValue(derivation)));
-      case Finding.Avoided avoided -> Optional.of(avoided);
+      case Conclusion.Avoided avoided -> Optional.of(avoided);
       default -> Optional.empty();
     };
   }

@@ -5,7 +5,7 @@ import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.interval.Passage;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Goal;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
@@ -31,7 +31,7 @@ public final class DefinitelyGoal implements Goal {
   private final EventOrder order;
   private final Formula bound;
   private final PlanningContext context;
-  private Finding possibly;
+  private Conclusion possibly;
   private ScheduleTrials trials;
   private Predicate<int[]> evaluator;
   private BottleneckTester tester;
@@ -57,8 +57,8 @@ public final class DefinitelyGoal implements Goal {
     return context.normaliser().normalise(bound);
   }
 
-  /** The finding for {@code possibly} of the same formula. */
-  Finding possibly() {
+  /** The conclusion for {@code possibly} of the same formula. */
+  Conclusion possibly() {
     if (possibly == null) {
       possibly = context.solve(new WholeFormulaGoal(order, formula()));
     }
@@ -114,31 +114,31 @@ public final class DefinitelyGoal implements Goal {
   }
 
   /**
-   * The first finding for any of the guesses, as long as they have taken at most so many passes.
+   * The first conclusion for any of the guesses, as long as they have taken at most so many passes.
    */
-  <T> Optional<Finding> firstOf(
-      List<T> guesses, int passes, Function<T, Optional<Finding>> attempt) {
+  <T> Optional<Conclusion> firstOf(
+      List<T> guesses, int passes, Function<T, Optional<Conclusion>> attempt) {
     BooleanSupplier affordable = context.withinPasses(passes);
     for (int i = 0; i < guesses.size() && affordable.getAsBoolean(); i++) {
-      Optional<Finding> finding = attempt.apply(guesses.get(i));
-      if (finding.isPresent()) {
-        return finding;
+      Optional<Conclusion> conclusion = attempt.apply(guesses.get(i));
+      if (conclusion.isPresent()) {
+        return conclusion;
       }
     }
     return Optional.empty();
   }
 
-  /** The finding if the formula is true throughout this passage, as {@code inside} shows. */
-  Finding trueThroughout(Passage passage, Derivation inside) {
+  /** The conclusion if the formula is true throughout this passage, as {@code inside} shows. */
+  Conclusion trueThroughout(Passage passage, Derivation inside) {
     int[] after = new IntArrayList(passage.after()).toIntArray();
     int[] before = new IntArrayList(passage.before()).toIntArray();
-    return new Finding.Unavoidable(
+    return new Conclusion.Unavoidable(
         order.leastCutWith(after), new Derivation.Bottleneck(after, before, inside));
   }
 
   @Override
-  public Finding undecided() {
-    return Finding.open(
+  public Conclusion undecided() {
+    return Conclusion.open(
         order,
         bound,
         "none of the schedules tried avoids it, and it fills none of the bottlenecks tried");

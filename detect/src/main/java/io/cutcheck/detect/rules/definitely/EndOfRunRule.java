@@ -1,6 +1,6 @@
 package io.cutcheck.detect.rules.definitely;
 
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
@@ -13,10 +13,10 @@ import java.util.stream.Stream;
  */
 public final class EndOfRunRule implements Rule<DefinitelyGoal> {
   @Override
-  public Optional<Finding> apply(DefinitelyGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
     return Stream.of(goal.order().least(), goal.order().greatest())
         .filter(end -> context.isTrue(goal.bound(), end))
         .findFirst()
-        .map(end -> new Finding.Unavoidable(end, Derivation.END_OF_RUN));
+        .map(end -> new Conclusion.Unavoidable(end, Derivation.END_OF_RUN));
   }
 }

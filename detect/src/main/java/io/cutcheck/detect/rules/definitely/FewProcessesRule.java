@@ -7,7 +7,7 @@ import io.cutcheck.detect.formula.FormulaEvaluator;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.search.Budget;
@@ -37,7 +37,7 @@ public final class FewProcessesRule implements Rule<DefinitelyGoal> {
   private record Disjunct(Formula formula, List<Integer> processes) {}
 
   @Override
-  public Optional<Finding> apply(DefinitelyGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
     return goal.firstOf(
         goal.trials().deadEnds(),
         MOST_PASSES,
@@ -45,7 +45,7 @@ public final class FewProcessesRule implements Rule<DefinitelyGoal> {
   }
 
   /** The cuts are true ones, next to a dead end. */
-  private static Optional<Finding> decide(
+  private static Optional<Conclusion> decide(
       EventOrder order, PlanningContext context, Formula formula, List<int[]> cuts) {
     List<Disjunct> disjuncts = new ArrayList<>();
     for (Formula part : FormulaFactory.disjuncts(formula)) {
@@ -73,7 +73,7 @@ public final class FewProcessesRule implements Rule<DefinitelyGoal> {
       context.meter().charge(steps);
       if (decision instanceof Decision.Held held) {
         return Optional.of(
-            new Finding.Unavoidable(
+            new Conclusion.Unavoidable(
                 held.witness(),
                 new Derivation.SchedulesSearched(context.processesOf(stronger), steps)));
       }

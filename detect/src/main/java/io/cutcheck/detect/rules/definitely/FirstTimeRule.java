@@ -9,7 +9,7 @@ import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.rules.possibly.PossiblyGoal;
@@ -32,14 +32,14 @@ public final class FirstTimeRule implements Rule<DefinitelyGoal> {
   private static final int MOST_DISJUNCTS = 3;
 
   @Override
-  public Optional<Finding> apply(DefinitelyGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
     return FormulaFactory.disjuncts(goal.formula()).stream()
         .limit(MOST_DISJUNCTS)
         .flatMap(disjunct -> decide(disjunct, goal, context).stream())
         .findFirst();
   }
 
-  private static Optional<Finding> decide(
+  private static Optional<Conclusion> decide(
       Formula conjunction, DefinitelyGoal whole, PlanningContext context) {
     FormulaFactory formulas = context.formulas();
     EventOrder order = whole.order();
@@ -54,16 +54,16 @@ public final class FirstTimeRule implements Rule<DefinitelyGoal> {
     Formula goal = formulas.all(byTruth.get(false));
     Formula missed =
         formulas.and(justMet(goal, context), context.negation(formulas.all(byTruth.get(true))));
-    Finding finding = context.solve(PossiblyGoal.of(order, missed));
-    if (!(finding instanceof Finding.Refuted)) {
-      finding = context.solve(PossiblyGoal.of(order, formulas.and(goal, missed)));
+    Conclusion conclusion = context.solve(PossiblyGoal.of(order, missed));
+    if (!(conclusion instanceof Conclusion.Refuted)) {
+      conclusion = context.solve(PossiblyGoal.of(order, formulas.and(goal, missed)));
     }
-    if (finding instanceof Finding.Refuted(Derivation neverMissed)
+    if (conclusion instanceof Conclusion.Refuted(Derivation neverMissed)
         && context.solve(new DefinitelyGoal(order, goal, context))
-            instanceof Finding.Unavoidable(_, Derivation reached)) {
+            instanceof Conclusion.Unavoidable(_, Derivation reached)) {
       Derivation derivation =
           new Derivation.FirstTime(context.processesOf(conjunction), reached, neverMissed);
-      return Optional.of(new Finding.Unavoidable(whole.trials().firstInSweep(), derivation));
+      return Optional.of(new Conclusion.Unavoidable(whole.trials().firstInSweep(), derivation));
     }
     return Optional.empty();
   }

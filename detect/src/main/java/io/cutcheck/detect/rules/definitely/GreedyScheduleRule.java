@@ -1,6 +1,6 @@
 package io.cutcheck.detect.rules.definitely;
 
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import java.util.Optional;
@@ -11,7 +11,7 @@ import java.util.Optional;
  */
 public final class GreedyScheduleRule implements Rule<DefinitelyGoal> {
   @Override
-  public Optional<Finding> apply(DefinitelyGoal goal, PlanningContext context) {
-    return goal.trials().avoid().map(Finding::avoided);
+  public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
+    return goal.trials().avoid().map(Conclusion::avoided);
   }
 }

@@ -1,6 +1,6 @@
 package io.cutcheck.detect.rules.definitely;
 
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.sum.SumSolver;
@@ -16,7 +16,7 @@ public final class LowSumScheduleRule implements Rule<DefinitelyGoal> {
   private static final int MOST_PASSES = 300;
 
   @Override
-  public Optional<Finding> apply(DefinitelyGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
     return goal.firstOf(
         goal.widestSums(),
         MOST_PASSES,
@@ -29,6 +29,6 @@ public final class LowSumScheduleRule implements Rule<DefinitelyGoal> {
                         SumSolver.scheduleBelow(
                             goal.order(), new WeightedSum(sum), context.meter()))
                 .flatMap(goal.trials()::avoidAlong)
-                .map(Finding::avoided));
+                .map(Conclusion::avoided));
   }
 }

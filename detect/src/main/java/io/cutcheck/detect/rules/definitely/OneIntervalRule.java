@@ -6,7 +6,7 @@ import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.interval.Passage;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.Relation;
@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  */
 public final class OneIntervalRule implements Rule<DefinitelyGoal> {
   @Override
-  public Optional<Finding> apply(DefinitelyGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
     for (Formula disjunct : FormulaFactory.disjuncts(goal.formula())) {
       if (disjunct instanceof Formula.Local(StepFunction holds)) {
         return Optional.of(OverlapRule.decide(goal, List.of(holds), context));

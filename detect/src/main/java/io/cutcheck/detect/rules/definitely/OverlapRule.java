@@ -5,7 +5,7 @@ import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.interval.IntervalOverlap;
 import io.cutcheck.detect.interval.Passage;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
@@ -19,24 +19,26 @@ import java.util.Optional;
  */
 public final class OverlapRule implements Rule<DefinitelyGoal> {
   @Override
-  public Optional<Finding> apply(DefinitelyGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
     List<StepFunction> locals = localsOf(goal.formula());
     int conjuncts = FormulaFactory.conjuncts(goal.formula()).size();
     if (locals.isEmpty() || conjuncts == 1) {
       return Optional.empty();
     }
     return Optional.of(decide(goal, locals, context))
-        .filter(finding -> finding instanceof Finding.Avoided || locals.size() == conjuncts);
+        .filter(
+            conclusion -> conclusion instanceof Conclusion.Avoided || locals.size() == conjuncts);
   }
 
-  /** The finding for the conjunction of these conditions, which are of different processes. */
-  static Finding decide(DefinitelyGoal goal, List<StepFunction> locals, PlanningContext context) {
+  /** The conclusion for the conjunction of these conditions, which are of different processes. */
+  static Conclusion decide(
+      DefinitelyGoal goal, List<StepFunction> locals, PlanningContext context) {
     context.meter().charge(locals.stream().mapToLong(StepFunction::size).sum());
     context.chargePasses(goal.order(), 1);
     return switch (IntervalOverlap.of(goal.order(), locals, context.meter())) {
       case IntervalOverlap.Unavoidable(Passage passage) ->
           goal.trueThroughout(passage, Derivation.BOUNDS);
-      case IntervalOverlap.Avoided avoided -> Finding.avoided(avoided.schedule());
+      case IntervalOverlap.Avoided avoided -> Conclusion.avoided(avoided.schedule());
     };
   }
 

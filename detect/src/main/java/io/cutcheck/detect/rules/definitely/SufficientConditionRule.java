@@ -3,7 +3,7 @@ package io.cutcheck.detect.rules.definitely;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.StepFunction;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import java.util.List;
@@ -27,20 +27,20 @@ public enum SufficientConditionRule implements Rule<DefinitelyGoal> {
   private static final int MOST_PASSES = 600;
 
   @Override
-  public Optional<Finding> apply(DefinitelyGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
     SufficientConditions conditions = new SufficientConditions(context);
     List<Formula> disjuncts = FormulaFactory.disjuncts(goal.formula());
     int early = Math.min(disjuncts.size(), DISJUNCTS_TRIED_EARLY);
-    Function<Formula, Optional<Finding>> atBest =
+    Function<Formula, Optional<Conclusion>> atBest =
         part -> implied(conditions.atBest(part), goal, context);
-    Function<int[], Optional<Finding>> asAt =
+    Function<int[], Optional<Conclusion>> asAt =
         cut -> implied(conditions.asAt(cut, goal.formula()), goal, context);
     return switch (this) {
       case LIKELY ->
           goal.firstOf(disjuncts.subList(0, early), MOST_PASSES, atBest)
               .or(
                   () ->
-                      goal.possibly() instanceof Finding.Witness(int[] cut)
+                      goal.possibly() instanceof Conclusion.Witness(int[] cut)
                           ? asAt.apply(cut)
                           : Optional.empty())
               .or(() -> goal.trials().witness().flatMap(asAt));
@@ -56,12 +56,12 @@ public enum SufficientConditionRule implements Rule<DefinitelyGoal> {
     };
   }
 
-  private static Optional<Finding> implied(
+  private static Optional<Conclusion> implied(
       Formula stronger, DefinitelyGoal goal, PlanningContext context) {
     List<StepFunction> locals = OverlapRule.localsOf(stronger);
     return locals.isEmpty()
         ? Optional.empty()
         : Optional.of(OverlapRule.decide(goal, locals, context))
-            .filter(Finding.Unavoidable.class::isInstance);
+            .filter(Conclusion.Unavoidable.class::isInstance);
   }
 }

@@ -1,7 +1,7 @@
 package io.cutcheck.detect.rules.join;
 
 import io.cutcheck.detect.join.JoinResult;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.Modality;
@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  */
 public final class JoinBottleneckRule implements Rule<JoinGoal> {
   @Override
-  public Optional<Finding> apply(JoinGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(JoinGoal goal, PlanningContext context) {
     if (goal.modality() != Modality.DEFINITELY) {
       return Optional.empty();
     }
@@ -26,7 +26,7 @@ public final class JoinBottleneckRule implements Rule<JoinGoal> {
         .unavoidableMatch(goal.query(), context.meter())
         .map(
             match ->
-                new Finding.Unavoidable(match.cut(), bottleneck(match, goal.order().events())));
+                new Conclusion.Unavoidable(match.cut(), bottleneck(match, goal.order().events())));
   }
 
   private static Derivation bottleneck(JoinResult.Match match, Events events) {

@@ -1,7 +1,7 @@
 package io.cutcheck.detect.rules.join;
 
 import io.cutcheck.detect.join.JoinResult;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.Modality;
@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  */
 public final class JoinEndsRule implements Rule<JoinGoal> {
   @Override
-  public Optional<Finding> apply(JoinGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(JoinGoal goal, PlanningContext context) {
     if (goal.modality() != Modality.DEFINITELY) {
       return Optional.empty();
     }
@@ -25,7 +25,7 @@ public final class JoinEndsRule implements Rule<JoinGoal> {
             end ->
                 goal.solver(context).solve(goal.query(), end, end, context.meter())
                     instanceof JoinResult.Match)
-        .<Finding>map(end -> new Finding.Unavoidable(end, Derivation.END_OF_RUN))
+        .<Conclusion>map(end -> new Conclusion.Unavoidable(end, Derivation.END_OF_RUN))
         .findFirst();
   }
 }

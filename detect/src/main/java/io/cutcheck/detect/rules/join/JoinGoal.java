@@ -3,7 +3,7 @@ package io.cutcheck.detect.rules.join;
 import io.cutcheck.detect.join.JoinQuery;
 import io.cutcheck.detect.join.JoinSolver;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Goal;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.query.Modality;
@@ -15,7 +15,7 @@ public record JoinGoal(Modality modality, JoinQuery query, EventOrder order) imp
   }
 
   @Override
-  public Finding undecided() {
-    return new Finding.TooLarge();
+  public Conclusion undecided() {
+    return new Conclusion.TooLarge();
   }
 }

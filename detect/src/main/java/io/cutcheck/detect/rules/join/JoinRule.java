@@ -1,7 +1,7 @@
 package io.cutcheck.detect.rules.join;
 
 import io.cutcheck.detect.join.JoinResult;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.Modality;
@@ -17,15 +17,15 @@ import java.util.Optional;
  */
 public final class JoinRule implements Rule<JoinGoal> {
   @Override
-  public Optional<Finding> apply(JoinGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(JoinGoal goal, PlanningContext context) {
     boolean possibly = goal.modality() == Modality.POSSIBLY;
     return switch (goal.solver(context).solve(goal.query(), context.meter())) {
       case JoinResult.Match match ->
-          Optional.of(Finding.witness(match.cut())).filter(_ -> possibly);
+          Optional.of(Conclusion.witness(match.cut())).filter(_ -> possibly);
       case JoinResult.NoMatch(List<Span> order) -> {
         Derivation empty = new Derivation.Join(order);
         yield Optional.of(
-            possibly ? Finding.refuted(empty) : Finding.neverTrue(goal.order(), empty));
+            possibly ? Conclusion.refuted(empty) : Conclusion.neverTrue(goal.order(), empty));
       }
       case JoinResult.Unfinished _ -> Optional.empty();
     };

@@ -2,7 +2,7 @@ package io.cutcheck.detect.rules.join;
 
 import io.cutcheck.detect.join.JoinResult;
 import io.cutcheck.detect.join.JoinSolver;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.Modality;
@@ -14,14 +14,14 @@ import java.util.Optional;
  */
 public final class JoinScheduleRule implements Rule<JoinGoal> {
   @Override
-  public Optional<Finding> apply(JoinGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(JoinGoal goal, PlanningContext context) {
     if (goal.modality() != Modality.DEFINITELY || goal.query().readsOrder()) {
       return Optional.empty();
     }
     context.chargePasses(goal.order(), 3);
     JoinSolver alongSchedule = new JoinSolver(goal.order().ofItsSchedule());
     return alongSchedule.solve(goal.query(), context.meter()) instanceof JoinResult.NoMatch
-        ? Optional.of(Finding.avoided(goal.order()::schedule))
+        ? Optional.of(Conclusion.avoided(goal.order()::schedule))
         : Optional.empty();
   }
 }

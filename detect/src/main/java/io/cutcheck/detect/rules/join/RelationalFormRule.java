@@ -1,7 +1,7 @@
 package io.cutcheck.detect.rules.join;
 
 import io.cutcheck.detect.join.JoinQuery;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.plan.SymbolicGoal;
@@ -21,7 +21,7 @@ public enum RelationalFormRule implements Rule<SymbolicGoal> {
   private static final int PASSES = 1_000;
 
   @Override
-  public Optional<Finding> apply(SymbolicGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
     return JoinQuery.of(goal.predicate(), context.trace())
         .filter(query -> query.suitsJoin() == (this == IF_SUITED))
         .map(
@@ -29,6 +29,6 @@ public enum RelationalFormRule implements Rule<SymbolicGoal> {
                 context
                     .nested(context.stepsOfPasses(PASSES))
                     .solve(new JoinGoal(goal.modality(), query, goal.order())))
-        .filter(finding -> !(finding instanceof Finding.TooLarge));
+        .filter(conclusion -> !(conclusion instanceof Conclusion.TooLarge));
   }
 }

@@ -1,7 +1,7 @@
 package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.pair.Intervals;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
@@ -13,14 +13,14 @@ import java.util.Optional;
  */
 public final class AnyIntervalRule implements Rule<AnyIntervalGoal> {
   @Override
-  public Optional<Finding> apply(AnyIntervalGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(AnyIntervalGoal goal, PlanningContext context) {
     Intervals intervals = new Intervals(goal.order());
     goal.conditions().forEach(intervals::add);
     context.meter().charge(intervals.size());
     return Optional.of(
         intervals
             .earliestCut()
-            .map(Finding::witness)
-            .orElse(Finding.refuted(Derivation.ELIMINATION)));
+            .map(Conclusion::witness)
+            .orElse(Conclusion.refuted(Derivation.ELIMINATION)));
   }
 }

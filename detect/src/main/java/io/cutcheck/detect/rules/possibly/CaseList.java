@@ -1,7 +1,7 @@
 package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Goal;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.query.proof.Derivation;
@@ -42,34 +42,34 @@ final class CaseList {
     rest = rest == null ? ofPairs : Derivation.PAIR_SWEEP;
   }
 
-  Finding solve() {
+  Conclusion solve() {
     if (entries.isEmpty() && rest == null) {
       return context.solve(whole.about(Formula.FALSE));
     }
     if (entries.size() == 1 && rest == null) {
       return context.solve(entries.getFirst().goal.get());
     }
-    Finding.Open open = null;
+    Conclusion.Open open = null;
     long wasted = 0;
     for (Entry entry : entries) {
       long before = context.meter().used();
-      Finding finding = context.solve(entry.goal.get());
-      if (finding instanceof Finding.Refuted(Derivation derivation)) {
+      Conclusion conclusion = context.solve(entry.goal.get());
+      if (conclusion instanceof Conclusion.Refuted(Derivation derivation)) {
         record(entry, derivation);
-      } else if (!(finding instanceof Finding.Open next)) {
-        return finding;
+      } else if (!(conclusion instanceof Conclusion.Open next)) {
+        return conclusion;
       } else if (open == null && entry.disjunct != null) {
         int[] processes = context.processesOf(entry.disjunct);
-        open = (Finding.Open) next.under(last -> withLast(new Derivation.Case(processes, last)));
+        open = (Conclusion.Open) next.under(last -> withLast(new Derivation.Case(processes, last)));
       } else {
-        open = Finding.open(whole.order(), whole.formula(), next.obstacle());
+        open = Conclusion.open(whole.order(), whole.formula(), next.obstacle());
         wasted += context.meter().used() - before;
         if (wasted > context.stepsOfPasses(MOST_PASSES_WASTED)) {
           break;
         }
       }
     }
-    return open != null ? open : Finding.refuted(together(refuted));
+    return open != null ? open : Conclusion.refuted(together(refuted));
   }
 
   private void record(Entry entry, Derivation derivation) {

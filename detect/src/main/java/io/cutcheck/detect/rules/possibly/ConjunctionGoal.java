@@ -6,7 +6,7 @@ import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.linear.ClassifiedConjuncts;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Goal;
 import io.cutcheck.detect.plan.PlanningContext;
 import java.util.Optional;
@@ -60,8 +60,8 @@ public final class ConjunctionGoal implements Goal {
   }
 
   @Override
-  public Finding undecided() {
-    return Finding.open(order(), formula(), obstacle());
+  public Conclusion undecided() {
+    return Conclusion.open(order(), formula(), obstacle());
   }
 
   private String obstacle() {

@@ -1,7 +1,7 @@
 package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
@@ -10,10 +10,12 @@ import java.util.Optional;
 /** Writing out folds what the run's values settle in any order, and may leave only a constant. */
 public final class ConstantRule implements Rule<PossiblyGoal> {
   @Override
-  public Optional<Finding> apply(PossiblyGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
     return goal.formula() instanceof Formula.Truth(boolean value)
         ? Optional.of(
-            value ? Finding.witness(goal.order().least()) : Finding.refuted(Derivation.BOUNDS))
+            value
+                ? Conclusion.witness(goal.order().least())
+                : Conclusion.refuted(Derivation.BOUNDS))
         : Optional.empty();
   }
 }

@@ -1,6 +1,6 @@
 package io.cutcheck.detect.rules.possibly;
 
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.sum.BranchAndCut;
@@ -19,7 +19,7 @@ public final class CuttingPlanesRule implements Rule<ConjunctionGoal> {
   private static final int MOST_PASSES = 600;
 
   @Override
-  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     if (goal.linear().isPresent()) {
       return Optional.empty();
     }
@@ -31,9 +31,9 @@ public final class CuttingPlanesRule implements Rule<ConjunctionGoal> {
     Meter meter = context.meter().share(context.stepsOfPasses(MOST_PASSES));
     try {
       return switch (new BranchAndCut(goal.order(), function.get(), meter).solve()) {
-        case BranchAndCut.TrueAt(int[] cut) -> Optional.of(Finding.witness(cut));
+        case BranchAndCut.TrueAt(int[] cut) -> Optional.of(Conclusion.witness(cut));
         case BranchAndCut.NeverTrue(Derivation derivation) ->
-            Optional.of(Finding.refuted(derivation));
+            Optional.of(Conclusion.refuted(derivation));
         case BranchAndCut.GaveUp _ -> Optional.empty();
       };
     } catch (OutOfSteps _) {

@@ -4,7 +4,7 @@ import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
@@ -21,7 +21,7 @@ import java.util.Optional;
  */
 public final class DirectMessagesRule implements Rule<ConjunctionGoal> {
   @Override
-  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     LinearConstraint sum = goal.linear().filter(it -> !it.exact()).orElse(null);
     if (sum == null) {
       return Optional.empty();
@@ -34,7 +34,7 @@ public final class DirectMessagesRule implements Rule<ConjunctionGoal> {
               .toList();
       if (free.size() == 1 && staysBelow(sum, free.getFirst(), othersRise, goal.order(), context)) {
         return Optional.of(
-            Finding.refuted(new Derivation.DirectMessages(free.getFirst().process())));
+            Conclusion.refuted(new Derivation.DirectMessages(free.getFirst().process())));
       }
     }
     return Optional.empty();

@@ -6,7 +6,7 @@ import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.pair.PairCondition;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Goal;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -26,11 +26,11 @@ public final class DisjunctionRule implements Rule<PossiblyGoal> {
   private static final int MOST_TRIED_ALONE = 8;
 
   @Override
-  public Optional<Finding> apply(PossiblyGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
     return Optional.of(solve(goal, context));
   }
 
-  static Finding solve(PossiblyGoal goal, PlanningContext context) {
+  static Conclusion solve(PossiblyGoal goal, PlanningContext context) {
     EventOrder order = goal.order();
     FormulaFactory formulas = context.formulas();
     ClassifiedDisjuncts sorted = new ClassifiedDisjuncts(goal.formula(), context);
@@ -47,7 +47,7 @@ public final class DisjunctionRule implements Rule<PossiblyGoal> {
     if (sorted.others.size() > MOST_TRIED_ALONE
         && sorted.guardsOfOthers() instanceof List<PairCondition> guards
         && context.solve(new PairGoal(order, guards, goal::formula))
-            instanceof Finding.Refuted(Derivation derivation)) {
+            instanceof Conclusion.Refuted(Derivation derivation)) {
       cases.addRefutedRest(derivation);
       sorted.others.clear();
     }

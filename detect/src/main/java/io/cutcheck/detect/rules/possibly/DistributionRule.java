@@ -2,7 +2,7 @@ package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import java.util.List;
@@ -16,7 +16,7 @@ public final class DistributionRule implements Rule<ConjunctionGoal> {
   private static final int MOST_CASES = 4096;
 
   @Override
-  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     List<Formula> parts = goal.conjuncts().irregularParts();
     int place = placeToSplit(parts);
     if (place < 0) {

@@ -1,6 +1,6 @@
 package io.cutcheck.detect.rules.possibly;
 
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
@@ -13,22 +13,22 @@ import java.util.Optional;
  */
 public final class EliminationRule implements Rule<ConjunctionGoal> {
   @Override
-  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
-    Optional<Finding> finding =
+  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
+    Optional<Conclusion> conclusion =
         goal.conjuncts().hasLinearParts()
             ? judge(goal.leastCut(), goal, context)
             : Optional.empty();
-    if (finding.isEmpty() && goal.conjuncts().hasPostLinearParts()) {
+    if (conclusion.isEmpty() && goal.conjuncts().hasPostLinearParts()) {
       context.chargePasses(goal.order(), 1);
       return judge(goal.conjuncts().greatestCut(), goal, context);
     }
-    return finding;
+    return conclusion;
   }
 
-  private static Optional<Finding> judge(
+  private static Optional<Conclusion> judge(
       Optional<int[]> cut, ConjunctionGoal goal, PlanningContext context) {
     return cut.isEmpty()
-        ? Optional.of(Finding.refuted(Derivation.ELIMINATION))
-        : cut.filter(it -> context.isTrue(goal.formula(), it)).map(Finding::witness);
+        ? Optional.of(Conclusion.refuted(Derivation.ELIMINATION))
+        : cut.filter(it -> context.isTrue(goal.formula(), it)).map(Conclusion::witness);
   }
 }

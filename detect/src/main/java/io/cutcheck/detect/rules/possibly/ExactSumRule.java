@@ -3,7 +3,7 @@ package io.cutcheck.detect.rules.possibly;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.sum.ExactSumSearch;
@@ -20,7 +20,7 @@ public final class ExactSumRule implements Rule<ConjunctionGoal> {
   private static final int PASSES = 8;
 
   @Override
-  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     Optional<LinearConstraint> equation = goal.linear().filter(LinearConstraint::exact);
     if (equation.isEmpty()
         || !(goal.formula() instanceof Formula.Compare(_, Term sum, Term.Constant(long bound)))) {
@@ -28,12 +28,12 @@ public final class ExactSumRule implements Rule<ConjunctionGoal> {
     }
     List<int[]> cuts = new ArrayList<>();
     for (int sign : new int[] {1, -1}) {
-      Finding half =
+      Conclusion half =
           context.solve(goal.possibly().about(context.normaliser().reaches(sign, sum, bound)));
-      if (half instanceof Finding.Refuted) {
+      if (half instanceof Conclusion.Refuted) {
         return Optional.of(half);
       }
-      if (half instanceof Finding.Witness(int[] cut)) {
+      if (half instanceof Conclusion.Witness(int[] cut)) {
         cuts.add(cut);
       }
     }
@@ -41,6 +41,6 @@ public final class ExactSumRule implements Rule<ConjunctionGoal> {
     return cuts.size() < 2
         ? Optional.empty()
         : ExactSumSearch.between(goal.order(), equation.get(), cuts.getFirst(), cuts.getLast())
-            .map(Finding::witness);
+            .map(Conclusion::witness);
   }
 }

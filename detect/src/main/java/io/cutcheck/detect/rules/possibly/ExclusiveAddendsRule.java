@@ -9,7 +9,7 @@ import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.formula.TermRange;
 import io.cutcheck.detect.pair.ExclusionCheck;
 import io.cutcheck.detect.pair.Intervals;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.Relation;
@@ -26,7 +26,7 @@ public final class ExclusiveAddendsRule implements Rule<ConjunctionGoal> {
   private static final int EVENTS_PER_RARE_INTERVAL = 64;
 
   @Override
-  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     if (goal.linear().filter(sum -> !sum.exact()).isEmpty()
         || !(goal.formula()
             instanceof Formula.Compare(Relation relation, Term sum, Term.Constant(long bound)))) {
@@ -49,8 +49,8 @@ public final class ExclusiveAddendsRule implements Rule<ConjunctionGoal> {
     addends.forEach(addend -> intervals.add(normaliser.offWorst(sign, addend)));
     Optional<int[]> cut = ExclusionCheck.cutInTwo(intervals);
     return cut.isEmpty()
-        ? Optional.of(Finding.refuted(new Derivation.MutualExclusion(intervals.startsInOrder())))
-        : cut.filter(it -> context.isTrue(goal.formula(), it)).map(Finding::witness);
+        ? Optional.of(Conclusion.refuted(new Derivation.MutualExclusion(intervals.startsInOrder())))
+        : cut.filter(it -> context.isTrue(goal.formula(), it)).map(Conclusion::witness);
   }
 
   /** Whether the addend is made of intervals, none of which raises it by as much as is needed. */

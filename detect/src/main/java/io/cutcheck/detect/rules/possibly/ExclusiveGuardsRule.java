@@ -1,7 +1,7 @@
 package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.pair.PairSolver;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
@@ -13,10 +13,10 @@ import java.util.Optional;
  */
 public final class ExclusiveGuardsRule implements Rule<PairGoal> {
   @Override
-  public Optional<Finding> apply(PairGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(PairGoal goal, PlanningContext context) {
     context.chargePasses(goal.order(), 1);
     return new PairSolver(goal.order(), context.formulas())
         .exclusiveGuards(goal.conditions())
-        .map(guards -> Finding.refuted(new Derivation.MutualExclusion(guards.startsInOrder())));
+        .map(guards -> Conclusion.refuted(new Derivation.MutualExclusion(guards.startsInOrder())));
   }
 }

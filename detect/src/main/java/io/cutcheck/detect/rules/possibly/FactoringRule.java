@@ -4,7 +4,7 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.PairCountFactoring;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.Relation;
@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  */
 public final class FactoringRule implements Rule<WholeFormulaGoal> {
   @Override
-  public Optional<Finding> apply(WholeFormulaGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(WholeFormulaGoal goal, PlanningContext context) {
     List<Formula> conjuncts = FormulaFactory.conjuncts(goal.formula());
     List<Formula> factored = conjuncts.stream().map(it -> factored(it, context)).toList();
     if (IntStream.range(0, conjuncts.size()).allMatch(i -> conjuncts.get(i) == factored.get(i))) {

@@ -3,7 +3,7 @@ package io.cutcheck.detect.rules.possibly;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.pair.Intervals;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
@@ -20,7 +20,7 @@ public final class FewerConjunctsRule implements Rule<ConjunctionGoal> {
   private static final int MOST_TRIED = 8;
 
   @Override
-  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     if (!(goal.formula() instanceof Formula.All(List<Formula> all))) {
       return Optional.empty();
     }
@@ -34,13 +34,13 @@ public final class FewerConjunctsRule implements Rule<ConjunctionGoal> {
     }
     PossiblyGoal whole = goal.possibly().withoutPivots();
     for (Formula part : weaker) {
-      Finding finding = whole.memo().conjunctsAlone.get(part);
-      if (finding == null) {
-        finding = context.solve(whole.about(part));
-        whole.memo().conjunctsAlone.put(part, finding);
+      Conclusion conclusion = whole.memo().conjunctsAlone.get(part);
+      if (conclusion == null) {
+        conclusion = context.solve(whole.about(part));
+        whole.memo().conjunctsAlone.put(part, conclusion);
       }
-      if (whole.isSettledBy(finding, context)) {
-        return Optional.of(finding.under(keeping(FormulaFactory.conjuncts(part), context)));
+      if (whole.isSettledBy(conclusion, context)) {
+        return Optional.of(conclusion.under(keeping(FormulaFactory.conjuncts(part), context)));
       }
     }
     return Optional.empty();

@@ -5,7 +5,7 @@ import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.detect.pair.Intervals;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
@@ -22,7 +22,7 @@ public final class HullRule implements Rule<ConjunctionGoal> {
   private static final int LEAST_DISJUNCTS = 3;
 
   @Override
-  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     List<Formula> others = new ArrayList<>(goal.conjuncts().irregularParts());
     int place = DistributionRule.placeToSplit(others);
     if (place < 0
@@ -34,7 +34,7 @@ public final class HullRule implements Rule<ConjunctionGoal> {
     Intervals intervals = new Intervals(order);
     FormulaFactory.disjuncts(others.remove(place)).forEach(intervals::add);
     if (intervals.size() == 0) {
-      return Optional.of(Finding.refuted(Derivation.ELIMINATION));
+      return Optional.of(Conclusion.refuted(Derivation.ELIMINATION));
     }
     Intervals.Ticks ticks = intervals.hull();
     Timeline timeline = order.timeline();
@@ -44,11 +44,11 @@ public final class HullRule implements Rule<ConjunctionGoal> {
     context.chargePasses(order, SliceRule.PASSES);
     EventOrder hull =
         order.between(timeline.leastFrom(ticks.first()), timeline.greatestUpTo(ticks.last()));
-    Finding finding =
+    Conclusion conclusion =
         context.solve(PossiblyGoal.of(hull, context.formulas().all(others)).withoutPivots());
-    return goal.possibly().isSettledBy(finding, context)
+    return goal.possibly().isSettledBy(conclusion, context)
         ? Optional.of(
-            finding
+            conclusion
                 .under(FewerConjunctsRule.keeping(others, context))
                 .under(inside -> split(order, ticks, inside)))
         : Optional.empty();

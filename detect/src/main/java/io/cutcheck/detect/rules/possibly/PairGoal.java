@@ -3,7 +3,7 @@ package io.cutcheck.detect.rules.possibly;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.pair.PairCondition;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Goal;
 import java.util.List;
 import java.util.function.Supplier;
@@ -16,8 +16,8 @@ import java.util.function.Supplier;
 public record PairGoal(EventOrder order, List<PairCondition> conditions, Supplier<Formula> formula)
     implements Goal {
   @Override
-  public Finding undecided() {
-    return Finding.open(
+  public Conclusion undecided() {
+    return Conclusion.open(
         order, formula.get(), "it relates values of which too many can occur at once");
   }
 }

@@ -1,7 +1,7 @@
 package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.pair.PairSolver;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
@@ -14,12 +14,12 @@ import java.util.Optional;
  */
 public final class PairSweepRule implements Rule<PairGoal> {
   @Override
-  public Optional<Finding> apply(PairGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(PairGoal goal, PlanningContext context) {
     context.chargePasses(goal.order(), 1);
     return Optional.of(
         new PairSolver(goal.order(), context.formulas())
             .find(goal.conditions())
-            .map(Finding::witness)
-            .orElse(Finding.refuted(Derivation.PAIR_SWEEP)));
+            .map(Conclusion::witness)
+            .orElse(Conclusion.refuted(Derivation.PAIR_SWEEP)));
   }
 }

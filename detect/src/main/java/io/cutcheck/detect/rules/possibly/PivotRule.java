@@ -2,7 +2,7 @@ package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
@@ -21,7 +21,7 @@ public final class PivotRule implements Rule<ConjunctionGoal> {
   private static final int MOST_PASSES = 1_500;
 
   @Override
-  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     PossiblyGoal.Memo memo = goal.possibly().memo();
     long most = context.stepsOfPasses(MOST_PASSES);
     List<Formula> parts =
@@ -37,23 +37,23 @@ public final class PivotRule implements Rule<ConjunctionGoal> {
     List<Derivation> refutations = new ArrayList<>();
     for (int number = 0; number < pivot.cases(); number++) {
       long before = context.meter().used();
-      Finding finding = solveCase(pivot, number, goal.possibly().withoutPivots(), context);
+      Conclusion conclusion = solveCase(pivot, number, goal.possibly().withoutPivots(), context);
       memo.stepsOnPivots += context.meter().used() - before;
-      if (!(finding instanceof Finding.Refuted refuted) || memo.stepsOnPivots > most) {
-        return Optional.of(finding).filter(Finding.Witness.class::isInstance);
+      if (!(conclusion instanceof Conclusion.Refuted refuted) || memo.stepsOnPivots > most) {
+        return Optional.of(conclusion).filter(Conclusion.Witness.class::isInstance);
       }
       refutations.add(refuted.derivation());
     }
-    return Optional.of(Finding.refuted(pivot.step(refutations)));
+    return Optional.of(Conclusion.refuted(pivot.step(refutations)));
   }
 
-  private static Finding solveCase(
+  private static Conclusion solveCase(
       PivotCases pivot, int number, PossiblyGoal whole, PlanningContext context) {
     FormulaFactory formulas = context.formulas();
     Formula near = pivot.inCase(number);
-    Finding finding = context.solve(whole.about(near));
-    return finding instanceof Finding.Witness && !whole.isSettledBy(finding, context)
+    Conclusion conclusion = context.solve(whole.about(near));
+    return conclusion instanceof Conclusion.Witness && !whole.isSettledBy(conclusion, context)
         ? context.solve(whole.about(formulas.and(near, formulas.all(pivot.aside()))))
-        : finding;
+        : conclusion;
   }
 }

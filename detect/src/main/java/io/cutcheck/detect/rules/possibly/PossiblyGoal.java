@@ -2,7 +2,7 @@ package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Goal;
 import io.cutcheck.detect.plan.PlanningContext;
 import java.util.IdentityHashMap;
@@ -19,7 +19,7 @@ public record PossiblyGoal(EventOrder order, Formula formula, boolean mayPivot, 
     implements Goal {
   /** Cases often have the same conjuncts, and together they may spend only so much on pivots. */
   static final class Memo {
-    final Map<Formula, Finding> conjunctsAlone = new IdentityHashMap<>();
+    final Map<Formula, Conclusion> conjunctsAlone = new IdentityHashMap<>();
     long stepsOnPivots;
   }
 
@@ -37,15 +37,15 @@ public record PossiblyGoal(EventOrder order, Formula formula, boolean mayPivot, 
   }
 
   /**
-   * Whether a finding for a weaker formula, or on an order with more cuts, is one for this goal.
+   * Whether a conclusion for a weaker formula, or on an order with more cuts, is one for this goal.
    */
-  boolean isSettledBy(Finding weaker, PlanningContext context) {
-    return weaker instanceof Finding.Refuted
-        || weaker instanceof Finding.Witness(int[] cut) && context.isTrue(formula, cut);
+  boolean isSettledBy(Conclusion weaker, PlanningContext context) {
+    return weaker instanceof Conclusion.Refuted
+        || weaker instanceof Conclusion.Witness(int[] cut) && context.isTrue(formula, cut);
   }
 
   @Override
-  public Finding undecided() {
-    return Finding.open(order, formula, "no rule takes it");
+  public Conclusion undecided() {
+    return Conclusion.open(order, formula, "no rule takes it");
   }
 }

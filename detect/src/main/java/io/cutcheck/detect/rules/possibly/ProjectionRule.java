@@ -3,7 +3,7 @@ package io.cutcheck.detect.rules.possibly;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.MovingCut;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
@@ -25,24 +25,25 @@ public final class ProjectionRule implements Rule<PossiblyGoal> {
   private static final int MOST_FAILED_SUSPECTS = 4;
 
   @Override
-  public Optional<Finding> apply(PossiblyGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
     List<ProcessGroups.Group> groups =
         goal.order().canProject() ? ProcessGroups.of(goal, context) : List.of();
     List<Derivation.Case> refuted = new ArrayList<>();
     List<Formula> undecided = new ArrayList<>();
     int failures = 0;
     for (ProcessGroups.Group group : groups) {
-      Finding finding = failures < MOST_FAILED_SUSPECTS ? onItsOwn(group, goal, context) : null;
-      if (finding instanceof Finding.Refuted(Derivation derivation)) {
+      Conclusion conclusion =
+          failures < MOST_FAILED_SUSPECTS ? onItsOwn(group, goal, context) : null;
+      if (conclusion instanceof Conclusion.Refuted(Derivation derivation)) {
         int[] processes = group.processes();
         refuted.add(
             new Derivation.Case(processes, new Derivation.Projected(processes, derivation)));
         continue;
       }
-      if (finding instanceof Finding.Witness(int[] suspect)) {
+      if (conclusion instanceof Conclusion.Witness(int[] suspect)) {
         int[] cut = leastRealCut(goal.order(), suspect, context);
         if (context.isTrue(goal.formula(), cut)) {
-          return Optional.of(Finding.witness(cut));
+          return Optional.of(Conclusion.witness(cut));
         }
       }
       failures++;
@@ -52,16 +53,16 @@ public final class ProjectionRule implements Rule<PossiblyGoal> {
       return Optional.empty();
     }
     if (groups.size() == 1) {
-      return Optional.of(Finding.refuted(refuted.getFirst().refutation()));
+      return Optional.of(Conclusion.refuted(refuted.getFirst().refutation()));
     }
-    Finding rest =
+    Conclusion rest =
         undecided.isEmpty()
-            ? Finding.refuted(Derivation.BOUNDS)
+            ? Conclusion.refuted(Derivation.BOUNDS)
             : DisjunctionRule.solve(goal.about(context.formulas().any(undecided)), context);
     return Optional.of(rest.under(others -> new Derivation.Cases(refuted, others)));
   }
 
-  private static Finding onItsOwn(
+  private static Conclusion onItsOwn(
       ProcessGroups.Group group, PossiblyGoal goal, PlanningContext context) {
     EventOrder projection = goal.order().projectOn(group.processes());
     context.chargePasses(projection, 4);

@@ -3,7 +3,7 @@ package io.cutcheck.detect.rules.possibly;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.linear.ClassifiedConjuncts;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import java.util.Optional;
@@ -17,7 +17,7 @@ public final class SliceRule implements Rule<ConjunctionGoal> {
   public static final int PASSES = 10;
 
   @Override
-  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     ClassifiedConjuncts conjuncts = goal.conjuncts();
     if (!conjuncts.hasRegularParts()) {
       return Optional.empty();

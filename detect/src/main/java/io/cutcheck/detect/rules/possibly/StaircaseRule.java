@@ -3,7 +3,7 @@ package io.cutcheck.detect.rules.possibly;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.Relation;
@@ -24,7 +24,7 @@ public final class StaircaseRule implements Rule<ConjunctionGoal> {
   private static final double GREATEST_MAGNITUDE = 0x1p58;
 
   @Override
-  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     if (!(goal.formula()
             instanceof Formula.Compare(Relation relation, Term.Sum sum, Term.Constant(long bound)))
         || relation != Relation.AT_LEAST && relation != Relation.AT_MOST
@@ -52,22 +52,22 @@ public final class StaircaseRule implements Rule<ConjunctionGoal> {
       }
     }
     long needed = sign * (bound - sum.constant());
-    Optional<Finding> upper = reach(goal, above, needed, context);
+    Optional<Conclusion> upper = reach(goal, above, needed, context);
     if (upper.isEmpty() || goal.possibly().isSettledBy(upper.get(), context)) {
       return upper.map(it -> it.under(rest -> new Derivation.Staircases(staircases, rest)));
     }
     // A witness may still be found by letting one process stand for each group.
     return reach(goal, guess, needed, context)
-        .filter(it -> it instanceof Finding.Witness && goal.possibly().isSettledBy(it, context));
+        .filter(it -> it instanceof Conclusion.Witness && goal.possibly().isSettledBy(it, context));
   }
 
-  private static Optional<Finding> reach(
+  private static Optional<Conclusion> reach(
       ConjunctionGoal goal, List<Term.Addend> addends, long needed, PlanningContext context) {
     Formula linear =
         context.formulas().compare(Relation.AT_LEAST, context.terms().sum(0, addends), needed);
     return Optional.of(
             context.solve(
                 goal.possibly().withoutPivots().about(context.normaliser().normalise(linear))))
-        .filter(finding -> !(finding instanceof Finding.Open));
+        .filter(conclusion -> !(conclusion instanceof Conclusion.Open));
   }
 }

@@ -7,7 +7,7 @@ import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.formula.Substitution;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermRange;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.sum.WeightedSum;
@@ -26,7 +26,7 @@ public final class SumRangeRule implements Rule<RemainderGoal> {
   private static final int MOST_VALUES_SPLIT = 4;
 
   @Override
-  public Optional<Finding> apply(RemainderGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(RemainderGoal goal, PlanningContext context) {
     SumRanges ranges = new SumRanges(goal.order(), context);
     Subformulas.within(goal.formula()).stream()
         .filter(part -> part instanceof Term && !(part instanceof Term.Sum))
@@ -40,26 +40,26 @@ public final class SumRangeRule implements Rule<RemainderGoal> {
     if (narrow.isEmpty() && folded == goal.formula()) {
       return Optional.empty();
     }
-    Finding finding =
+    Conclusion conclusion =
         narrow.isEmpty() || folded instanceof Formula.Truth
             ? context.solve(simpler)
             : byValue(narrow.get(), ranges.of(narrow.get()), simpler, context);
-    return finding instanceof Finding.Open
+    return conclusion instanceof Conclusion.Open
         ? Optional.empty()
-        : Optional.of(finding.under(rest -> new Derivation.SumBounds(ranges.evidence(), rest)));
+        : Optional.of(conclusion.under(rest -> new Derivation.SumBounds(ranges.evidence(), rest)));
   }
 
   /** Splits on the least value of the range first. */
-  private static Finding byValue(
+  private static Conclusion byValue(
       Term sum, TermRange range, PossiblyGoal goal, PlanningContext context) {
     long value = range.least();
-    Finding least = context.solve(goal.about(withValue(goal.formula(), sum, value, context)));
-    if (value == range.greatest() || least instanceof Finding.Witness) {
+    Conclusion least = context.solve(goal.about(withValue(goal.formula(), sum, value, context)));
+    if (value == range.greatest() || least instanceof Conclusion.Witness) {
       return least;
     }
-    Finding others = byValue(sum, new TermRange(value + 1, range.greatest()), goal, context);
-    if (!(least instanceof Finding.Refuted(Derivation below))) {
-      return others instanceof Finding.Witness ? others : least;
+    Conclusion others = byValue(sum, new TermRange(value + 1, range.greatest()), goal, context);
+    if (!(least instanceof Conclusion.Refuted(Derivation below))) {
+      return others instanceof Conclusion.Witness ? others : least;
     }
     WeightedSum above =
         new WeightedSum(

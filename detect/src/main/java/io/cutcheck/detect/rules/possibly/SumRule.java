@@ -2,7 +2,7 @@ package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.sum.SumSolver;
@@ -19,14 +19,14 @@ import java.util.Optional;
  */
 public final class SumRule implements Rule<ConjunctionGoal> {
   @Override
-  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     return goal.linear()
         .filter(constraint -> !constraint.exact())
         .flatMap(constraint -> decide(goal.order(), constraint, context));
   }
 
   /** Empty if the sum's changes are too large for a flow. */
-  static Optional<Finding> decide(
+  static Optional<Conclusion> decide(
       EventOrder order, LinearConstraint constraint, PlanningContext context) {
     WeightedSum sum = new WeightedSum(constraint);
     if (constraint.ceiling() < constraint.bound()) {
@@ -37,12 +37,12 @@ public final class SumRule implements Rule<ConjunctionGoal> {
     }
     return Optional.of(
         switch (context.sums().reach(order, sum, sum.threshold(), context.meter())) {
-          case SumSolver.Reached(int[] cut) -> Finding.witness(cut);
+          case SumSolver.Reached(int[] cut) -> Conclusion.witness(cut);
           case SumSolver.Bounded(SumBound bound) -> refutedBy(bound);
         });
   }
 
-  private static Finding refutedBy(SumBound bound) {
-    return Finding.refuted(new Derivation.SumBounds(List.of(bound), Derivation.BOUNDS));
+  private static Conclusion refutedBy(SumBound bound) {
+    return Conclusion.refuted(new Derivation.SumBounds(List.of(bound), Derivation.BOUNDS));
   }
 }

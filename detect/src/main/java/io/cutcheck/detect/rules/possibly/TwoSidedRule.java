@@ -1,7 +1,7 @@
 package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.pair.PairCondition;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import java.util.List;
@@ -12,7 +12,7 @@ import java.util.Optional;
  */
 public final class TwoSidedRule implements Rule<ConjunctionGoal> {
   @Override
-  public Optional<Finding> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     return PairCondition.of(goal.formula(), context.formulas(), context.linearizer())
         .map(pair -> context.solve(new PairGoal(goal.order(), List.of(pair), goal::formula)));
   }

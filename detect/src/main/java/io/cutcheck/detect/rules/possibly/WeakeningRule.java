@@ -1,7 +1,7 @@
 package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
@@ -14,14 +14,14 @@ import java.util.Optional;
  */
 public final class WeakeningRule implements Rule<WholeFormulaGoal> {
   @Override
-  public Optional<Finding> apply(WholeFormulaGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(WholeFormulaGoal goal, PlanningContext context) {
     PossiblyGoal original = PossiblyGoal.of(goal.order(), goal.formula());
     for (Derivation.Weakening way : Derivation.Weakening.values()) {
       Formula weaker = new CountWeakener(way, context).of(goal.formula());
       if (weaker != goal.formula()) {
-        Finding finding = context.solve(original.about(weaker));
-        if (original.isSettledBy(finding, context)) {
-          return Optional.of(finding.under(rest -> new Derivation.CountWeakening(way, rest)));
+        Conclusion conclusion = context.solve(original.about(weaker));
+        if (original.isSettledBy(conclusion, context)) {
+          return Optional.of(conclusion.under(rest -> new Derivation.CountWeakening(way, rest)));
         }
       }
     }

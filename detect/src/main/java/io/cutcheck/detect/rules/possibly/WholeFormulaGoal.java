@@ -2,7 +2,7 @@ package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Goal;
 
 /**
@@ -10,7 +10,7 @@ import io.cutcheck.detect.plan.Goal;
  */
 public record WholeFormulaGoal(EventOrder order, Formula formula) implements Goal {
   @Override
-  public Finding undecided() {
-    return Finding.open(order, formula, "no rule takes it");
+  public Conclusion undecided() {
+    return Conclusion.open(order, formula, "no rule takes it");
   }
 }

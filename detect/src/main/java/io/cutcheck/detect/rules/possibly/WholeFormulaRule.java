@@ -1,6 +1,6 @@
 package io.cutcheck.detect.rules.possibly;
 
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import java.util.Optional;
@@ -8,13 +8,13 @@ import java.util.Optional;
 /** Solves a whole formula case by case, and offers what stays open to the costlier rules once. */
 public final class WholeFormulaRule implements Rule<WholeFormulaGoal> {
   @Override
-  public Optional<Finding> apply(WholeFormulaGoal goal, PlanningContext context) {
-    Finding finding = context.solve(PossiblyGoal.of(goal.order(), goal.formula()));
+  public Optional<Conclusion> apply(WholeFormulaGoal goal, PlanningContext context) {
+    Conclusion conclusion = context.solve(PossiblyGoal.of(goal.order(), goal.formula()));
     return Optional.of(
-        finding instanceof Finding.Open open
+        conclusion instanceof Conclusion.Open open
             ? context
                 .solve(new RemainderGoal(open.order(), open.formula(), open.obstacle()))
                 .under(open.completion())
-            : finding);
+            : conclusion);
   }
 }

@@ -1,6 +1,6 @@
 package io.cutcheck.detect.rules.text;
 
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.plan.SymbolicGoal;
@@ -21,40 +21,40 @@ public final class AlternativesRule implements Rule<SymbolicGoal> {
   private static final int MOST_OPERANDS = 16;
 
   @Override
-  public Optional<Finding> apply(SymbolicGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
     if (goal.modality() != Modality.POSSIBLY
         || !(goal.predicate() instanceof Expr.Or(List<Expr> operands, Span span))
         || operands.size() > MOST_OPERANDS
         || operands.stream().noneMatch(AlternativesRule::hasAggregate)) {
       return Optional.empty();
     }
-    List<Finding> findings = new ArrayList<>();
+    List<Conclusion> conclusions = new ArrayList<>();
     List<Expr> undecided = new ArrayList<>();
-    Finding rest = Finding.refuted(Derivation.BOUNDS);
+    Conclusion rest = Conclusion.refuted(Derivation.BOUNDS);
     for (Expr operand : operands) {
-      Finding finding = context.solve(goal.about(operand));
-      if (finding instanceof Finding.Witness) {
-        return Optional.of(finding);
+      Conclusion conclusion = context.solve(goal.about(operand));
+      if (conclusion instanceof Conclusion.Witness) {
+        return Optional.of(conclusion);
       }
-      findings.add(finding);
-      if (!(finding instanceof Finding.Refuted)) {
+      conclusions.add(conclusion);
+      if (!(conclusion instanceof Conclusion.Refuted)) {
         undecided.add(operand);
-        rest = finding;
+        rest = conclusion;
       }
     }
-    if (findings.contains(new Finding.TooLarge())) {
-      return Optional.of(new Finding.TooLarge());
+    if (conclusions.contains(new Conclusion.TooLarge())) {
+      return Optional.of(new Conclusion.TooLarge());
     }
     if (undecided.size() > 1) {
       rest = WriteOutRule.forSearch(goal.about(new Expr.Or(undecided, span)), context, rest);
     }
-    return Optional.of(rest.under(searched -> together(findings, searched)));
+    return Optional.of(rest.under(searched -> together(conclusions, searched)));
   }
 
-  private static Derivation together(List<Finding> findings, Derivation searched) {
+  private static Derivation together(List<Conclusion> conclusions, Derivation searched) {
     return new Derivation.Alternatives(
-        findings.stream()
-            .map(it -> it instanceof Finding.Refuted refuted ? refuted.derivation() : searched)
+        conclusions.stream()
+            .map(it -> it instanceof Conclusion.Refuted refuted ? refuted.derivation() : searched)
             .toList());
   }
 

@@ -1,6 +1,6 @@
 package io.cutcheck.detect.rules.text;
 
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.search.ScheduleTrials;
@@ -14,11 +14,11 @@ import java.util.Optional;
  */
 public final class TrialScheduleRule implements Rule<BeforeSearchGoal> {
   @Override
-  public Optional<Finding> apply(BeforeSearchGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(BeforeSearchGoal goal, PlanningContext context) {
     ScheduleTrials trials =
         new ScheduleTrials(goal.order(), goal.undecided().formula(), context.meter());
     return goal.modality() == Modality.POSSIBLY
-        ? trials.witness().map(Finding::witness)
-        : trials.avoid().map(Finding::avoided);
+        ? trials.witness().map(Conclusion::witness)
+        : trials.avoid().map(Conclusion::avoided);
   }
 }

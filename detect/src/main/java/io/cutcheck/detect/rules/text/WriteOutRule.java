@@ -5,7 +5,7 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.plan.Finding;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.plan.SymbolicGoal;
@@ -35,7 +35,7 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   }
 
   @Override
-  public Optional<Finding> apply(SymbolicGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
     long steps =
         RelaxedPredicate.isDeep(goal.predicate())
             ? STEPS_IF_DEEP + context.stepsOfPasses(PASSES_IF_DEEP)
@@ -51,41 +51,42 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   /**
    * What is left for the search, for a goal whose parts the rules have failed on, as on this one.
    */
-  static Finding forSearch(SymbolicGoal goal, PlanningContext context, Finding part) {
+  static Conclusion forSearch(SymbolicGoal goal, PlanningContext context, Conclusion part) {
     try {
       Formula bound = bind(goal, context.nested(Long.MAX_VALUE));
-      String obstacle = ((Finding.Open) part).obstacle();
-      return beforeSearch(goal, context, Finding.open(goal.order(), bound, obstacle));
+      String obstacle = ((Conclusion.Open) part).obstacle();
+      return beforeSearch(goal, context, Conclusion.open(goal.order(), bound, obstacle));
     } catch (MemoryLimit.Exceeded _) {
-      return new Finding.TooLarge();
+      return new Conclusion.TooLarge();
     }
   }
 
-  private static Finding beforeSearch(SymbolicGoal goal, PlanningContext context, Finding finding) {
-    return finding instanceof Finding.Open open
+  private static Conclusion beforeSearch(
+      SymbolicGoal goal, PlanningContext context, Conclusion conclusion) {
+    return conclusion instanceof Conclusion.Open open
         ? context.solve(new BeforeSearchGoal(goal.modality(), open))
-        : finding;
+        : conclusion;
   }
 
-  private static Finding decide(SymbolicGoal goal, PlanningContext context) {
+  private static Conclusion decide(SymbolicGoal goal, PlanningContext context) {
     Formula bound = bind(goal, context);
     try {
       return goal.modality() == Modality.POSSIBLY
           ? possibly(goal.order(), bound, context)
           : context.solve(new DefinitelyGoal(goal.order(), bound, context));
     } catch (MemoryLimit.Exceeded | OutOfSteps _) {
-      return Finding.open(goal.order(), bound, "it has too many separate cases");
+      return Conclusion.open(goal.order(), bound, "it has too many separate cases");
     }
   }
 
-  private static Finding possibly(EventOrder order, Formula bound, PlanningContext context) {
-    Finding finding =
+  private static Conclusion possibly(EventOrder order, Formula bound, PlanningContext context) {
+    Conclusion conclusion =
         context.solve(new WholeFormulaGoal(order, context.normaliser().normalise(bound)));
     // Normalising can square a formula's size, and a search pays for size at every cut.
-    return finding instanceof Finding.Open open
+    return conclusion instanceof Conclusion.Open open
             && Subformulas.within(open.formula()).size() > 2 * Subformulas.within(bound).size()
-        ? new Finding.Open(open.order(), bound, open.obstacle(), open.completion())
-        : finding;
+        ? new Conclusion.Open(open.order(), bound, open.obstacle(), open.completion())
+        : conclusion;
   }
 
   private static Formula bind(SymbolicGoal goal, PlanningContext context) {

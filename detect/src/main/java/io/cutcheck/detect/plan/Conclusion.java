@@ -9,22 +9,23 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** What a rule has found out about a goal. */
-public sealed interface Finding {
+public sealed interface Conclusion {
   /** For {@code possibly}: the predicate is true at this cut. */
-  record Witness(int[] cut) implements Finding {}
+  record Witness(int[] cut) implements Conclusion {}
 
   /** For {@code possibly}: the predicate is false at every cut. */
-  record Refuted(Derivation derivation) implements Finding {}
+  record Refuted(Derivation derivation) implements Conclusion {}
 
   /** For {@code definitely}: every schedule passes a true cut, such as this one. */
-  record Unavoidable(int[] cut, Derivation derivation) implements Finding {}
+  record Unavoidable(int[] cut, Derivation derivation) implements Conclusion {}
 
   /**
    * For {@code definitely}: a schedule passes no true cut. It is large, so it is made on request.
    *
    * @param neverTrue the refutation, if the reason is that there is no true cut at all
    */
-  record Avoided(Supplier<Schedule> schedule, Optional<Derivation> neverTrue) implements Finding {}
+  record Avoided(Supplier<Schedule> schedule, Optional<Derivation> neverTrue)
+      implements Conclusion {}
 
   /**
    * The goal is undecided, and has the same answer as this formula on this order.
@@ -34,27 +35,27 @@ public sealed interface Finding {
    */
   record Open(
       EventOrder order, Formula formula, String obstacle, UnaryOperator<Derivation> completion)
-      implements Finding {}
+      implements Conclusion {}
 
   /** The query's aggregates can't be written out for this run, so not even a search can take it. */
-  record TooLarge() implements Finding {}
+  record TooLarge() implements Conclusion {}
 
-  static Finding witness(int[] cut) {
+  static Conclusion witness(int[] cut) {
     return new Witness(cut);
   }
 
-  static Finding refuted(Derivation derivation) {
+  static Conclusion refuted(Derivation derivation) {
     return new Refuted(derivation);
   }
 
-  static Finding avoided(Supplier<Schedule> schedule) {
+  static Conclusion avoided(Supplier<Schedule> schedule) {
     return new Avoided(schedule, Optional.empty());
   }
 
   /**
    * For {@code definitely} of a predicate that is never true: any schedule of the run avoids it.
    */
-  static Finding neverTrue(EventOrder whole, Derivation refutation) {
+  static Conclusion neverTrue(EventOrder whole, Derivation refutation) {
     return new Avoided(whole::schedule, Optional.of(refutation));
   }
 
@@ -62,8 +63,8 @@ public sealed interface Finding {
     return new Open(order, formula, obstacle, UnaryOperator.identity());
   }
 
-  /** This finding about a subgoal as one about its goal, whose derivation has one more step. */
-  default Finding under(UnaryOperator<Derivation> step) {
+  /** This conclusion about a subgoal as one about its goal, whose derivation has one more step. */
+  default Conclusion under(UnaryOperator<Derivation> step) {
     return switch (this) {
       case Refuted refuted -> new Refuted(step.apply(refuted.derivation()));
       case Avoided avoided -> new Avoided(avoided.schedule(), avoided.neverTrue().map(step));
