@@ -121,6 +121,7 @@ public final class Scheduler {
     decidedAtNanos = now;
     change.run();
 
+    boost.review(permits);
     admission.decide();
     allocator.decide();
   }
