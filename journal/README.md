@@ -37,6 +37,8 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [http-router](http-router.md) | paths are matched by Jetty |
 | | [faults](faults.md) | the audit from outside, and each bug that it found |
 | | [stored-form](stored-form.md) | runs are stored as they were uploaded |
+| | [compressing-uploads](compressing-uploads.md) | plain logs are stored as a seekable `.tar.zst` |
+| | [nightly-habits](nightly-habits.md) | recurring names, suite versions, and deleting batches |
 | speed | [start-up-and-memory](start-up-and-memory.md) | the JVM's settings, and the launcher |
 | | [one-core](one-core.md) | less copying and compiling, and a node's collector |
 | | [hot-node](hot-node.md) | when most uploads go to one node; what else a node spends, warm and cold |

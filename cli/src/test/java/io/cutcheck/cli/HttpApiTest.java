@@ -38,7 +38,7 @@ class HttpApiTest {
 
   @BeforeAll
   static void up() throws Exception {
-    cluster = TestCluster.up(folder.resolve("cluster"), 3, "--allow-host=ci.example.com");
+    cluster = TestCluster.up(folder.resolve("cluster"), 3);
     a = new Api(cluster.url(0));
     b = new Api(cluster.url(1));
     c = new Api(cluster.url(2));
@@ -350,28 +350,6 @@ class HttpApiTest {
     a.put("/v1/runs/r?suite=unknown", new byte[8 << 20]).is(404);
     a.get("/v1/runs/r/checks/s?wait=soon").is(400);
     a.get("/v1/runs/r/checks/s?wait=100").is(404);
-  }
-
-  @Test
-  void aPageOfAnotherSiteIsRefused() throws Exception {
-    String own = "Host: 127.0.0.1:" + a.node().getPort();
-    assertThat(statusLine("Host: rebound.example.com")).contains("403");
-    assertThat(statusLine("Host: 127.0.0.1.example.com")).contains("403");
-    assertThat(statusLine(own + "\r\nOrigin: https://other.example.com")).contains("403");
-    assertThat(statusLine(own + "\r\nOrigin: null")).contains("403");
-    assertThat(statusLine(own + "\r\nOrigin: " + a.node())).contains("200");
-    assertThat(statusLine("Host: localhost:1")).contains("200");
-    assertThat(statusLine("Host: [::1]:1")).contains("200");
-    assertThat(statusLine("Host: CI.example.com:80")).contains("200");
-  }
-
-  private static String statusLine(String headers) throws Exception {
-    try (var socket = new Socket(a.node().getHost(), a.node().getPort())) {
-      socket
-          .getOutputStream()
-          .write(("GET /v1/runs HTTP/1.1\r\n" + headers + "\r\n\r\n").getBytes(UTF_8));
-      return new String(socket.getInputStream().readNBytes(12), UTF_8);
-    }
   }
 
   @Test

@@ -1,0 +1,49 @@
+package io.cutcheck.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.Socket;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node without tokens, as {@code cutcheck view} also runs, must be out of a web page's reach. */
+class ForeignHostTest {
+  @TempDir private static Path folder;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void up() throws Exception {
+    cluster = TestCluster.up(folder, 1, "--allow-host=ci.example.com");
+  }
+
+  @AfterAll
+  static void down() {
+    cluster.close();
+  }
+
+  @Test
+  void aPageOfAnotherSiteIsRefused() throws Exception {
+    String own = "Host: 127.0.0.1:" + cluster.url(0).getPort();
+    assertThat(statusLine("Host: rebound.example.com")).contains("403");
+    assertThat(statusLine("Host: 127.0.0.1.example.com")).contains("403");
+    assertThat(statusLine(own + "\r\nOrigin: https://other.example.com")).contains("403");
+    assertThat(statusLine(own + "\r\nOrigin: null")).contains("403");
+    assertThat(statusLine(own + "\r\nOrigin: " + cluster.url(0))).contains("200");
+    assertThat(statusLine("Host: localhost:1")).contains("200");
+    assertThat(statusLine("Host: [::1]:1")).contains("200");
+    assertThat(statusLine("Host: CI.example.com:80")).contains("200");
+  }
+
+  private static String statusLine(String headers) throws Exception {
+    try (var socket = new Socket(cluster.url(0).getHost(), cluster.url(0).getPort())) {
+      socket
+          .getOutputStream()
+          .write(("GET /v1/runs HTTP/1.1\r\n" + headers + "\r\n\r\n").getBytes(UTF_8));
+      return new String(socket.getInputStream().readNBytes(12), UTF_8);
+    }
+  }
+}
