@@ -50,13 +50,15 @@ report equals the local one. The text of log lines is fetched only by whoever di
 - **Names that 1.0 had are not hidden** by a bound name: `any(name(name) == "a" for name in procs)` was legal, and stays so. The new
   ones are hidden, as in Python.
 - **What the run lacks becomes a literal.** `p.txn[p.mood]` reads the key `""` or `"0"`, depending on a type that only the suite's
-  `unset` knows. Fitting replaces such reads by their zeros, so the engine needs only the run.
+  `unset` knows. Fitting replaces such reads by their zeros, so the engine needs only the run. The checker read all such names as 0, and so
+  refused a true witness; it now has its own small rule for this. The test for that also found a wrong `never_held`: the join took
+  `p.m[""]` and `p.m[0]` for one entry, because the string's code is 0.
 - **"No value yet" is a warning only in imported runs.** In our own format a missing value is its type's zero by definition, and
   many healthy logs rely on that. An import can't know.
 - **"True at the empty cut" costs nothing.** The first rule for `definitely` evaluates that cut anyway, and makes it the witness.
 - **Time.** The search for a member that passes a filter is bounded by 8 terms for each event and message. Messages are numbered by
   sender, so it visits them with a large stride: otherwise a kind that only the last processes send is found last. A column is scanned
-  for a string only until the string shows. The 49 payments questions are fitted to 2 million events in 0.33 s of CPU in a cold JVM,
-  of which 0.11 s is the one pass that checks `skew`; the aim was 0.2 s. They get no warning, and neither does the yardstick's suite.
+  for a string only until the string shows. The 49 payments questions are fitted to 2 million events in 0.33 to 0.45 s of CPU in a cold JVM
+  (four tries on a busy machine), of which about 0.11 s is the one pass that checks `skew`; the aim was 0.2 s. They get no warning, and neither does the yardstick's suite.
 
 Jazzer ran 1.5 million inputs through the new parser and fit in three minutes, and found nothing.

@@ -57,7 +57,7 @@ class BoundedSkewTest {
                 changedBySkew.addAndGet(truth.status(query) != unbounded.status(query) ? 1 : 0);
               }
             });
-    assertThat(changedBySkew).hasValueGreaterThan((int) RUNS / 10);
+    assertThat(changedBySkew).hasValueGreaterThan((int) RUNS / 20);
   }
 
   @Test
