@@ -27,3 +27,39 @@ would wake for every job.
 
 The AWS SDK, for its chain of credentials and its correction of a wrong clock. Puts carry `Content-MD5`. A SHA-256 header would cost no
 extra pass, since we have that hash, but a service that doesn't know the header accepts the object unchecked.
+
+## The two stores on the same night
+
+Five one-core virtual machines ran a cluster of each kind side by side, at 28c4db9, without TLS. S3Proxy had an eight-core machine of its
+own, whose CPU is not counted. A client uploaded full-size runs (27 MB, 32 queries) at one a second for 30 s, to each cluster in turn, three
+times after a warm-up. Every report equalled that of a local check. The machines' network runs through tunnels that use their cores.
+
+| | disks | bucket |
+| --- | --- | --- |
+| nodes' CPU seconds a run | 2.69, 2.54, 2.63 | 2.52, 2.45, 2.50 |
+| median wait from upload to last verdict, s | 3.98, 3.76, 3.80 | 3.45, 3.39, 3.49 |
+| longest wait of 30, s | 7.0, 6.0, 5.0 | 6.6, 4.4, 4.9 |
+| MB that the nodes sent for a run | 74, 77, 71 | 48, 38, 45 |
+| longest wait when a node was killed under load, s (one trial) | 7.0 | 6.0 |
+| time until every run had all its copies again (one trial) | 31 to 33 s, for the node's 2 GB | nothing to repair |
+
+The bucket saves the nodes 4 to 6% of their CPU and two fifths of their traffic. That is too little to choose by, and the object store makes its
+own copies, which S3Proxy does not. Choose by whether machines should be able to leave.
+
+## From 3 nodes to 50, and back
+
+The same runs, with two open for each working node. After 40 s, 47 more one-core machines started their nodes. A minute later all 47 were destroyed at
+once, with 94 runs open and 20 re-checks just ordered.
+
+| seconds | nodes | runs finished in each 10 s |
+| --- | --- | --- |
+| 0 to 40 | 3 | 1, 9, 9, 10 |
+| 40 to 100 | 50, of which 47 work | 6, 71, 123, 149, 131, 138 |
+| 100 to 210 | 3 | 1, 16, 4, 3, 6, 6, 9, 15, 15, 12, 7 |
+
+So 15.7 times the working cores gave about 15 times the throughput within 30 s. All 741 runs were acknowledged, had the right verdicts both when they
+finished and at the end, and had a sound object in the bucket. All 47 re-checks finished. This was one trial.
+
+The three that were left worked at about half their rate for 40 s, and the longest wait was 112 s. They had inherited 94 runs and the re-checks, but
+we did not find out where the time went. Twenty uploads that were cut short left a second copy of their trace. A copy with the right hash is kept until
+its run goes.
