@@ -11,12 +11,14 @@ import java.util.stream.Stream;
  * What users have said about a stored run.
  *
  * @param pinned whether it is kept beyond the retention time
+ * @param pinChanges how often that was changed, which tells the later of two copies
  * @param leftBatches the deleted batches that it was in, so that an older manifest, which still
  *     names them, is no sign of a loss
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
-public record RunAnnotations(Map<String, String> tags, boolean pinned, List<String> leftBatches) {
-  public static final RunAnnotations NONE = new RunAnnotations(Map.of(), false, List.of());
+public record RunAnnotations(
+    Map<String, String> tags, boolean pinned, int pinChanges, List<String> leftBatches) {
+  public static final RunAnnotations NONE = new RunAnnotations(Map.of(), false, 0, List.of());
 
   private static final int MOST_LEFT_BATCHES = 100;
 
@@ -29,21 +31,27 @@ public record RunAnnotations(Map<String, String> tags, boolean pinned, List<Stri
   public RunAnnotations withTags(Map<String, String> more) {
     var all = new TreeMap<>(tags);
     all.putAll(more);
-    return new RunAnnotations(all, pinned, leftBatches);
+    return new RunAnnotations(all, pinned, pinChanges, leftBatches);
   }
 
   public RunAnnotations withPinned(boolean keep) {
-    return new RunAnnotations(tags, keep, leftBatches);
+    return keep == pinned ? this : new RunAnnotations(tags, keep, pinChanges + 1, leftBatches);
   }
 
-  /** With the tags and the pin that a saved copy has, and these lack. */
+  /** With the tags that only a saved copy has, and its pin if that is the later. */
   RunAnnotations restoredFrom(RunAnnotations saved) {
-    return new RunAnnotations(saved.withTags(tags).tags, pinned || saved.pinned, leftBatches);
+    RunAnnotations later = saved.pinChanges > pinChanges ? saved : this;
+    return new RunAnnotations(
+        saved.withTags(tags).tags, later.pinned, later.pinChanges, leftBatches);
+  }
+
+  boolean isCoveredBy(RunAnnotations other) {
+    return pinChanges <= other.pinChanges && other.tags.keySet().containsAll(tags.keySet());
   }
 
   RunAnnotations leaving(String batch) {
     var left =
         Stream.concat(Stream.of(batch), leftBatches.stream()).distinct().limit(MOST_LEFT_BATCHES);
-    return new RunAnnotations(tags, pinned, left.toList());
+    return new RunAnnotations(tags, pinned, pinChanges, left.toList());
   }
 }

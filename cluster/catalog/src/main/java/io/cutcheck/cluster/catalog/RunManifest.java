@@ -52,6 +52,7 @@ public record RunManifest(
   public boolean isCoveredBy(RunManifest other) {
     return record.trace().equals(other.record.trace())
         && !deletedBefore.contains(other.record.nonce())
+        && record.annotations().isCoveredBy(other.record.annotations())
         && record.batches().stream().allMatch(other.record::hasJoined)
         && checks.keySet().stream().allMatch(name -> hasAsMuch(other, name));
   }

@@ -121,6 +121,17 @@ final class RunClient {
     report = verdicts;
   }
 
+  void pin(boolean pinned) throws InterruptedException {
+    persist(
+        (node, _) -> {
+          RunEntry run = node.catalog().runs().read(name);
+          return node.catalog()
+              .change(run)
+              .put(run.record().with(run.record().annotations().withPinned(pinned)))
+              .commit();
+        });
+  }
+
   void delete() throws InterruptedException {
     persist(
         (_, store) -> {

@@ -173,6 +173,27 @@ class StoreSimulationTest {
         });
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aPinThatARestoreHasLostComesBackAndOneThatWasTakenOffDoesNot(Medium medium) {
+    SimulatedCluster.playMany(
+        20,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, medium, 3, FORTNIGHT)) {
+            var run = new RunClient(cluster, stores, "run");
+            run.upload();
+            for (boolean pinned : List.of(true, false)) {
+              long backup = cluster.zooKeeper().backUp();
+              run.pin(pinned);
+              cluster.zooKeeper().restore(backup);
+              cluster.clock().sleep(settling(medium));
+              stores.rebuild();
+              assertThat(run.entry().record().annotations().pinned()).isEqualTo(pinned);
+            }
+          }
+        });
+  }
+
   /**
    * A bucket is swept every ten minutes, and what is younger than five is left for the next time.
    */

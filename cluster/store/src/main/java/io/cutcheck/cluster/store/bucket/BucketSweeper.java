@@ -100,6 +100,9 @@ final class BucketSweeper {
           found.lost().add(run.name());
         }
       } catch (Unavailable e) {
+        if (Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
         LOG.warn("{} is left for the next sweep: {}", run.name(), e.getMessage());
       }
     }
