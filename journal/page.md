@@ -13,7 +13,7 @@ All times are from three local nodes on a busy 32-core machine. Options marked *
 | Lamport time from the start (on paper) | the cut is then a zigzag. When one process is far behind another, which is what many queries ask, no one window need show both at the cut |
 | **Lamport time from the cut, both ways** | the cut is a straight line, and one window around it has every lane's deciding state |
 
-The third is an honest picture: every upright line in it is a consistent cut, which `DiagramTest` checks on 400 random runs and
+The third is an honest picture: every upright line in it is a consistent cut, which `SpaceTimeDiagramTest` checks on 400 random runs and
 queries. It costs two passes and four bytes an event. An avoiding schedule is the same diagram with each event's step as its
 time, and the same test checks that the predicate is false at every line. The price is that distance means nothing, and that
 two verdicts on one run have different pictures.

@@ -4,16 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutcheck.query.RunResult;
 import io.cutcheck.trace.RunSource;
-import io.cutcheck.view.Attachment;
+import io.cutcheck.view.SavedPage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 
 /** Writes the results as one self-contained page, once all are in. */
-record HtmlOutput(Path file, Attachment attachment) implements ResultPrinter.Sink {
+record HtmlOutput(Path file, SavedPage attachment) implements ResultPrinter.Sink {
   /** Makes the file at once, so that a bad path fails before the work and no stale page stays. */
-  static HtmlOutput create(Path file, Attachment attachment) throws IOException {
+  static HtmlOutput create(Path file, SavedPage attachment) throws IOException {
     Files.writeString(file, "");
     return new HtmlOutput(file, attachment);
   }

@@ -2,7 +2,7 @@ package io.cutcheck.cli;
 
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Limits;
-import io.cutcheck.view.Attachment;
+import io.cutcheck.view.SavedPage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -46,7 +46,7 @@ final class ResultOptions {
       sinks.add(new JUnitXmlOutput(junit, strict));
     }
     if (html != null) {
-      sinks.add(HtmlOutput.create(html, new Attachment(suite, limits)));
+      sinks.add(HtmlOutput.create(html, new SavedPage(suite, limits)));
     }
     return new ResultPrinter(sinks, strict, err, new ProgressLine(err, runs, "run"));
   }

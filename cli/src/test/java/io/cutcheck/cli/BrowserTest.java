@@ -106,7 +106,7 @@ class BrowserTest {
     browser.press(Keys.ENTER);
     browser.find(".message.deciding");
     assertThat(browser.texts(".message.deciding")).hasSize(2);
-    assertThat(browser.texts(".cargo")).contains("kind = \"grant\"");
+    assertThat(browser.texts(".message-label")).contains("kind = \"grant\"");
     assertThat(browser.address()).contains("/runs/leases/queries/");
 
     type("definitely count(p.holds_lease for p in procs) == 2");
@@ -189,7 +189,7 @@ class BrowserTest {
       browser.open(address + "/checks/suite/query");
       browser.find(".cut.witness");
       browser.awaitText(".heading", "512 processes, 2,000,000 events");
-      assertThat(browser.texts(".cargo")).isNotEmpty();
+      assertThat(browser.texts(".message-label")).isNotEmpty();
       assertThat(browser.bytesFetched()).isBetween(20_000L, 1_000_000L);
 
       browser.drag(".canvas", -200);

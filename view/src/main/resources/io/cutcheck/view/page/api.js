@@ -39,7 +39,7 @@ export async function load(url, { key, signal } = {}) {
  * nothing to stop; a slow node gets longer rests. Only the first step can fail. After that the
  * screen says that it is out of date.
  */
-export async function follow(signal, step) {
+export async function poll(signal, step) {
   let rest;
   const timed = async () => {
     const start = performance.now();

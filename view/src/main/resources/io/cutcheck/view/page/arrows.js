@@ -1,9 +1,9 @@
 // Draws the diagram's messages.
 import { svg } from './dom.js';
-import { CUT_GAP, GUTTER, clipped, pill, tipped } from './space.js';
+import { CUT_GAP, GUTTER, clipped, pill, withTooltip } from './geometry.js';
 
 /** A message to or from a folded process is a short stub, unless it is a deciding one. */
-function course(message, space) {
+function endpoints(message, space) {
   const [from, to] = [space.rows.get(message.from), space.rows.get(message.to)];
   const stub = !(from && to) && message.deciding === null;
   let [x1, y1] = [space.x(message.sent), from?.line ?? space.bottom + 14];
@@ -21,14 +21,14 @@ function course(message, space) {
 }
 
 export function arrow(message, space) {
-  const found = course(message, space);
+  const found = endpoints(message, space);
   if (!found) return null;
   const { x1, y1, x2, y2, stub, leaves, loop } = found;
   const lost = message.received === null;
   const angle = loop ? 30 : (Math.atan2(y2 - y1, x2 - x1) * 180) / Math.PI;
   const line = `M${x1} ${y1}${loop ? `Q${(x1 + x2) / 2} ${y1 - Math.min(44, x2 - x1)}` : 'L'} ${x2} ${y2}`;
   const look = message.deciding !== null ? 'deciding' : message.in_flight ? 'flying' : '';
-  return tipped(svg(`g.message.${look}.${stub ? 'stub' : ''}.${lost ? 'lost' : ''}`,
+  return withTooltip(svg(`g.message.${look}.${stub ? 'stub' : ''}.${lost ? 'lost' : ''}`,
     svg('path.target', { d: line }), svg('path.line', { d: line }),
     svg('path.head', {
       d: lost ? 'M-3-3 3 3M-3 3 3-3' : leaves ? 'M0 0-5-2.5v5z' : 'M-4 0-12-3.2v6.4z',
@@ -39,14 +39,14 @@ export function arrow(message, space) {
 }
 
 /** What the deciding messages carry, where they cross the cut, for as many as have room. */
-export function cargo(messages, space) {
+export function messageLabels(messages, space) {
   const cut = space.x(-0.5);
   const taken = [];
   return space.shows(cut) && messages.filter((message) => message.deciding).map((message) => {
-    const { x1, y1, x2, y2, loop } = course(message, space);
+    const { x1, y1, x2, y2, loop } = endpoints(message, space);
     const y = loop ? y1 - 18 : y1 + ((y2 - y1) * (cut - x1)) / (x2 - x1);
     if (taken.some((other) => Math.abs(other - y) < 17)) return null;
     taken.push(y);
-    return svg('g.cargo', pill(cut, y, clipped(message.deciding, 2 * CUT_GAP), 16));
+    return svg('g.message-label', pill(cut, y, clipped(message.deciding, 2 * CUT_GAP), 16));
   });
 }

@@ -1,10 +1,10 @@
 // A batch against a suite: progress, then each query, with what needs attention first.
-import { follow, load, request, saved } from './api.js';
-import { isAsked, queryBox } from './ask.js';
+import { poll, load, request, saved } from './api.js';
+import { isAsked, queryBox } from './query-box.js';
 import { cancelButton, resumeButton } from './cancel.js';
 import { button, copyButton, html, link, number, path, plural, refill, refresh, tile } from './dom.js';
 import { runChips, runFinder } from './home.js';
-import { badge, bar, gravity, kindOf } from './status.js';
+import { badge, bar, severity, kindOf } from './status.js';
 
 const FEW_NAMES = 5;
 const MANY_NAMES = 500;
@@ -34,7 +34,7 @@ function queryCard(row, digest, expand) {
     })
     .concat([['warned', warned, `${row.expect} with a warning`]])
     .filter(([, count]) => count > 0)
-    .sort(([a], [b]) => gravity(a) - gravity(b));
+    .sort(([a], [b]) => severity(a) - severity(b));
   const target = (run) => link('runs', run, 'checks', digest.suite, row.name);
   return html(`section.card.tally.${parts[0]?.[0] ?? 'unchecked'}`,
     html('div.top', html('h3', row.name),
@@ -95,7 +95,7 @@ export async function batchScreen({ show, signal }, batch, wanted) {
   }
 
   if (suite) {
-    await follow(signal, update);
+    await poll(signal, update);
   } else {
     const rejected = about.rejected.slice(0, MANY_NAMES).map(({ run, problem }) =>
       groupRow({ kind: 'rejected', key: problem.message, count: 1, runs: [run] }));

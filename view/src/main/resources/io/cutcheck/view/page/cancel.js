@@ -1,6 +1,6 @@
 // Buttons that stop a check or an ad-hoc query, and that resume a check.
 import { request, saved } from './api.js';
-import { button, complaint } from './dom.js';
+import { button, errorNote } from './dom.js';
 
 const callButton = (label, method, url, done) => !saved && button(label, async ({ currentTarget }) => {
   currentTarget.disabled = true;
@@ -8,7 +8,7 @@ const callButton = (label, method, url, done) => !saved && button(label, async (
     await request(method, url);
     done();
   } catch (error) {
-    currentTarget.replaceWith(complaint(error));
+    currentTarget.replaceWith(errorNote(error));
   }
 });
 

@@ -1,5 +1,5 @@
 // The nodes, the copies, the queues and the searches that are running.
-import { follow, load } from './api.js';
+import { poll, load } from './api.js';
 import { html, link, number, refresh, table, tile } from './dom.js';
 import { runChips } from './home.js';
 import { badge } from './status.js';
@@ -10,7 +10,7 @@ const size = (bytes) =>
 function nodeRow(node) {
   const state = !node.answers ? badge('failed', 'no answer')
     : node.ready ? badge('passed', 'ready') : badge('running', 'catching up');
-  const role = node.leader ? 'keeper, leading' : node.keeper && 'keeper';
+  const role = node.leader ? 'ZooKeeper leader' : node.keeper && 'ZooKeeper server';
   const figures = !node.answers ? Array(7).fill('') : [
     ...[node.cores, node.running, Math.max(0, node.jobs - node.running), node.runs].map(number),
     size(node.bytes), size(node.free_bytes),
@@ -27,7 +27,7 @@ function searchRow(node, check) {
 
 export async function clusterScreen({ show, signal }) {
   const body = html('div');
-  await follow(signal, async () => {
+  await poll(signal, async () => {
     const { nodes, departed, runs, jobs, alarms, replicas } = await load('/v1/cluster', { signal });
     const ready = nodes.filter((node) => node.ready).length;
     const searches = nodes.flatMap((node) => (node.searches ?? []).map((one) => searchRow(node, one)));

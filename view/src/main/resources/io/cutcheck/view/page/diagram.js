@@ -1,10 +1,10 @@
 // The diagram's controls. It holds one window, a little wider than the view, and fetches another
 // when the view comes near its edge.
 import { saved } from './api.js';
-import { button, complaint, html, number, refill } from './dom.js';
-import { picture } from './picture.js';
-import { GUTTER } from './space.js';
-import { tooltips } from './tips.js';
+import { button, errorNote, html, number, refill } from './dom.js';
+import { drawWindow } from './drawing.js';
+import { GUTTER } from './geometry.js';
+import { tooltips } from './tooltips.js';
 
 const LEAST_ZOOM = 6;
 const MOST_ZOOM = 160;
@@ -22,10 +22,10 @@ const within = (value, least, most) => Math.max(least, Math.min(most, value));
 /** `source` fetches a window. `options` are the address's, and are kept up to date in it. */
 export async function diagram(source, reason, options, signal) {
   const wanted = Object.fromEntries([...options].filter(([name]) => ['lanes', 'at'].includes(name)));
-  let part = await source(wanted);
+  let shown = await source(wanted);
   let lanes = wanted.lanes;
-  const home = wanted.at ? 0 : part.at;
-  const view = { at: part.at, zoom: within(Number(options.get('zoom')), 0, MOST_ZOOM), width: 0 };
+  const home = wanted.at ? 0 : shown.at;
+  const view = { at: shown.at, zoom: within(Number(options.get('zoom')), 0, MOST_ZOOM), width: 0 };
   const canvas = html('div.canvas', { tabindex: 0, 'aria-label': 'Diagram; press ? for its keys' });
   const trouble = html('div');
   const names = html('datalist', { id: 'folded' });
@@ -37,31 +37,31 @@ export async function diagram(source, reason, options, signal) {
   let fetching = Promise.resolve();
 
   const reach = () => (view.width - GUTTER) / view.zoom / 2;
-  const limits = () => (saved ? [part.from, part.to] : [part.first, part.end]);
-  const open = () => part.lanes.map((lane) => lane.process);
+  const limits = () => (saved ? [shown.from, shown.to] : [shown.first, shown.end]);
+  const open = () => shown.lanes.map((lane) => lane.process);
 
   function render() {
-    const fold = !saved && ((name) => relane(open().filter((other) => other !== name)));
-    refill(canvas, picture(part, view, reason, fold));
+    const fold = !saved && ((name) => setLanes(open().filter((other) => other !== name)));
+    refill(canvas, drawWindow(shown, view, reason, fold));
     [slider.min, slider.max] = limits();
     slider.value = view.at;
     tips.hide();
   }
 
   async function fetchWindow(newLanes) {
-    const [from, to] = [Math.max(part.first, view.at - reach()), Math.min(part.end, view.at + reach())];
-    if (!newLanes && (saved || (part.from <= from && to <= part.to))) return;
+    const [from, to] = [Math.max(shown.first, view.at - reach()), Math.min(shown.end, view.at + reach())];
+    if (!newLanes && (saved || (shown.from <= from && to <= shown.to))) return;
     const chosen = newLanes ?? lanes;
     const columns = Math.ceil(4 * reach()) + 8;
     try {
-      part = await source({ at: Math.round(view.at), columns, ...(chosen && { lanes: chosen }) });
+      shown = await source({ at: Math.round(view.at), columns, ...(chosen && { lanes: chosen }) });
       lanes = chosen;
-      if (newLanes) view.at = part.at;
-      refill(names, part.folded.map((name) => html('option', { value: name })));
+      if (newLanes) view.at = shown.at;
+      refill(names, shown.folded.map((name) => html('option', { value: name })));
       refill(trouble);
       render();
     } catch (error) {
-      refill(trouble, complaint(error));
+      refill(trouble, errorNote(error));
     }
   }
 
@@ -82,8 +82,8 @@ export async function diagram(source, reason, options, signal) {
   }
 
   /** Other lanes mean other columns. Only the cut, and the run's ends, stay where they are. */
-  function relane(processes) {
-    if (part.kind === 'witness') view.at = 0;
+  function setLanes(processes) {
+    if (shown.kind === 'witness') view.at = 0;
     settle(processes.join(','));
   }
 
@@ -119,35 +119,35 @@ export async function diagram(source, reason, options, signal) {
     if (!canvas.clientWidth || canvas.clientWidth === view.width) return;
     view.width = canvas.clientWidth;
     // Open wide enough to show the deciding events, unless they are too far to read.
-    const near = part.marks.map((mark) => Math.abs(mark.column)).filter((far) => far < 30);
-    const span = Math.min(Math.max(12, ...near), Math.max(part.at - part.first, part.end - part.at));
+    const near = shown.marks.map((mark) => Math.abs(mark.column)).filter((far) => far < 30);
+    const span = Math.min(Math.max(12, ...near), Math.max(shown.at - shown.first, shown.end - shown.at));
     view.zoom = within(view.zoom || (view.width - GUTTER - 200) / (2 * span + 1), LEAST_ZOOM, 110);
     // With no cut to put in the middle, half a screen of nothing would be a waste.
-    if (part.kind !== 'witness' && !wanted.at && view.at === part.at) {
-      view.at = Math.max(view.at, Math.floor(Math.min(reach() - 1, part.end / 2)));
+    if (shown.kind !== 'witness' && !wanted.at && view.at === shown.at) {
+      view.at = Math.max(view.at, Math.floor(Math.min(reach() - 1, shown.end / 2)));
     }
     render();
     fetching = fetching.then(() => fetchWindow());
   });
   resized.observe(canvas);
   signal.addEventListener('abort', () => (resized.disconnect(), clearTimeout(timer)));
-  refill(names, part.folded.map((name) => html('option', { value: name })));
+  refill(names, shown.folded.map((name) => html('option', { value: name })));
 
   const unfold = html('input', {
     list: 'folded', placeholder: 'Unfold a process', 'aria-label': 'Unfold a process',
-    onchange: () => (unfold.value && relane([...open(), unfold.value.trim()]), (unfold.value = '')),
+    onchange: () => (unfold.value && setLanes([...open(), unfold.value.trim()]), (unfold.value = '')),
   });
   const element = html('section.card.diagram',
     html('div.row.tools',
-      html('span.legend', legend(part)),
-      !saved && part.processes > 1 && [unfold, names], slider,
+      html('span.legend', legend(shown)),
+      !saved && shown.processes > 1 && [unfold, names], slider,
       button('−', () => zoomBy(1 / 1.3), { 'aria-label': 'Zoom out' }),
       button('+', () => zoomBy(1.3), { 'aria-label': 'Zoom in' }),
-      part.kind === 'witness' && button('To the cut', () => move(0))),
+      shown.kind === 'witness' && button('To the cut', () => move(0))),
     canvas, tips.element, trouble);
   const goTo = ({ process, event }) => {
-    move(part.marks.find((mark) => mark.process === process && mark.event === event).column);
+    move(shown.marks.find((mark) => mark.process === process && mark.event === event).column);
     canvas.focus();
   };
-  return { element, marks: part.marks, goTo };
+  return { element, marks: shown.marks, goTo };
 }

@@ -1,7 +1,7 @@
 // All of the page is built here, from elements and text nodes. Nothing is ever parsed as markup,
 // so whatever a log says stays text.
 
-function furnish(element, classes, parts) {
+function populate(element, classes, parts) {
   element.classList.add(...classes.filter(Boolean));
   for (const part of parts.flat(Infinity)) {
     if (part?.constructor !== Object) {
@@ -20,17 +20,17 @@ function furnish(element, classes, parts) {
 /** As in html('a.chip.failed', {href}, 'text', [children]). Parts that are false are left out. */
 export function html(spec, ...parts) {
   const [tag, ...classes] = spec.split('.');
-  return furnish(document.createElement(tag), classes, parts);
+  return populate(document.createElement(tag), classes, parts);
 }
 
 export function svg(spec, ...parts) {
   const [tag, ...classes] = spec.split('.');
-  return furnish(document.createElementNS('http://www.w3.org/2000/svg', tag), classes, parts);
+  return populate(document.createElementNS('http://www.w3.org/2000/svg', tag), classes, parts);
 }
 
 export function refill(element, ...parts) {
   element.replaceChildren();
-  return furnish(element, [], parts);
+  return populate(element, [], parts);
 }
 
 /** Refills a live part of the page, and leaves the keyboard on the link that it was on. */
@@ -67,7 +67,7 @@ export const pointAt = (text, { position, end }) => [
   text.slice(end),
 ];
 
-export const complaint = (error) =>
+export const errorNote = (error) =>
   html(`p.note.${error.harmless ? '' : 'failed'}`, { role: 'alert' }, error.message);
 
 /** The clipboard exists only on https and loopback. Elsewhere the reader copies by hand. */

@@ -2,9 +2,9 @@
 import { saved, setToken } from './api.js';
 import { batchScreen } from './batch.js';
 import { clusterScreen } from './cluster.js';
-import { button, complaint, html, link, refill } from './dom.js';
+import { button, errorNote, html, link, refill } from './dom.js';
 import { homeScreen } from './home.js';
-import { listenForKeys } from './keys.js';
+import { listenForKeys } from './keyboard.js';
 import { runScreen } from './run.js';
 import { verdictScreen } from './verdict.js';
 
@@ -49,7 +49,7 @@ async function route() {
     const options = new URLSearchParams(parameters);
     await openScreen({ show, signal, options }, address.split('/').map(decodeURIComponent));
   } catch (error) {
-    show([], error.status === 401 ? tokenForm() : complaint(error));
+    show([], error.status === 401 ? tokenForm() : errorNote(error));
   }
 }
 

@@ -1,10 +1,10 @@
 // One run: its verdicts against a suite, with what needs attention first.
-import { follow, load, saved } from './api.js';
-import { queryBox } from './ask.js';
+import { poll, load, saved } from './api.js';
+import { queryBox } from './query-box.js';
 import { firstSuite, suiteTabs } from './batch.js';
 import { cancelButton, resumeButton } from './cancel.js';
 import { html, link, path, plural, refresh } from './dom.js';
-import { gravity, kindOf, verdictBadge, warningNotes } from './status.js';
+import { severity, kindOf, verdictBadge, warningNotes } from './status.js';
 
 export const loadReport = (run, suite, signal) =>
   load(path('v1', 'runs', run, 'checks', suite), { key: `report/${run}`, signal });
@@ -41,11 +41,11 @@ export async function runScreen({ show, signal }, run, wanted) {
   const body = html('div', html('p.note.unchecked', 'This run has not been checked against a suite.'));
   let last;
   if (suite) {
-    await follow(signal, async () => {
+    await poll(signal, async () => {
       const { verdicts, warnings } = await loadReport(run, suite, signal);
       const cards = (passed) => verdicts
         .filter((verdict) => (kindOf(verdict) === 'passed') === passed)
-        .sort((a, b) => gravity(kindOf(a)) - gravity(kindOf(b)))
+        .sort((a, b) => severity(kindOf(a)) - severity(kindOf(b)))
         .map((verdict) => verdictCard(verdict, link('runs', run, 'checks', suite, verdict.name)));
       const any = (status) => verdicts.some((verdict) => verdict.status === status);
       const url = path('v1', 'runs', run, 'checks', suite);

@@ -1,7 +1,7 @@
 // How statuses look. Only a verdict that is as expected, with no warning, ever looks like a pass.
 import { html } from './dom.js';
 
-/** The gravest first, each with a sign, so that nothing depends on colour alone. */
+/** The most severe first, each with a sign, so that nothing depends on colour alone. */
 const SIGNS = {
   failed: '✕', rejected: '⊘', invalid: '!', incomplete: '?', cancelled: '?', unchecked: '?',
   warned: '▲', running: '…', passed: '✓',
@@ -12,7 +12,7 @@ export function kindOf({ status, expect, warnings }) {
   return status !== expect ? 'failed' : warnings?.length ? 'warned' : 'passed';
 }
 
-export const gravity = (kind) => Object.keys(SIGNS).indexOf(kind);
+export const severity = (kind) => Object.keys(SIGNS).indexOf(kind);
 
 export const badge = (kind, text = kind) =>
   html(`span.badge.${kind}`, html('span', { 'aria-hidden': true }, SIGNS[kind]), text);

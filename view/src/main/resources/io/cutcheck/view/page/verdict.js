@@ -1,9 +1,9 @@
 // One verdict: the reason in words, the diagram, and the log lines that decide it.
-import { follow, load } from './api.js';
-import { queryBox } from './ask.js';
+import { poll, load } from './api.js';
+import { queryBox } from './query-box.js';
 import { cancelButton } from './cancel.js';
 import { diagram } from './diagram.js';
-import { button, complaint, copyButton, html, number, path, pointAt, refill, table } from './dom.js';
+import { button, errorNote, copyButton, html, number, path, pointAt, refill, table } from './dom.js';
 import { aboutRun, loadReport } from './run.js';
 import { kindOf, partlyConfirmed, verdictBadge, warningNotes } from './status.js';
 
@@ -62,11 +62,11 @@ export async function verdictScreen({ show, signal, options }, run, { suite, nam
       refill(figure, element);
       if (verdict.reason) refill(evidence, facts(verdict.reason, marks, goTo));
     } catch (error) {
-      refill(figure, complaint(error));
+      refill(figure, errorNote(error));
     }
   }
 
-  await follow(signal, async () => {
+  await poll(signal, async () => {
     const report = key
       ? { verdicts: [await load(url, { signal })] }
       : await loadReport(run, suite, signal);

@@ -11,9 +11,9 @@ import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Verdict;
-import io.cutcheck.view.Digest;
-import io.cutcheck.view.Page;
-import io.cutcheck.view.Window;
+import io.cutcheck.view.digest.BatchDigest;
+import io.cutcheck.view.PageAssets;
+import io.cutcheck.view.diagram.DiagramWindow;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -41,15 +41,15 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
   }
 
   private static void file(HttpCall call, String name) throws IOException {
-    Page.File file = Page.file(name).orElseThrow(() -> HttpProblem.notFound("such file"));
-    call.header("Content-Security-Policy", Page.POLICY)
+    PageAssets.File file = PageAssets.file(name).orElseThrow(() -> HttpProblem.notFound("such file"));
+    call.header("Content-Security-Policy", PageAssets.POLICY)
         .header("Referrer-Policy", "no-referrer")
         .header("Cache-Control", "no-cache")
         .reply(200, file.mediaType(), file.bytes());
   }
 
   private void diagram(HttpCall call, CheckId id) throws IOException, InterruptedException {
-    Window.Request request = request(call);
+    DiagramWindow.Request request = request(call);
     RunEntry run = lookup.run(call);
  AnsweredQuestion asked = answeredQuestion(call, id);
  try {
@@ -82,16 +82,16 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
  return new AnsweredQuestion(questions.get(index), verdict);
   }
 
-  private static Window.Request request(HttpCall call) {
+  private static DiagramWindow.Request request(HttpCall call) {
     String at = call.parameter("at").orElse(null);
     if (at != null && !at.matches("-?[0-9]{1,9}")) {
       throw new HttpProblem(400, "at must be a column's number");
     }
-    long columns = call.number("columns", Window.Request.OPENING.columns());
-    return new Window.Request(
+    long columns = call.number("columns", DiagramWindow.Request.OPENING.columns());
+    return new DiagramWindow.Request(
         call.parameter("lanes").map(names -> List.of(names.split(","))).orElse(List.of()),
         at == null ? null : Integer.valueOf(at),
-        (int) Math.min(columns, Window.MOST_COLUMNS));
+        (int) Math.min(columns, DiagramWindow.MOST_COLUMNS));
   }
 
   private void plan(HttpCall call) throws IOException, InterruptedException {
@@ -108,7 +108,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
     call.reply(200, "text/markdown; charset=utf-8", text.getBytes(UTF_8));
   }
 
-  private Digest digest(HttpCall call) throws IOException, InterruptedException {
+  private BatchDigest digest(HttpCall call) throws IOException, InterruptedException {
     int names = Math.min(MOST_NAMES, call.limit(USUAL_NAMES));
     boolean hurried =
         call.parameter("wait").isPresent() && call.waitTime().compareTo(LONGEST_GROUPING) < 0;

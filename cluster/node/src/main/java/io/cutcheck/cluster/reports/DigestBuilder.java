@@ -17,10 +17,10 @@ import io.cutcheck.cluster.jobs.VerdictPublisher;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
-import io.cutcheck.view.Digest;
-import io.cutcheck.view.Digest.Kind;
-import io.cutcheck.view.Tally;
-import io.cutcheck.view.Tally.Note;
+import io.cutcheck.view.digest.BatchDigest;
+import io.cutcheck.view.digest.BatchDigest.Kind;
+import io.cutcheck.view.digest.DigestAccumulator;
+import io.cutcheck.view.digest.DigestAccumulator.VerdictSummary;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a batch's {@link Digest}. Its counts come from the catalog alone. Only the grouping needs
+ * Makes a batch's {@link BatchDigest}. Its counts come from the catalog alone. Only the grouping needs
  * reports, so those of troubled runs are opened while there is time, and remembered for next time.
  */
 public final class DigestBuilder {
@@ -72,7 +72,7 @@ public final class DigestBuilder {
   }
 
   /** Opens reports for at most {@code patience}, and names {@code limit} runs in each group. */
-  public Digest of(String batch, NamedSuite named, int limit, Duration patience)
+  public BatchDigest of(String batch, NamedSuite named, int limit, Duration patience)
       throws Unavailable, InterruptedException {
     if (!clock.await(LONGEST_WAIT, making::tryAcquire)) {
       throw new Unavailable("this node is making too many digests");
@@ -85,18 +85,18 @@ public final class DigestBuilder {
               .checks()
               .readAll(runs.stream().map(run -> new CheckId(run, named.storedName())).toList());
       long deadline = clock.nanoTime() + patience.toNanos();
-      Tally tally = new Tally(suite, limit);
+      DigestAccumulator accumulator = new DigestAccumulator(suite, limit);
       checks.stream()
           .flatMap(Optional::stream)
           .gather(Gatherers.mapConcurrent(OPENED_AT_ONCE, check -> read(check, suite, deadline)))
-          .forEachOrdered(run -> count(run, suite, tally));
+          .forEachOrdered(run -> count(run, suite, accumulator));
       IntStream.range(0, runs.size())
           .filter(at -> checks.get(at).isEmpty())
-          .forEach(at -> tally.addWithout(Kind.UNCHECKED, "not asked this suite", runs.get(at)));
+          .forEach(at -> accumulator.addWithout(Kind.UNCHECKED, "not asked this suite", runs.get(at)));
       for (Rejected rejected : catalog.batches().rejected(batch, runs)) {
-        tally.addWithout(Kind.REJECTED, inWords(rejected), rejected.run());
+        accumulator.addWithout(Kind.REJECTED, inWords(rejected), rejected.run());
       }
-      return tally.digest(batch, named.displayName());
+      return accumulator.digest(batch, named.displayName());
     } finally {
       making.release();
     }
@@ -109,20 +109,20 @@ public final class DigestBuilder {
     return place + problem.path("message").asText() + " (" + problem.path("code").asText() + ")";
   }
 
-  private static void count(Run run, Suite suite, Tally tally) {
+  private static void count(Run run, Suite suite, DigestAccumulator accumulator) {
     String warning = run.record().warned() ? run.keys().warning() : null;
-    tally.add(run.name(), notes(run.record(), suite, run.keys()), warning);
+    accumulator.add(run.name(), notes(run.record(), suite, run.keys()), warning);
     if (RetryPolicy.isSetAside(run.record().claim())) {
-      tally.notice(Kind.UNCHECKED, "set aside, because its job keeps failing", run.name());
+      accumulator.notice(Kind.UNCHECKED, "set aside, because its job keeps failing", run.name());
     }
   }
 
-  private static List<Note> notes(CheckRecord record, Suite suite, Keys keys) {
+  private static List<VerdictSummary> notes(CheckRecord record, Suite suite, Keys keys) {
     String letters = record.statuses();
     return IntStream.range(0, suite.questions().size())
         .mapToObj(
             at ->
-                new Note(
+                new VerdictSummary(
                     StatusLetters.status(letters, at),
                     StatusLetters.warned(letters, at),
                     record.partlyConfirmed().contains(at),
@@ -134,11 +134,11 @@ public final class DigestBuilder {
 
   private Run read(CheckEntry check, Suite suite, long deadline) {
     CheckRecord record = check.record();
-    List<Note> notes = notes(record, suite, Keys.UNREAD);
+    List<VerdictSummary> notes = notes(record, suite, Keys.UNREAD);
     boolean troubled =
         record.warned()
             || IntStream.range(0, notes.size())
-                .anyMatch(at -> notes.get(at).trouble(suite.questions().get(at).expect()) != null);
+                .anyMatch(at -> notes.get(at).problemKind(suite.questions().get(at).expect()) != null);
     Keys keys = troubled && record.file() != null ? cache.getIfPresent(record.file()) : Keys.UNREAD;
     if (keys == null) {
       keys = deadline - clock.nanoTime() > 0 ? open(check) : Keys.UNREAD;
@@ -155,7 +155,7 @@ public final class DigestBuilder {
       Report report = publisher.stored(run, check).orElseThrow();
       Map<Integer, String> verdicts = new HashMap<>();
       for (int at = 0; at < report.verdicts().size(); at++) {
-        verdicts.put(at, Note.of(report.verdicts().get(at)).key());
+        verdicts.put(at, VerdictSummary.of(report.verdicts().get(at)).key());
       }
       verdicts.values().removeIf(String::isEmpty);
       Keys keys = new Keys(Map.copyOf(verdicts), report.warnings().stream().findFirst().orElse(""));

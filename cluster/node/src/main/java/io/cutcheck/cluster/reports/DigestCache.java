@@ -5,7 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.view.Digest;
+import io.cutcheck.view.digest.BatchDigest;
 import java.time.Duration;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -22,7 +22,7 @@ public final class DigestCache {
 
   private record Key(String batch, String suite, int limit) {}
 
-  private record Made(Digest digest, Duration took) {}
+  private record Made(BatchDigest digest, Duration took) {}
 
   private final DigestBuilder digests;
   private final Clock clock;
@@ -40,7 +40,7 @@ public final class DigestCache {
   }
 
   /** As {@link DigestBuilder#of}, but perhaps a few seconds old. */
-  public Digest of(String batch, NamedSuite suite, int limit)
+  public BatchDigest of(String batch, NamedSuite suite, int limit)
       throws Unavailable, InterruptedException {
     Key key = new Key(batch, suite.displayName(), limit);
     if (recent.getIfPresent(key) instanceof Made made) {
@@ -54,7 +54,7 @@ public final class DigestCache {
         return meanwhile.digest();
       }
       long start = clock.nanoTime();
-      Digest digest = digests.of(batch, suite, limit, GROUPING);
+      BatchDigest digest = digests.of(batch, suite, limit, GROUPING);
       recent.put(key, new Made(digest, clock.since(start)));
       return digest;
     } finally {

@@ -14,8 +14,8 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.view.Diagram;
-import io.cutcheck.view.Window;
+import io.cutcheck.view.diagram.SpaceTimeDiagram;
+import io.cutcheck.view.diagram.DiagramWindow;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -29,7 +29,7 @@ public final class OnDemandViews {
   private final OnDemandWork work;
 
   /** Softly held, as traces are, so that they give way to checks. */
-  private final Cache<Key, Diagram> diagrams =
+  private final Cache<Key, SpaceTimeDiagram> diagrams =
       Caffeine.newBuilder()
           .softValues()
           .maximumSize(MOST_DIAGRAMS)
@@ -41,12 +41,12 @@ public final class OnDemandViews {
     this.work = work;
   }
 
-  /** See {@link Diagram#window}. */
-  public Window window(
+  /** See {@link SpaceTimeDiagram#window}. */
+  public DiagramWindow window(
       RunEntry run,
       Question question,
       Verdict verdict,
-      Window.Request request,
+      DiagramWindow.Request request,
       BooleanSupplier clientGone)
       throws IOException, InterruptedException {
     Key key = new Key(run.record().trace(), verdict.withoutStats());
@@ -54,8 +54,8 @@ public final class OnDemandViews {
         run,
         clientGone,
         trace -> {
-          Diagram cached = diagrams.getIfPresent(key);
-          Diagram diagram = cached == null ? draw(trace, question, verdict) : cached;
+          SpaceTimeDiagram cached = diagrams.getIfPresent(key);
+          SpaceTimeDiagram diagram = cached == null ? draw(trace, question, verdict) : cached;
           diagrams.put(key, diagram);
           return work.loader()
               .read(run, logs -> diagram.window(request, logs, TraceLoader.ADMITTED));
@@ -66,12 +66,12 @@ public final class OnDemandViews {
    * A schedule is large and is not stored, so it is found again. Merely opening a page must not
    * start a long search ahead of everything else, so past the usual budget the run is drawn plain.
    */
-  private Diagram draw(Trace trace, Question question, Verdict verdict) {
+  private SpaceTimeDiagram draw(Trace trace, Question question, Verdict verdict) {
     if (verdict.status() != Status.AVOIDABLE) {
-      return new Diagram(trace, verdict);
+      return new SpaceTimeDiagram(trace, verdict);
     }
     long budget = Math.min(question.budget().orElse(Long.MAX_VALUE), CheckOptions.DEFAULT_BUDGET);
-    return new Diagram(
+    return new SpaceTimeDiagram(
         trace,
         new Checker(trace).check(question.withBudget(budget), work.options().withProofs(true)));
   }

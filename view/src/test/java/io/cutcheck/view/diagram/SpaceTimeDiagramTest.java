@@ -1,4 +1,4 @@
-package io.cutcheck.view;
+package io.cutcheck.view.diagram;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A picture must not say what the run does not. */
-class DiagramTest {
+class SpaceTimeDiagramTest {
   @Test
   void everyVerticalLineIsAConsistentCutAndTheMarkedOneIsTheWitness() throws Exception {
     Set<String> kinds = new HashSet<>();
@@ -38,8 +38,9 @@ class DiagramTest {
       Trace trace = run.trace();
       Question question = Question.adHoc(new RandomQueries(seed).next());
       Verdict verdict = new Checker(trace).check(question, CheckOptions.DEFAULT.withProofs(true));
-      var all = new Window.Request(trace.processNames(), 0, Window.MOST_COLUMNS);
-      Window window = new Diagram(trace, verdict).window(all, run.source(), Limits.DEFAULT);
+      var all = new DiagramWindow.Request(trace.processNames(), 0, DiagramWindow.MOST_COLUMNS);
+      DiagramWindow window =
+          new SpaceTimeDiagram(trace, verdict).window(all, run.source(), Limits.DEFAULT);
       String repeat = run + ", " + question.query().text();
       kinds.add(window.kind());
 
@@ -66,18 +67,19 @@ class DiagramTest {
     for (int seed = 0; seed < 10; seed++) {
       RandomRun run = RandomRuns.of(seed, 12, 600);
       Trace trace = run.trace();
-      Diagram diagram =
-          new Diagram(trace, verdict(trace, "possibly count(true for m in inflight) > 2"));
+      SpaceTimeDiagram diagram =
+          new SpaceTimeDiagram(trace, verdict(trace, "possibly count(true for m in inflight) > 2"));
       List<String> lanes = trace.processNames().subList(0, 3);
-      Window whole = diagram.window(new Window.Request(lanes, 0, 2), run.source(), Limits.DEFAULT);
+      DiagramWindow whole =
+          diagram.window(new DiagramWindow.Request(lanes, 0, 2), run.source(), Limits.DEFAULT);
       List<Integer> numbers = new ArrayList<>();
       for (int at = whole.first(); at - 5 < whole.end(); at += 10) {
-        var request = new Window.Request(lanes, at, 10);
-        Window window = diagram.window(request, run.source(), Limits.DEFAULT);
+        var request = new DiagramWindow.Request(lanes, at, 10);
+        DiagramWindow window = diagram.window(request, run.source(), Limits.DEFAULT);
         assertMessagesGoForward(window, run.toString());
-        Window.Lane lane = window.lanes().getFirst();
+        DiagramWindow.Lane lane = window.lanes().getFirst();
         Map<String, String> values = new HashMap<>(lane.values());
-        for (Window.Event event : lane.events()) {
+        for (DiagramWindow.Event event : lane.events()) {
           values.putAll(event.set());
           values.forEach(
               (name, value) -> {
@@ -101,7 +103,7 @@ class DiagramTest {
   @Test
   void aCrowdedWindowIsNarrowedAndLongTextIsCut() throws Exception {
     Map<String, String> logs = new HashMap<>();
-    for (int process = 0; process < Window.MOST_LANES; process++) {
+    for (int process = 0; process < DiagramWindow.MOST_LANES; process++) {
       String prefix = "{\"id\":\"" + process + "-";
       logs.put(
           "p" + process + ".jsonl",
@@ -114,11 +116,15 @@ class DiagramTest {
     }
     RunSource source = RunSource.ofLogs("crowd", logs);
     Trace trace = Traces.read(source);
-    Window window =
-        new Diagram(trace, verdict(trace, "possibly count(true for m in inflight) > 30000"))
-            .window(new Window.Request(trace.processNames(), 0, 1 << 30), source, Limits.DEFAULT);
+    DiagramWindow window =
+        new SpaceTimeDiagram(
+                trace, verdict(trace, "possibly count(true for m in inflight) > 30000"))
+            .window(
+                new DiagramWindow.Request(trace.processNames(), 0, 1 << 30),
+                source,
+                Limits.DEFAULT);
     assertThat(window.lanes().stream().flatMap(lane -> lane.events().stream()))
-        .hasSizeBetween(Window.MOST_EVENTS / 2, Window.MOST_EVENTS)
+        .hasSizeBetween(DiagramWindow.MOST_EVENTS / 2, DiagramWindow.MOST_EVENTS)
         .allMatch(event -> event.text().length() + event.label().length() < 330);
     assertThat(window.messages())
         .hasSizeLessThanOrEqualTo(1500)
@@ -133,12 +139,12 @@ class DiagramTest {
         """;
     RunSource source = RunSource.ofLogs("twins", Map.of("a.jsonl", sends, "b.jsonl", "{}\n"));
     Trace trace = Traces.read(source);
-    Window window =
-        new Diagram(trace, verdict(trace, "possibly any(m.n == 10 for m in inflight)"))
-            .window(Window.Request.OPENING, source, Limits.DEFAULT);
+    DiagramWindow window =
+        new SpaceTimeDiagram(trace, verdict(trace, "possibly any(m.n == 10 for m in inflight)"))
+            .window(DiagramWindow.Request.OPENING, source, Limits.DEFAULT);
     assertThat(window.messages())
         .filteredOn(message -> message.deciding() != null)
-        .extracting(Window.Arrow::fields)
+        .extracting(DiagramWindow.Arrow::fields)
         .containsExactly("n = 10");
   }
 
@@ -146,15 +152,15 @@ class DiagramTest {
     return new Checker(trace).check(Question.adHoc(query), CheckOptions.DEFAULT);
   }
 
-  private static int[] cutBefore(int column, Window window) {
+  private static int[] cutBefore(int column, DiagramWindow window) {
     return window.lanes().stream()
         .mapToInt(lane -> (int) lane.events().stream().filter(e -> e.column() < column).count())
         .toArray();
   }
 
   /** And those in flight, and no others, cross the cut. */
-  private static void assertMessagesGoForward(Window window, String repeat) {
-    for (Window.Arrow message : window.messages()) {
+  private static void assertMessagesGoForward(DiagramWindow window, String repeat) {
+    for (DiagramWindow.Arrow message : window.messages()) {
       double received = message.received() == null ? Double.MAX_VALUE : message.received();
       assertThat(received).as(repeat).isGreaterThanOrEqualTo(message.sent());
       assertThat(message.inFlight()).as(repeat).isEqualTo(message.sent() < -0.5 && received > -0.5);

@@ -1,4 +1,4 @@
-package io.cutcheck.view;
+package io.cutcheck.view.digest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** A digest as Markdown. What came from logs or suites is only ever written in code spans. */
-record Markdown(Digest digest, String site) {
+record DigestMarkdown(BatchDigest digest, String site) {
   String text() {
     StringBuilder text = new StringBuilder();
     text.append("# Batch %s against %s\n\n".formatted(code(digest.batch()), code(digest.suite())));
@@ -26,7 +26,7 @@ record Markdown(Digest digest, String site) {
       text.append(
           "\nSome verdicts are counted but not yet grouped by reason; ask again for that.\n");
     }
-    for (Digest.Row row : digest.queries()) {
+    for (BatchDigest.Row row : digest.queries()) {
       if (!row.groups().isEmpty()) {
         text.append("\n## %s\n\n%s\n\n".formatted(code(row.name()), code(row.query())));
         text.append("Expected %s: %s.\n\n".formatted(row.expect(), counts(row)));
@@ -37,7 +37,8 @@ record Markdown(Digest digest, String site) {
       text.append("\n## Whole runs\n\n");
       digest.notices().forEach(group -> text.append(item(group, "")));
     }
-    List<Digest.Row> quiet = digest.queries().stream().filter(r -> r.groups().isEmpty()).toList();
+    List<BatchDigest.Row> quiet =
+        digest.queries().stream().filter(r -> r.groups().isEmpty()).toList();
     if (!quiet.isEmpty()) {
       text.append(digest.running() > 0 ? "\n## No trouble so far\n\n" : "\n## No trouble\n\n");
       quiet.forEach(row -> text.append("- %s: %s\n".formatted(code(row.name()), counts(row))));
@@ -45,7 +46,7 @@ record Markdown(Digest digest, String site) {
     return text.toString();
   }
 
-  private static String counts(Digest.Row row) {
+  private static String counts(BatchDigest.Row row) {
     return row.counts().isEmpty()
         ? "no verdicts"
         : row.counts().entrySet().stream()
@@ -60,7 +61,7 @@ record Markdown(Digest digest, String site) {
                             Locale.ROOT, " (%,d confirmed only in part)", row.partlyConfirmed())));
   }
 
-  private String item(Digest.Group group, String query) {
+  private String item(BatchDigest.Group group, String query) {
     boolean linked = !site.isEmpty() && !List.of("rejected", "unchecked").contains(group.kind());
     String names =
         group.runs().stream()

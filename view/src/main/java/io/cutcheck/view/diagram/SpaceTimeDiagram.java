@@ -1,4 +1,4 @@
-package io.cutcheck.view;
+package io.cutcheck.view.diagram;
 
 import io.cutcheck.check.Reason;
 import io.cutcheck.query.Outcome;
@@ -22,24 +22,24 @@ import java.util.Optional;
  * around the witness, or along the avoiding schedule if the verdict carries one. It takes four
  * bytes an event beside its trace, and is safe to share between threads.
  */
-public final class Diagram {
+public final class SpaceTimeDiagram {
   private static final int MOST_FOLDED_NAMED = 1024;
 
   private final Trace trace;
   private final String kind;
   private final int[] cut;
   private final int[] times;
-  private final Focus focus;
+  private final DiagramFocus focus;
 
   /** The verdict must be one on this trace. */
-  public Diagram(Trace trace, Verdict verdict) {
+  public SpaceTimeDiagram(Trace trace, Verdict verdict) {
     this.trace = trace;
     Query query = Queries.parse(verdict.query());
     Optional<Reason> reason = Optional.empty();
     if (verdict.outcome() instanceof Outcome.Held held) {
       kind = "witness";
       cut = held.witness().cut();
-      times = Times.around(trace, cut);
+      times = LogicalTimes.around(trace, cut);
       reason =
           Reason.in(verdict).or(() -> Optional.of(Reason.of(trace, query, verdict.skew(), cut)));
     } else {
@@ -49,9 +49,10 @@ public final class Diagram {
               : null;
       kind = schedule == null ? "run" : "schedule";
       cut = new int[trace.events().processCount()];
-      times = schedule == null ? Times.around(trace, cut) : Times.along(trace, schedule);
+      times =
+          schedule == null ? LogicalTimes.around(trace, cut) : LogicalTimes.along(trace, schedule);
     }
-    focus = new Focus(trace, query, reason);
+    focus = new DiagramFocus(trace, query, reason);
   }
 
   /**
@@ -60,26 +61,26 @@ public final class Diagram {
    * @param logs the run's own, read again for the text that a trace does not keep
    * @throws IllegalArgumentException if a lane is no process of the run, or there are too many
    */
-  public Window window(Window.Request request, RunSource logs, Limits limits)
+  public DiagramWindow window(DiagramWindow.Request request, RunSource logs, Limits limits)
       throws IOException, RejectedRun {
     List<Integer> open = request.lanes().isEmpty() ? focus.lanes() : named(request.lanes());
-    Columns columns = new Columns(trace.events(), times, open);
+    TimeAxis columns = new TimeAxis(trace.events(), times, open);
     int wanted = request.at() == null ? opening(open, columns) : request.at();
     int at = Math.clamp(wanted, columns.first(), columns.end());
-    int half = Math.clamp(request.columns(), 2, Window.MOST_COLUMNS) / 2;
-    while (eventsBetween(at - half, at + half, open, columns) > Window.MOST_EVENTS) {
+    int half = Math.clamp(request.columns(), 2, DiagramWindow.MOST_COLUMNS) / 2;
+    while (eventsBetween(at - half, at + half, open, columns) > DiagramWindow.MOST_EVENTS) {
       half = half * 7 / 8;
     }
     int from = Math.max(columns.first(), at - half);
     int to = Math.min(columns.end(), at + half);
     try (LogLines lines = LogLines.open(logs, limits)) {
-      Lanes reader = new Lanes(trace, cut, focus, columns, lines);
-      Arrows arrows = new Arrows(trace, cut, focus, columns, open);
-      List<Window.Lane> lanes = new ArrayList<>();
+      LaneBuilder reader = new LaneBuilder(trace, cut, focus, columns, lines);
+      MessageSelector arrows = new MessageSelector(trace, cut, focus, columns, open);
+      List<DiagramWindow.Lane> lanes = new ArrayList<>();
       for (int process : open) {
         lanes.add(reader.lane(process, from, to));
       }
-      return new Window(
+      return new DiagramWindow(
           kind,
           columns.first(),
           columns.end(),
@@ -100,8 +101,9 @@ public final class Diagram {
   }
 
   private List<Integer> named(List<String> names) {
-    if (names.size() > Window.MOST_LANES) {
-      throw new IllegalArgumentException("a diagram has at most " + Window.MOST_LANES + " lanes");
+    if (names.size() > DiagramWindow.MOST_LANES) {
+      throw new IllegalArgumentException(
+          "a diagram has at most " + DiagramWindow.MOST_LANES + " lanes");
     }
     for (String name : names) {
       if (trace.processNamed(name) < 0) {
@@ -112,7 +114,7 @@ public final class Diagram {
   }
 
   /** The witness, or else the first event that assigns one of the query's variables. */
-  private int opening(List<Integer> open, Columns columns) {
+  private int opening(List<Integer> open, TimeAxis columns) {
     if (kind.equals("witness")) {
       return 0;
     }
@@ -132,7 +134,7 @@ public final class Diagram {
     return earliest == columns.end() ? 0 : earliest + 1;
   }
 
-  private static int eventsBetween(int from, int to, List<Integer> open, Columns columns) {
+  private static int eventsBetween(int from, int to, List<Integer> open, TimeAxis columns) {
     return open.stream()
         .mapToInt(process -> columns.stateBefore(process, to) - columns.stateBefore(process, from))
         .sum();

@@ -1,4 +1,4 @@
-package io.cutcheck.view;
+package io.cutcheck.view.diagram;
 
 import io.cutcheck.trace.Events;
 import java.util.Arrays;
@@ -10,13 +10,13 @@ import java.util.List;
  * folded processes leave no gaps. Column 0 is the first after the cut. The columns depend on the
  * lanes and not on the window, so nothing moves while the reader pans.
  */
-final class Columns {
+final class TimeAxis {
   private final Events events;
   private final int[] times;
   private final int[] used;
   private final int origin;
 
-  Columns(Events events, int[] times, List<Integer> lanes) {
+  TimeAxis(Events events, int[] times, List<Integer> lanes) {
     this.events = events;
     this.times = times;
     int shift = times.length;

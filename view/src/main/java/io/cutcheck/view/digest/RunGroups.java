@@ -1,6 +1,6 @@
-package io.cutcheck.view;
+package io.cutcheck.view.digest;
 
-import io.cutcheck.view.Digest.Kind;
+import io.cutcheck.view.digest.BatchDigest.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -9,11 +9,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
-/** Runs by what is the matter with them. The rarest keys of a kind are listed as one group. */
-final class Groups {
-  /** By the gravest kind that each has, then by how many runs have it. */
-  static final Comparator<Groups> GRAVEST_FIRST =
-      Comparator.comparingInt(Groups::gravest).thenComparingInt(groups -> -groups.mostGrave());
+/**
+ * Groups runs by the kind of their problem and by its key. The rarest keys of a kind are listed as
+ * one group.
+ */
+final class RunGroups {
+  /** By the most severe kind that each has, then by how many runs have it. */
+  static final Comparator<RunGroups> MOST_SEVERE_FIRST =
+      Comparator.comparingInt(RunGroups::worstKind)
+          .thenComparingInt(groups -> -groups.countOfWorstKind());
 
   private static final String OTHERS = "other reasons";
   private static final int MOST_KEYS = 2048;
@@ -32,7 +36,7 @@ final class Groups {
   private final int mostNames;
   private final Map<Kind, Map<String, Members>> kinds = new EnumMap<>(Kind.class);
 
-  Groups(int mostNames) {
+  RunGroups(int mostNames) {
     this.mostNames = mostNames;
   }
 
@@ -42,8 +46,8 @@ final class Groups {
     keys.computeIfAbsent(kept, _ -> new Members()).add(1, List.of(run));
   }
 
-  List<Digest.Group> list() {
-    List<Digest.Group> groups = new ArrayList<>();
+  List<BatchDigest.Group> list() {
+    List<BatchDigest.Group> groups = new ArrayList<>();
     kinds.forEach(
         (kind, keys) -> {
           List<String> common = new ArrayList<>(keys.keySet());
@@ -64,16 +68,16 @@ final class Groups {
     return groups;
   }
 
-  private static Digest.Group group(Kind kind, String key, Members members) {
-    return new Digest.Group(
+  private static BatchDigest.Group group(Kind kind, String key, Members members) {
+    return new BatchDigest.Group(
         kind.name().toLowerCase(Locale.ROOT), key, members.count, List.copyOf(members.names));
   }
 
-  private int gravest() {
+  private int worstKind() {
     return kinds.keySet().stream().mapToInt(Kind::ordinal).min().orElse(Integer.MAX_VALUE);
   }
 
-  private int mostGrave() {
+  private int countOfWorstKind() {
     return kinds.values().stream()
         .limit(1)
         .flatMap(keys -> keys.values().stream())

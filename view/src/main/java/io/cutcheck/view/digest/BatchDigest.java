@@ -1,11 +1,11 @@
-package io.cutcheck.view;
+package io.cutcheck.view.digest;
 
 import java.util.List;
 import java.util.Map;
 
 /**
- * A batch against a suite, with what needs attention first. Counts are always whole; only the lists
- * of names are cut short. A {@link Tally} makes one.
+ * A summary of one batch's verdicts for one suite, with the problems first. Counts are always
+ * whole; only the lists of names are cut short. A {@link DigestAccumulator} makes one.
  *
  * @param runs how many the batch has, the rejected ones included
  * @param running how many of them have verdicts still to come
@@ -17,7 +17,7 @@ import java.util.Map;
  * @param notices what is wrong with whole runs
  * @param some the first of the runs, whatever their verdicts
  */
-public record Digest(
+public record BatchDigest(
     String batch,
     String suite,
     int runs,
@@ -30,7 +30,7 @@ public record Digest(
     List<Row> queries,
     List<String> some) {
 
-  /** What is the matter, the gravest first. */
+  /** The kinds of problem, the most severe first. */
   public enum Kind {
     FAILED,
     REJECTED,
@@ -52,11 +52,11 @@ public record Digest(
       int partlyConfirmed,
       List<Group> groups) {}
 
-  /** Runs with the same trouble. {@code kind} is a {@link Kind}, in lower case. */
+  /** Runs with the same problem. {@code kind} is a {@link Kind}, in lower case. */
   public record Group(String kind, String key, int count, List<String> runs) {}
 
   /** For a chat or a ticket. Runs link to the page at {@code site}, unless that is empty. */
   public String markdown(String site) {
-    return new Markdown(this, site).text();
+    return new DigestMarkdown(this, site).text();
   }
 }

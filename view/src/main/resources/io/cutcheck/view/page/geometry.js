@@ -14,19 +14,19 @@ export const clipped = (text, room) => {
   return text.length <= fits ? text : fits < 3 ? '' : `${text.slice(0, fits - 1)}…`;
 };
 
-export const tipped = (element, ...tip) => Object.assign(element, { tip });
+export const withTooltip = (element, ...tip) => Object.assign(element, { tip });
 
 /** Where columns and lanes lie. The cut is at column -0.5, with a gap around it. */
-export function geometry(part, { at, zoom, width }) {
-  const gap = part.kind === 'witness' ? CUT_GAP : 0;
+export function geometry(shown, { at, zoom, width }) {
+  const gap = shown.kind === 'witness' ? CUT_GAP : 0;
   const offset = (column) => column * zoom + gap * Math.max(-1, Math.min(1, 2 * column + 1));
   const middle = (GUTTER + width) / 2;
   const rows = new Map();
   // Few lanes get more room, for the messages between them.
-  const above = Math.max(ABOVE_LINE, Math.min(64, 190 / part.lanes.length));
+  const above = Math.max(ABOVE_LINE, Math.min(64, 190 / shown.lanes.length));
   let bottom = TOP + ABOVE_LINE - above;
-  for (const lane of part.lanes) {
-    const variables = part.variables.filter((name) => Object.hasOwn(lane.values, name));
+  for (const lane of shown.lanes) {
+    const variables = shown.variables.filter((name) => Object.hasOwn(lane.values, name));
     const height = above + 16 + BAND * variables.length;
     rows.set(lane.process, { line: bottom + above, variables });
     bottom += height;

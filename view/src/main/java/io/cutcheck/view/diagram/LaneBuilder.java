@@ -1,4 +1,4 @@
-package io.cutcheck.view;
+package io.cutcheck.view.diagram;
 
 import io.cutcheck.check.Reason;
 import io.cutcheck.trace.LogLine;
@@ -6,6 +6,7 @@ import io.cutcheck.trace.LogLines;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
+import io.cutcheck.view.text.Truncation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,25 +14,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Puts a window's events together with their values and their log lines. */
-record Lanes(Trace trace, int[] cut, Focus focus, Columns columns, LogLines lines) {
+/** Builds a window's lanes: the events of each process, with their values and log lines. */
+record LaneBuilder(Trace trace, int[] cut, DiagramFocus focus, TimeAxis columns, LogLines lines) {
   private static final int MOST_VARIABLES = 16;
   private static final int LONGEST_LINE = 240;
   private static final int LONGEST_LABEL = 80;
 
-  Window.Lane lane(int process, int from, int to) throws IOException, RejectedRun {
+  DiagramWindow.Lane lane(int process, int from, int to) throws IOException, RejectedRun {
     int before = columns.stateBefore(process, from);
     int after = columns.stateBefore(process, to);
     List<Variable> variables = variables(process);
     Map<String, String> values = new LinkedHashMap<>();
     variables.forEach(variable -> values.put(variable.name(), value(variable, process, before)));
-    List<Window.Event> events = new ArrayList<>();
+    List<DiagramWindow.Event> events = new ArrayList<>();
     if (before < after) {
       for (LogLine line : lines.read(process, before + 1, after)) {
         events.add(event(process, line, variables));
       }
     }
-    return new Window.Lane(
+    return new DiagramWindow.Lane(
         trace.processNames().get(process),
         trace.fileOf(process),
         focus.decides(process),
@@ -52,7 +53,7 @@ record Lanes(Trace trace, int[] cut, Focus focus, Columns columns, LogLines line
         .toList();
   }
 
-  private Window.Event event(int process, LogLine line, List<Variable> variables) {
+  private DiagramWindow.Event event(int process, LogLine line, List<Variable> variables) {
     int number = line.number();
     Map<String, String> set = new LinkedHashMap<>();
     for (Variable variable : variables) {
@@ -60,12 +61,12 @@ record Lanes(Trace trace, int[] cut, Focus focus, Columns columns, LogLines line
         set.put(variable.name(), value(variable, process, number));
       }
     }
-    return new Window.Event(
+    return new DiagramWindow.Event(
         number,
         (int) columns.of(trace.events().event(process, number)),
         line.line(),
-        line.label() == null ? null : Words.shortened(line.label(), LONGEST_LABEL),
-        Words.shortened(line.text(), LONGEST_LINE),
+        line.label() == null ? null : Truncation.truncate(line.label(), LONGEST_LABEL),
+        Truncation.truncate(line.text(), LONGEST_LINE),
         set);
   }
 
@@ -73,15 +74,16 @@ record Lanes(Trace trace, int[] cut, Focus focus, Columns columns, LogLines line
     return Reason.spell(trace, variable.valueAt(process, state), variable.type());
   }
 
-  List<Window.Mark> marks() throws IOException, RejectedRun {
-    List<Window.Mark> marks = new ArrayList<>();
+  List<DiagramWindow.Mark> marks() throws IOException, RejectedRun {
+    List<DiagramWindow.Mark> marks = new ArrayList<>();
     for (int event : focus.events()) {
       int process = trace.events().processOf(event);
       int number = trace.events().numberOf(event);
       for (LogLine line : lines.read(process, number, number)) {
-        String text = Words.shortened(line.text(), LONGEST_LINE);
+        String text = Truncation.truncate(line.text(), LONGEST_LINE);
         marks.add(
-            new Window.Mark(trace.processNames().get(process), number, columns.of(event), text));
+            new DiagramWindow.Mark(
+                trace.processNames().get(process), number, columns.of(event), text));
       }
     }
     return marks;

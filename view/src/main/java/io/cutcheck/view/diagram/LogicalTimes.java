@@ -1,13 +1,13 @@
-package io.cutcheck.view;
+package io.cutcheck.view.diagram;
 
 import io.cutcheck.query.Outcome.NamedSchedule;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 
-/** Ways to give every event a logical time, later than the time of all that it depends on. */
-final class Times {
-  private Times() {}
+/** Gives every event a logical time that is later than those of the events it depends on. */
+final class LogicalTimes {
+  private LogicalTimes() {}
 
   /**
    * Lamport time, counted from the cut in both directions: events in it have times below 0, as late

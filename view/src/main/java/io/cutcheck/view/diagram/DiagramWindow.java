@@ -1,4 +1,4 @@
-package io.cutcheck.view;
+package io.cutcheck.view.diagram;
 
 import java.util.List;
 import java.util.Map;
@@ -15,7 +15,7 @@ import java.util.Map;
  * @param inFlight how many messages are in flight at the witness, drawn or not
  * @param marks the events that the verdict's reason names, wherever they lie
  */
-public record Window(
+public record DiagramWindow(
     String kind,
     int first,
     int end,
@@ -37,7 +37,7 @@ public record Window(
    * What to show.
    *
    * @param lanes processes, from the top; empty for those that decide the verdict
-   * @param at the column in the middle; null for the most telling one
+   * @param at the column in the middle; null for the cut, or else the first event of interest
    */
   public record Request(List<String> lanes, Integer at, int columns) {
     public static final Request OPENING = new Request(List.of(), null, 120);

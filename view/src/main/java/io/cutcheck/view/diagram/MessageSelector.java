@@ -1,10 +1,11 @@
-package io.cutcheck.view;
+package io.cutcheck.view.diagram;
 
 import io.cutcheck.check.Reason;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.view.text.Truncation;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -14,8 +15,11 @@ import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
-/** Chooses a window's messages. Where there are too many, the most telling come first. */
-final class Arrows {
+/**
+ * Selects the messages that a window draws. If there are too many, those that decide the verdict
+ * are kept first, then those between two lanes.
+ */
+final class MessageSelector {
   private static final int MOST = 1500;
   private static final int MOST_IN_FLIGHT = 40;
   private static final int MOST_FOLDED_AN_EVENT = 2;
@@ -26,11 +30,12 @@ final class Arrows {
   private final Events events;
   private final Messages messages;
   private final int[] cut;
-  private final Focus focus;
-  private final Columns columns;
+  private final DiagramFocus focus;
+  private final TimeAxis columns;
   private final BitSet open = new BitSet();
 
-  Arrows(Trace trace, int[] cut, Focus focus, Columns columns, List<Integer> lanes) {
+  MessageSelector(
+      Trace trace, int[] cut, DiagramFocus focus, TimeAxis columns, List<Integer> lanes) {
     this.trace = trace;
     this.events = trace.events();
     this.messages = trace.messages();
@@ -44,7 +49,7 @@ final class Arrows {
     return (int) flying().count();
   }
 
-  List<Window.Arrow> between(int from, int to) {
+  List<DiagramWindow.Arrow> between(int from, int to) {
     Set<Integer> chosen = new LinkedHashSet<>();
     chosen.addAll(focus.messages().keySet());
     IntPredicate joinsLanes = message -> openEnds(message) == 2;
@@ -91,10 +96,10 @@ final class Arrows {
         + (open.get(messages.destination(message)) ? 1 : 0);
   }
 
-  private Window.Arrow arrow(int message) {
+  private DiagramWindow.Arrow arrow(int message) {
     int send = messages.sendEvent(message);
     int receive = messages.receiveEvent(message);
-    return new Window.Arrow(
+    return new DiagramWindow.Arrow(
         trace.processNames().get(events.processOf(send)),
         trace.processNames().get(messages.destination(message)),
         columns.of(send),
@@ -115,6 +120,6 @@ final class Arrows {
         break;
       }
     }
-    return Words.shortened(String.join(", ", spelled), LONGEST_FIELDS);
+    return Truncation.truncate(String.join(", ", spelled), LONGEST_FIELDS);
   }
 }

@@ -15,7 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The page's files, which are served as they are written, or joined into one. */
-public final class Page {
+public final class PageAssets {
   /** No script but our own runs, none can turn text into markup, and nothing leaves the site. */
   public static final String POLICY =
       policy("'self'", "'self'") + "; connect-src 'self'; frame-ancestors 'none'";
@@ -24,7 +24,7 @@ public final class Page {
 
   public record File(String mediaType, byte[] bytes) {}
 
-  private Page() {}
+  private PageAssets() {}
 
   /** The file of that name, such as {@code index.html}. */
   public static Optional<File> file(String name) {
@@ -33,7 +33,7 @@ public final class Page {
     }
     String extension = name.substring(name.indexOf('.') + 1);
     String type = "text/" + (extension.equals("js") ? "javascript" : extension);
-    try (InputStream in = Page.class.getResourceAsStream("page/" + name)) {
+    try (InputStream in = PageAssets.class.getResourceAsStream("page/" + name)) {
       return in == null
           ? Optional.empty()
           : Optional.of(new File(type + "; charset=utf-8", in.readAllBytes()));

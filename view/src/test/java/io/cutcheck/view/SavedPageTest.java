@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class AttachmentTest {
+class SavedPageTest {
   @Test
   void staysWithinItsSizeAndKeepsTheFailureThatIsNew() throws Exception {
     Suite suite =
@@ -29,7 +29,7 @@ class AttachmentTest {
     RunSource usual = RunSource.ofLogs("usual", Map.of("a.jsonl", log));
     RunSource rare =
         RunSource.ofLogs("rare", Map.of("a.jsonl", "{\"init\":{\"role\":\"spare\"}}\n" + log));
-    Attachment attachment = new Attachment(suite, Limits.DEFAULT);
+    SavedPage attachment = new SavedPage(suite, Limits.DEFAULT);
     Report report = report(usual, suite);
     for (int run = 0; run < 5000; run++) {
       attachment.add(report, Optional.of(usual));
@@ -38,7 +38,7 @@ class AttachmentTest {
 
     String html = attachment.html();
     assertThat(html.getBytes(UTF_8).length)
-        .isBetween(Attachment.MOST_BYTES / 2, Attachment.MOST_BYTES + 100_000);
+        .isBetween(SavedPage.MOST_BYTES / 2, SavedPage.MOST_BYTES + 100_000);
     assertThat(html.contains("<<")).as("a raw <").isFalse();
     for (String part : new String[] {"\"failed\":5001", "diagram/rare/q0", "report/usual (2)"}) {
       assertThat(html.contains(part)).as(part).isTrue();

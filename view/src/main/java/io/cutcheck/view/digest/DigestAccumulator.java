@@ -1,4 +1,4 @@
-package io.cutcheck.view;
+package io.cutcheck.view.digest;
 
 import io.cutcheck.check.Certification;
 import io.cutcheck.check.Reason;
@@ -8,7 +8,8 @@ import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.Verdict;
-import io.cutcheck.view.Digest.Kind;
+import io.cutcheck.view.digest.BatchDigest.Kind;
+import io.cutcheck.view.text.Truncation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -17,8 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Counts runs into a {@link Digest}, keeping only a bounded number of names. */
-public final class Tally {
+/** Counts runs into a {@link BatchDigest}, keeping only a bounded number of names. */
+public final class DigestAccumulator {
   private static final int LONGEST_KEY = 200;
   private static final int LONGEST_QUERY = 2000;
 
@@ -27,8 +28,8 @@ public final class Tally {
    *
    * @param key what a verdict that needs attention is grouped by; null if it is not yet read
    */
-  public record Note(Status status, boolean warned, boolean partlyConfirmed, String key) {
-    public static Note of(Verdict verdict) {
+  public record VerdictSummary(Status status, boolean warned, boolean partlyConfirmed, String key) {
+    public static VerdictSummary of(Verdict verdict) {
       String warning = verdict.warnings().isEmpty() ? "" : verdict.warnings().getFirst();
       String key =
           switch (verdict.outcome()) {
@@ -40,15 +41,15 @@ public final class Tally {
             case Outcome.NeverHeld _ -> "false at every consistent cut";
             default -> Reason.in(verdict).map(Reason::key).orElse("held");
           };
-      return new Note(
+      return new VerdictSummary(
           verdict.status(),
           !warning.isEmpty(),
           Certification.isPartial(verdict),
-          Words.shortened(key, LONGEST_KEY));
+          Truncation.truncate(key, LONGEST_KEY));
     }
 
     /** Null if the verdict needs no attention, or is still running. */
-    public Kind trouble(Status expect) {
+    public Kind problemKind(Status expect) {
       return switch (status) {
         case RUNNING -> null;
         case INVALID -> Kind.INVALID;
@@ -61,9 +62,9 @@ public final class Tally {
   private final List<Question> questions;
   private final int mostNames;
   private final List<Map<Status, Integer>> counts = new ArrayList<>();
-  private final List<Groups> groups = new ArrayList<>();
+  private final List<RunGroups> groups = new ArrayList<>();
   private final int[] partlyConfirmed;
-  private final Groups notices;
+  private final RunGroups notices;
   private final List<String> some = new ArrayList<>();
   private int runs;
   private int running;
@@ -73,31 +74,31 @@ public final class Tally {
   private int ungrouped;
 
   /** Names at most {@code mostNames} runs in each group. */
-  public Tally(Suite suite, int mostNames) {
+  public DigestAccumulator(Suite suite, int mostNames) {
     this.questions = suite.questions();
     this.mostNames = mostNames;
     this.partlyConfirmed = new int[questions.size()];
-    this.notices = new Groups(mostNames);
+    this.notices = new RunGroups(mostNames);
     for (Question _ : questions) {
       counts.add(new EnumMap<>(Status.class));
-      groups.add(new Groups(mostNames));
+      groups.add(new RunGroups(mostNames));
     }
   }
 
   public void add(Report report) {
     String warning = report.warnings().isEmpty() ? null : report.warnings().getFirst();
-    add(report.run(), report.verdicts().stream().map(Note::of).toList(), warning);
+    add(report.run(), report.verdicts().stream().map(VerdictSummary::of).toList(), warning);
   }
 
   /** A run with a note for each query. {@code warning} is the run's own, or null. */
-  public void add(String run, List<Note> notes, String warning) {
+  public void add(String run, List<VerdictSummary> notes, String warning) {
     boolean fails = false;
     boolean troubled = warning != null;
     for (int index = 0; index < notes.size(); index++) {
-      Note note = notes.get(index);
+      VerdictSummary note = notes.get(index);
       counts.get(index).merge(note.status(), 1, Integer::sum);
       partlyConfirmed[index] += note.partlyConfirmed() ? 1 : 0;
-      Kind kind = note.trouble(questions.get(index).expect());
+      Kind kind = note.problemKind(questions.get(index).expect());
       if (kind != null) {
         groups.get(index).add(kind, note.key() == null ? "" : note.key(), run);
         ungrouped += note.key() == null ? 1 : 0;
@@ -128,17 +129,17 @@ public final class Tally {
 
   /** Says something about a run that is counted already. */
   public void notice(Kind kind, String key, String run) {
-    notices.add(kind, Words.shortened(key, LONGEST_KEY), run);
+    notices.add(kind, Truncation.truncate(key, LONGEST_KEY), run);
   }
 
-  public Digest digest(String batch, String suite) {
-    List<Digest.Row> rows =
+  public BatchDigest digest(String batch, String suite) {
+    List<BatchDigest.Row> rows =
         IntStream.range(0, questions.size())
             .boxed()
-            .sorted(Comparator.comparing(groups::get, Groups.GRAVEST_FIRST))
+            .sorted(Comparator.comparing(groups::get, RunGroups.MOST_SEVERE_FIRST))
             .map(this::row)
             .toList();
-    return new Digest(
+    return new BatchDigest(
         batch,
         suite,
         runs,
@@ -152,13 +153,13 @@ public final class Tally {
         some);
   }
 
-  private Digest.Row row(int index) {
+  private BatchDigest.Row row(int index) {
     Question question = questions.get(index);
     Map<String, Integer> byWord = new LinkedHashMap<>();
     counts.get(index).forEach((status, count) -> byWord.put(status.word(), count));
-    return new Digest.Row(
+    return new BatchDigest.Row(
         question.name(),
-        Words.shortened(question.query().text(), LONGEST_QUERY),
+        Truncation.truncate(question.query().text(), LONGEST_QUERY),
         question.expect().word(),
         byWord,
         partlyConfirmed[index],

@@ -1,4 +1,4 @@
-package io.cutcheck.view;
+package io.cutcheck.view.diagram;
 
 import io.cutcheck.check.Reason;
 import io.cutcheck.query.Expr;
@@ -18,8 +18,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** What a reader should see first: which processes, which variables and which messages. */
-final class Focus {
+/** The processes, variables, events and messages that a diagram shows by default. */
+final class DiagramFocus {
   /** A run with no more processes than this folds none. */
   private static final int FEW_LANES = 6;
 
@@ -33,7 +33,7 @@ final class Focus {
   private final Set<Integer> events = new LinkedHashSet<>();
   private final Map<Integer, String> messages = new LinkedHashMap<>();
 
-  Focus(Trace trace, Query query, Optional<Reason> reason) {
+  DiagramFocus(Trace trace, Query query, Optional<Reason> reason) {
     this.trace = trace;
     reason.ifPresent(
         found -> {

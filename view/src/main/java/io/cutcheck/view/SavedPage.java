@@ -20,6 +20,10 @@ import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
+import io.cutcheck.view.diagram.DiagramWindow;
+import io.cutcheck.view.diagram.SpaceTimeDiagram;
+import io.cutcheck.view.digest.BatchDigest;
+import io.cutcheck.view.digest.DigestAccumulator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,10 +36,11 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The page with its answers in one file, to attach to a ticket. It counts every run, and has the
- * reports and diagrams of as many as fit: first those that fail in a way that none before did.
+ * Builds the page as one HTML file that includes its data, to attach to a ticket. It counts every
+ * run, and has the reports and diagrams of as many as fit: first those that fail in a way that none
+ * before did.
  */
-public final class Attachment {
+public final class SavedPage {
   /** What reports and diagrams may take between them. */
   public static final int MOST_BYTES = 4 << 20;
 
@@ -48,7 +53,7 @@ public final class Attachment {
 
   private final Suite suite;
   private final Limits limits;
-  private final Tally tally;
+  private final DigestAccumulator accumulator;
   private final List<Kept> novel = new ArrayList<>();
   private final List<Kept> others = new ArrayList<>();
   private final Map<String, Integer> names = new HashMap<>();
@@ -56,10 +61,10 @@ public final class Attachment {
   private final ObjectNode answers = JSON.createObjectNode();
   private long room = MOST_BYTES;
 
-  public Attachment(Suite suite, Limits limits) {
+  public SavedPage(Suite suite, Limits limits) {
     this.suite = suite;
     this.limits = limits;
-    this.tally = new Tally(suite, MOST_NAMES);
+    this.accumulator = new DigestAccumulator(suite, MOST_NAMES);
   }
 
   /** Without its logs a run gets no diagrams. */
@@ -69,11 +74,12 @@ public final class Attachment {
     String name = uses == 1 ? result.run() : result.run() + " (" + uses + ")";
     switch (result) {
       case Rejection rejection ->
-          tally.addWithout(Digest.Kind.REJECTED, rejection.problems().getFirst().toString(), name);
+          accumulator.addWithout(
+              BatchDigest.Kind.REJECTED, rejection.problems().getFirst().toString(), name);
       case Report whole -> {
-        List<Verdict> bare = whole.verdicts().stream().map(Attachment::withoutProof).toList();
+        List<Verdict> bare = whole.verdicts().stream().map(SavedPage::withoutProof).toList();
         Report report = whole.withRun(name).withVerdicts(bare);
-        tally.add(report);
+        accumulator.add(report);
         List<Kept> kept = novel.size() < MOST_RUNS && isNovel(report) ? novel : others;
         if (kept.size() < MOST_RUNS) {
           kept.add(new Kept(report, logs));
@@ -84,13 +90,13 @@ public final class Attachment {
 
   /** The tool failed on this run. */
   public void addFailure(String run) {
-    tally.addWithout(Digest.Kind.UNCHECKED, "cutcheck failed on it", run);
+    accumulator.addWithout(BatchDigest.Kind.UNCHECKED, "cutcheck failed on it", run);
   }
 
   private boolean isNovel(Report report) {
     boolean found = false;
     for (Verdict verdict : report.verdicts()) {
-      Tally.Note note = Tally.Note.of(verdict);
+      DigestAccumulator.VerdictSummary note = DigestAccumulator.VerdictSummary.of(verdict);
       found |= verdict.isUnexpected() && troubles.add(verdict.name() + "\n" + note.key());
     }
     return found;
@@ -116,7 +122,7 @@ public final class Attachment {
 
   /** Reads again, one at a time, the runs that get diagrams. */
   public String html() throws IOException {
-    answers.putPOJO("digest", tally.digest("Results", "suite"));
+    answers.putPOJO("digest", accumulator.digest("Results", "suite"));
     List<Kept> saved = new ArrayList<>();
     for (Kept kept : Stream.concat(novel.stream(), others.stream()).toList()) {
       if (room > MOST_BYTES / 2 && save("report/" + kept.report().run(), kept.report().toJson())) {
@@ -126,7 +132,7 @@ public final class Attachment {
     for (Kept kept : saved) {
       draw(kept);
     }
-    return Page.standingAlone(JSON.writeValueAsString(answers));
+    return PageAssets.standingAlone(JSON.writeValueAsString(answers));
   }
 
   private void draw(Kept kept) throws IOException {
@@ -147,8 +153,9 @@ public final class Attachment {
                     ? verdict
                     : checker.check(
                         suite.questions().get(index), CheckOptions.DEFAULT.withProofs(true));
-            Window window =
-                new Diagram(trace, drawn).window(Window.Request.OPENING, kept.logs().get(), limits);
+            DiagramWindow window =
+                new SpaceTimeDiagram(trace, drawn)
+                    .window(DiagramWindow.Request.OPENING, kept.logs().get(), limits);
             String key = "diagram/" + kept.report().run() + "/" + verdict.name();
             save(key, JSON.writeValueAsString(window));
           }
@@ -161,7 +168,7 @@ public final class Attachment {
 
   /** The first answer that does not fit is the last one tried. */
   private boolean save(String key, String json) {
-    room -= Page.embedded(json).getBytes(UTF_8).length;
+    room -= PageAssets.embedded(json).getBytes(UTF_8).length;
     if (room >= 0) {
       answers.putRawValue(key, new RawValue(json));
     }

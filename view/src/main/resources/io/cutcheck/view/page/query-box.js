@@ -1,6 +1,6 @@
 // The query box. While the reader types it has a run plan the query, which also finds its errors.
 import { request, saved, setToken } from './api.js';
-import { button, complaint, html, link, path, pointAt, refill } from './dom.js';
+import { button, errorNote, html, link, path, pointAt, refill } from './dom.js';
 import { warningNotes } from './status.js';
 
 const TYPING_MILLIS = 400;
@@ -36,7 +36,7 @@ export function queryBox({ run, batch, whole, query = '', signal }) {
   let timer;
   let planning = Promise.resolve();
 
-  const refuse = (text, error) => refill(answer, complaint(error),
+  const refuse = (text, error) => refill(answer, errorNote(error),
     error.error && html('pre.query', pointAt(text, error.error)),
     error.status === 403 && button('Use another token', () => (setToken(''), location.reload())));
 
