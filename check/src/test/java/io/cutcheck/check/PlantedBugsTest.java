@@ -77,7 +77,8 @@ class PlantedBugsTest {
     System.out.println(
         "of " + branches + " bugs, these gave a wrong verdict and were caught: " + caught);
     assertThat(caught)
-        .containsKeys("bind", "rules", "linear", "pair", "closure", "interval", "order", "search");
+        .containsKeys(
+            "bind", "rules", "linear", "pair", "closure", "interval", "order", "search", "sum");
   }
 
   private static List<Trial> trials(BiFunction<Trace, Question, Status> certified) {
@@ -87,13 +88,17 @@ class PlantedBugsTest {
       Trace trace = run.trace();
       BruteForce truth = new BruteForce(trace);
       RandomQueries queries = new RandomQueries(seed);
+      List<String> texts =
+          new ArrayList<>(
+              trace.processNames().size() < 3 ? List.of() : ThresholdQueries.at(seed % 8));
       for (QueryClass kind : QueryClass.values()) {
-        for (String text : List.of(queries.next(kind), queries.next())) {
-          Question question = Question.adHoc(text);
-          BitSet reached = PlantedBugs.plant(PlantedBugs.NONE);
-          certified.apply(trace, question);
-          trials.add(new Trial(run, trace, question, truth.status(question.query()), reached));
-        }
+        texts.addAll(List.of(queries.next(kind), queries.next()));
+      }
+      for (String text : texts) {
+        Question question = Question.adHoc(text);
+        BitSet reached = PlantedBugs.plant(PlantedBugs.NONE);
+        certified.apply(trace, question);
+        trials.add(new Trial(run, trace, question, truth.status(question.query()), reached));
       }
     }
     Collections.shuffle(trials, new Random(0));
