@@ -3,7 +3,7 @@
 
   bench/certify.py [--repeats N] RUN...     each RUN is a folder with a suite.toml, the same for all
 
-Times `check` on one thread with and without --certify, alternately, then verifies each run's proofs from its raw logs.
+Times `check` on one thread with and without --no-certify, alternately, then verifies each run's proofs from its raw logs.
 """
 import argparse, json, pathlib, resource, subprocess, tempfile
 
@@ -33,8 +33,8 @@ def main():
     timed("--version")
 
     for _ in range(options.repeats):
-        plain, usual = timed("check", *options.runs, *common)
-        certified, examined = timed("check", *options.runs, *common, "--certify")
+        plain, usual = timed("check", *options.runs, *common, "--no-certify")
+        certified, examined = timed("check", *options.runs, *common)
         assert [v["status"] for v in verdicts(usual)] == [v["status"] for v in verdicts(examined)]
         whole = sum(v.get("certified") == "confirmed in full" for v in verdicts(examined))
         print(f"check {plain:.1f} s, certified {certified:.1f} s, ratio {certified / plain:.2f};"

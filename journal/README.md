@@ -14,6 +14,8 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [span-order](span-order.md) | ordering OpenTelemetry spans whose clock is coarse |
 | | [logging-libraries](logging-libraries.md) | one write for each event, and tests that run the program |
 | deciding | [planning](planning.md) | go by a query's meaning, not its spelling |
+| | [rules](rules.md) | one table of rules that leave derivations, and one meter |
+| | [several-sums](several-sums.md) | cutting planes over flows, and where to split |
 | | [pairs-and-clocks](pairs-and-clocks.md) | two intervals at once: walks first, clocks last |
 | | [sums](sums.md) | bound first, and solve flows only where the bound allows |
 | | [definitely](definitely.md) | conjunctions with no clocks, and a schedule in linear time |
