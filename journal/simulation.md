@@ -18,3 +18,6 @@ loss of power is still left to the audit.
 
 The first simulated network dropped a request on a cut link for good. Repair then waited ten minutes for a peer that answered every
 probe, which TCP would not allow. The network now retransmits.
+
+Three bugs were planted to see that the histories can fail. Destroying files without setting them aside failed at the first seed, and reusing
+a key in the bucket at the sixth. A drain that raises no fence passed 300 histories, because no upload stalled for long enough, so that has a test of its own.
