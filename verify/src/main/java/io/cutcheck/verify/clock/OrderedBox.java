@@ -88,21 +88,31 @@ public final class OrderedBox extends TrailedBox {
 
   /** Drops states of the process that the clocks show to be inconsistent with the pinned ones. */
   public void tighten(int process) {
-    if (ordered) {
-      tightenNow(process);
+    if (ordered && tightenedAt[process] != version()) {
+      tightenByClocks(process);
     }
   }
 
-  /** The same, whether or not tightening is turned on. */
+  /** The same, even if tightening is turned off. */
   public void tightenNow(int process) {
     if (tightenedAt[process] != version()) {
-      tightenedAt[process] = version();
-      if (pinned.size() > (isPinned(process) ? 1 : 0)) {
-        tightenByGroup(process);
-        if (!isLocalTo(process)) {
-          updateWindows();
-          tightenByChains(process);
-        }
+      int before = mark();
+      tightenByClocks(process);
+      if (!ordered && mark() > before) {
+        // What has been worked out from the wider range must not be used again.
+        nextVersion();
+        tightenedAt[process] = version();
+      }
+    }
+  }
+
+  private void tightenByClocks(int process) {
+    tightenedAt[process] = version();
+    if (pinned.size() > (isPinned(process) ? 1 : 0)) {
+      tightenByGroup(process);
+      if (!isLocalTo(process)) {
+        updateWindows();
+        tightenByChains(process);
       }
     }
   }
