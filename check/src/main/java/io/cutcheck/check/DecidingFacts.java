@@ -54,12 +54,21 @@ final class DecidingFacts {
   /** The states that names from {@code events} or {@code history} stand for. */
   final Set<ProcessState> fixedStates = new LinkedHashSet<>();
 
-  /** Whether some of what was found is only a sample of many. */
-  boolean crowd;
+  /** The processes and messages that were found otherwise than as examples of many. */
+  final Set<Integer> singledOutProcesses = new LinkedHashSet<>();
+
+  final Set<Integer> singledOutMessages = new LinkedHashSet<>();
+
+  /** Whether what is being added just now is only an example of many. */
+  boolean sampling;
+
+  /** Whether the predicate turns on a sum over the whole run, which points at no event. */
+  boolean readsTotal;
 
   private final Trace trace;
   private final int[] cut;
   private final EventDescriptions descriptions;
+  private final Set<String> joinedFields = new LinkedHashSet<>();
   private final Set<Integer> current = new LinkedHashSet<>();
   private final Set<Reason.Binding> bindings = new LinkedHashSet<>();
 
@@ -102,7 +111,7 @@ final class DecidingFacts {
     if (name.domain() instanceof Domain.MessageSet) {
       kind = "message";
       place = Optional.of(Place.of(trace, trace.messages().sendEvent(name.member())));
-      fields.putIfAbsent(name.member(), new LinkedHashSet<>());
+      fieldsOf(name.member());
     } else if (mapOf(name) != null) {
       addKey(mapOf(name).keyText(name.member()));
     } else {
@@ -110,7 +119,7 @@ final class DecidingFacts {
       kind = state.current ? "process" : "state";
       place = Optional.of(Place.of(trace, state.process, state.number));
       readsOf(state);
-      if (!state.current) {
+      if (!state.current && !sampling) {
         fixedStates.add(state);
       }
     }
@@ -151,6 +160,9 @@ final class DecidingFacts {
   private Set<StateRead> readsOf(ProcessState state) {
     if (state.current) {
       current.add(state.process);
+    }
+    if (!sampling) {
+      singledOutProcesses.add(state.process);
     }
     return reads.computeIfAbsent(state.process, _ -> new LinkedHashSet<>());
   }
@@ -219,15 +231,30 @@ final class DecidingFacts {
   }
 
   void addField(int message, String field) {
-    fields.computeIfAbsent(message, _ -> new LinkedHashSet<>()).add(field);
+    fieldsOf(message).add(field);
   }
 
-  void addKey(String text) {
-    keys.add(text);
+  private Set<String> fieldsOf(int message) {
+    if (!sampling) {
+      singledOutMessages.add(message);
+    }
+    return fields.computeIfAbsent(message, _ -> new LinkedHashSet<>());
   }
 
-  void addCrowd() {
-    crowd = true;
+  void addJoinedField(String field, String value) {
+    joinedFields.add(field);
+    addKey(value);
+  }
+
+  /** Values that only identify something together, as a shard and a term do, are no one key. */
+  boolean hasOneKey() {
+    return keys.size() == 1 && joinedFields.size() <= 1;
+  }
+
+  private void addKey(String text) {
+    if (!sampling) {
+      keys.add(text);
+    }
   }
 
   /** The processes whose states at the cut are read. */

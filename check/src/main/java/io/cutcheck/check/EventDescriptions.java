@@ -28,7 +28,11 @@ final class EventDescriptions {
   /**
    * What an event does: its label, and the codes of the kinds of message that it sends, if told.
    */
-  record EventSort(String label, LongSet kinds) {}
+  record EventSort(String label, LongSet kinds) {
+    boolean isBlank() {
+      return label.isEmpty() && kinds.isEmpty();
+    }
+  }
 
   private final Trace trace;
   private final Field kindField;

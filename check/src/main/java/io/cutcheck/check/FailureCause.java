@@ -15,15 +15,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Names a failure's cause so that the runs with one bug get one name: what the query read, from
- * which roles, and the sort of event on the way that is rarest in the run. A bug is mostly a path
- * that the code seldom takes, while the common events on the way differ from seed to seed.
+ * Names a failure's cause so that the runs with one bug get one name: the sort of event on the way
+ * that is rarest in the run, or if none is rare, what the query read and from which roles. A bug is
+ * mostly a path that the code seldom takes, while the common events on the way differ from seed to
+ * seed.
  */
 final class FailureCause {
   private static final int MOST_NAMES = 4;
@@ -38,22 +40,26 @@ final class FailureCause {
   private final Map<Integer, EventSort> candidates = new HashMap<>();
   private final Set<Integer> shown = new TreeSet<>();
 
-  FailureCause(Trace trace, int[] cut, DecidingFacts facts, EventDescriptions descriptions) {
+  FailureCause(Trace trace, DecidingFacts facts, EventDescriptions descriptions) {
     this.trace = trace;
     this.facts = facts;
     this.descriptions = descriptions;
-    if (facts.crowd) {
+    if (facts.readsTotal) {
       return;
     }
-    var search = new LeadUpSearch(trace, cut, facts);
+    var search = new LeadUpSearch(trace, facts);
     shown.addAll(search.commonSources());
     shown.addAll(search.changesBetweenReads());
-    keyField(search).ifPresent(field -> addKeyEvents(search, field));
+    if (facts.hasOneKey()) {
+      keyField(search).ifPresent(field -> addKeyEvents(search, field));
+    }
     boolean byKey = !candidates.isEmpty();
     Stream.concat(shown.stream(), byKey ? Stream.empty() : search.deciding().stream())
         .forEach(event -> candidates.putIfAbsent(event, descriptions.sortOf(event, _ -> false)));
     if (byKey) {
       shown.addAll(candidates.keySet());
+    } else {
+      shown.addAll(search.precursors(shown));
     }
   }
 
@@ -62,7 +68,7 @@ final class FailureCause {
    */
   private Optional<Field> keyField(LeadUpSearch search) {
     Set<String> read = names().collect(Collectors.toSet());
-    List<Integer> messages = new ArrayList<>(facts.fields.keySet());
+    List<Integer> messages = new ArrayList<>(facts.singledOutMessages);
     for (int event : search.changesToKeys(read::contains)) {
       Messages all = trace.messages();
       IntStream.range(all.firstSent(event), all.firstSent(event + 1)).forEach(messages::add);
@@ -99,51 +105,70 @@ final class FailureCause {
     return facts.reads.values().stream().flatMap(Set::stream).map(StateRead::name);
   }
 
-  /** As in {@code term, voted_for on replica, after "restart"}. */
+  /** As in {@code "restart" changing term on replica}, or else {@code locks on replica}. */
   String key() {
+    return rarest().map(this::describe).orElseGet(this::whatWasRead);
+  }
+
+  private String describe(int event) {
+    int process = trace.events().processOf(event);
+    int number = trace.events().numberOf(event);
+    String changed =
+        listed(
+            names()
+                .filter(trace.variables()::containsKey)
+                .filter(
+                    name ->
+                        DecidingFacts.lastChange(trace.variables().get(name), process, number)
+                            == number));
+    return descriptions.describe(candidates.get(event))
+        + (changed.isEmpty() ? "" : " changing " + changed)
+        + descriptions.roleOf(process).map(role -> " on " + role).orElse("");
+  }
+
+  private String whatWasRead() {
     List<String> parts = new ArrayList<>();
     if (!facts.reads.isEmpty()) {
       String names = listed(names());
-      String roles =
-          listed(facts.reads.keySet().stream().map(descriptions::roleOf).flatMap(Optional::stream));
-      String who = facts.crowd ? "many processes" : roles;
+      String who =
+          facts.singledOutProcesses.isEmpty() || facts.readsTotal
+              ? "many processes"
+              : listed(
+                  facts.singledOutProcesses.stream()
+                      .map(descriptions::roleOf)
+                      .flatMap(Optional::stream));
       parts.add(
           names.isEmpty()
               ? who.isEmpty() ? "processes" : who
               : names + (who.isEmpty() ? "" : " on " + who));
     }
-    if (!facts.fields.isEmpty()) {
+    // Whether a total has messages in it at the witness is a matter of chance.
+    if (!facts.fields.isEmpty() && !(facts.readsTotal && !facts.reads.isEmpty())) {
       String names = listed(facts.fields.values().stream().flatMap(Collection::stream));
       String kinds =
-          facts.crowd
-              ? ""
-              : listed(
-                  facts.fields.keySet().stream()
-                      .map(descriptions::kindOf)
-                      .flatMap(Optional::stream));
+          listed(
+              facts.singledOutMessages.stream()
+                  .map(descriptions::kindOf)
+                  .flatMap(Optional::stream));
       parts.add(
           (names.isEmpty() ? "" : names + " of ")
               + (kinds.isEmpty() ? "" : kinds + " ")
               + "messages");
     }
-    String read =
-        parts.isEmpty() ? "no process or message in particular" : String.join("; ", parts);
-    return read + rarest().map(sort -> ", after " + descriptions.describe(sort)).orElse("");
+    return parts.isEmpty() ? "no process or message in particular" : String.join("; ", parts);
   }
 
   private static String listed(Stream<String> names) {
     return String.join(", ", names.distinct().sorted().limit(MOST_NAMES).toList());
   }
 
-  /** Of sorts that are equally rare, the later event's is taken. */
-  private Optional<EventSort> rarest() {
-    return candidates.entrySet().stream()
-        .sorted(Comparator.comparingInt(entry -> -trace.ranks()[entry.getKey()]))
-        .map(Map.Entry::getValue)
-        .filter(sort -> !sort.label().isEmpty() || !sort.kinds().isEmpty())
-        .min(Comparator.comparingInt(descriptions::count))
-        .filter(
-            sort -> descriptions.count(sort) <= Math.max(RARITY, trace.events().count()) / RARITY);
+  /** The event of the rarest sort; of several, the last. */
+  private Optional<Integer> rarest() {
+    ToIntFunction<Integer> count = event -> descriptions.count(candidates.get(event));
+    return candidates.keySet().stream()
+        .filter(event -> !candidates.get(event).isBlank())
+        .min(Comparator.comparingInt(count).thenComparingInt(event -> -trace.ranks()[event]))
+        .filter(event -> count.applyAsInt(event) <= Math.max(1, trace.events().count() / RARITY));
   }
 
   List<Reason.LeadUpEvent> leadUp() {

@@ -16,9 +16,10 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
-/** Finds the events of a cut that lie on the way to a failure, each kind by a rule of its own. */
-record LeadUpSearch(Trace trace, int[] cut, DecidingFacts facts) {
+/** Finds the events that lie on the way to a failure, each kind by a rule of its own. */
+record LeadUpSearch(Trace trace, DecidingFacts facts) {
   private static final int LONGEST_STRETCH = 12;
   private static final int MOST_KEY_CHANGES = 64;
   private static final int MOST_STEPS_BACK = 3;
@@ -26,19 +27,24 @@ record LeadUpSearch(Trace trace, int[] cut, DecidingFacts facts) {
   /** The events that give the deciding values, or are themselves named. */
   SortedSet<Integer> deciding() {
     SortedSet<Integer> found = new TreeSet<>();
-    facts
-        .reads
-        .values()
-        .forEach(reads -> reads.forEach(read -> add(read.state().process(), read.since(), found)));
+    for (int process : facts.singledOutProcesses) {
+      facts.reads.get(process).stream()
+          .filter(
+              read ->
+                  trace.variables().containsKey(read.name())
+                      || trace.maps().containsKey(read.name()))
+          .forEach(read -> add(process, read.since(), found));
+    }
     facts.fixedStates.forEach(state -> add(state.process(), state.number(), found));
-    facts.fields.keySet().forEach(message -> found.add(trace.messages().sendEvent(message)));
+    facts.singledOutMessages.forEach(message -> found.add(trace.messages().sendEvent(message)));
     return found;
   }
 
   /** Where a variable is read in two states of a process: the events that change it in between. */
   SortedSet<Integer> changesBetweenReads() {
     SortedSet<Integer> found = new TreeSet<>();
-    for (Set<StateRead> reads : facts.reads.values()) {
+    for (int process : facts.singledOutProcesses) {
+      Set<StateRead> reads = facts.reads.get(process);
       for (StateRead read : reads) {
         Variable variable = trace.variables().get(read.name());
         ProcessState state = read.state();
@@ -58,7 +64,7 @@ record LeadUpSearch(Trace trace, int[] cut, DecidingFacts facts) {
     return found;
   }
 
-  /** The events of the cut that change a chosen map at one of the deciding keys. */
+  /** The events of the whole run that change a chosen map at one of the deciding keys. */
   SortedSet<Integer> changesToKeys(Predicate<String> chosen) {
     SortedSet<Integer> found = new TreeSet<>();
     for (MapVariable map : trace.maps().values()) {
@@ -109,27 +115,54 @@ record LeadUpSearch(Trace trace, int[] cut, DecidingFacts facts) {
     return found;
   }
 
+  /**
+   * What led directly to events: the sends that deciding events receive from another deciding
+   * process, and before each given event that received nothing, one more such, as a crash is before
+   * a restart.
+   */
+  SortedSet<Integer> precursors(Set<Integer> given) {
+    Events events = trace.events();
+    SortedSet<Integer> found = new TreeSet<>();
+    for (int event : deciding()) {
+      for (int send : sendsReceivedBy(event)) {
+        if (facts.singledOutProcesses.contains(events.processOf(send))) {
+          found.add(send);
+        }
+      }
+    }
+    for (int event : given) {
+      if (events.numberOf(event) > 1
+          && sendsReceivedBy(event).isEmpty()
+          && sendsReceivedBy(event - 1).isEmpty()) {
+        found.add(event - 1);
+      }
+    }
+    return found;
+  }
+
+  private List<Integer> sendsReceivedBy(int event) {
+    Messages messages = trace.messages();
+    return IntStream.range(messages.firstReceipt(event), messages.firstReceipt(event + 1))
+        .mapToObj(slot -> messages.sendEvent(messages.received(slot)))
+        .toList();
+  }
+
   /** The sends that the event receives, and those of the like events just before it. */
   private List<Integer> feeding(int event) {
-    Messages messages = trace.messages();
     List<Integer> sends = new ArrayList<>();
     int first =
         Math.max(event - LONGEST_STRETCH, trace.events().first(trace.events().processOf(event)));
     for (int earlier = event, steps = 0; earlier >= first && steps <= MOST_STEPS_BACK; earlier--) {
       if (trace.labels().codeOf(earlier) == trace.labels().codeOf(event)) {
         steps++;
-        for (int slot = messages.firstReceipt(earlier);
-            slot < messages.firstReceipt(earlier + 1);
-            slot++) {
-          sends.add(messages.sendEvent(messages.received(slot)));
-        }
+        sends.addAll(sendsReceivedBy(earlier));
       }
     }
     return sends;
   }
 
   private void add(int process, int number, Set<Integer> found) {
-    if (number > 0 && number <= cut[process]) {
+    if (number > 0) {
       found.add(trace.events().event(process, number));
     }
   }

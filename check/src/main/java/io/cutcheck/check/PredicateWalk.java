@@ -10,8 +10,10 @@ import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.verify.join.CutEvaluator;
 import io.cutcheck.verify.join.CutEvaluator.BoundMember;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -98,7 +100,7 @@ final class PredicateWalk {
       case Expr.FieldOf it -> facts.addField(member(it.message(), scope).member(), it.field());
       case Expr.Comparison(Relation relation, Expr.FieldOf left, Expr.FieldOf right, _)
           when relation == Relation.EQUAL && !left.message().equals(right.message()) ->
-          facts.addKey(evaluator.keyText(left, scope));
+          facts.addJoinedField(left.field(), evaluator.keyText(left, scope));
       default -> {}
     }
   }
@@ -115,9 +117,14 @@ final class PredicateWalk {
     if (sentences.size() < MOST_SENTENCES) {
       sentences.add(summary.sentence(query.text()));
     }
-    if (summary.isCrowd()) {
-      facts.addCrowd();
+    if (summary.deciding().isEmpty()) {
+      Set<String> own = new HashSet<>();
+      aggregate.clauses().forEach(clause -> own.addAll(clause.domain().names()));
+      aggregate.children().forEach(part -> noteSoughtKeys(part, outer, own));
     }
+    boolean wasSampling = facts.sampling;
+    facts.sampling |= summary.isCrowd() || aggregate.fold() == Fold.SUM;
+    facts.readsTotal |= aggregate.fold() == Fold.SUM && outer.isEmpty();
     boolean counts = aggregate.fold() == Fold.ANY || aggregate.fold() == Fold.COUNT;
     for (List<BoundMember> members : summary.deciding()) {
       members.forEach(facts::addBinding);
@@ -130,6 +137,28 @@ final class PredicateWalk {
           visit(clause.filter().get(), scope.subList(0, names), TRUE);
         }
       }
+    }
+    facts.sampling = wasSampling;
+  }
+
+  /** Where an aggregate finds nothing, what decides it is the key that it looked for. */
+  private void noteSoughtKeys(Expr expr, List<BoundMember> outer, Set<String> own) {
+    List<Expr> sought =
+        switch (expr) {
+          case Expr.MapEntry _, Expr.HasKey _ -> expr.children();
+          case Expr.Comparison(Relation relation, Expr.FieldOf left, Expr.FieldOf right, _)
+              when relation == Relation.EQUAL ->
+              List.of(left, right);
+          default -> List.of();
+        };
+    for (Expr key : sought) {
+      if (key instanceof Expr.FieldOf field && !own.contains(field.message())) {
+        note(field, outer);
+        facts.addJoinedField(field.field(), evaluator.keyText(field, outer));
+      }
+    }
+    if (!(expr instanceof Expr.Aggregate)) {
+      expr.children().forEach(child -> noteSoughtKeys(child, outer, own));
     }
   }
 

@@ -48,7 +48,7 @@ final class ReasonFinder {
     if (isVerdict) {
       conclude(query, skew, facts.currentProcesses(), sentences);
     }
-    var cause = new FailureCause(trace, cut, facts, descriptions);
+    var cause = new FailureCause(trace, facts, descriptions);
     return new Reason(
         cause.key(), sentences, facts.bindings(), facts.values(), facts.messages(), cause.leadUp());
   }

@@ -151,7 +151,7 @@ class ReasonTest {
                 new Place("s2", 1, "s2.jsonl", 2), "txn[17]", "\"aborted\"", OptionalInt.empty()));
     assertThat(reason.leadUp().getLast().place()).isEqualTo(new Place("c1", 2, "c1.jsonl", 3));
     assertThat(reason.key())
-        .isEqualTo("txn on shard, after \"timeout #\" sending abort")
+        .isEqualTo("\"timeout #\" sending abort on coordinator")
         .isEqualTo(atEnd(splitDecision("c9", 4012), atomicity).key());
     assertThat(JsonReader.parse(reason.toBytes(), ReasonJson::read)).isEqualTo(reason);
   }
