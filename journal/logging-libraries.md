@@ -37,4 +37,7 @@ start for each test. To spare a new user any setting, both libraries fall back o
 Warnings fail a test unless it says otherwise, since nobody reads the output of a test that passes. pytest checks the run when the test function returns.
 In the fixture's teardown, the usual place, a violation would be reported as "1 passed, 1 error".
 
+The Python package first used setuptools. Tried as a new user on a machine with no package index, `pip install` could not fetch that, and with
+`--no-build-isolation` it lacked `wheel`. So the package has a build backend of its own, which only zips it.
+
 The README's two tests have 14 and 8 lines, not counting imports. `scripts/test-examples` runs them from its text.
