@@ -16,6 +16,7 @@ import faults
 import figures
 import lab
 import more_faults
+import protocol
 import record
 from api import Api, Door
 from history import History
@@ -45,7 +46,8 @@ def run(options):
     kinds = options.kinds or (ceph.KINDS if options.ceph else faults.SHORT if options.short else DECKS[options.deck])
     make_lab, make_faults = (ceph.CephLab, ceph.CephFaults) if options.ceph else (lab.Lab, more_faults.MoreFaults)
     nodes = options.nodes or (3 if options.short else 5)
-    with make_lab(options.cutcheck, folder, log, nodes, options.keepers, options.zones, flags) as hosts:
+    logging = protocol.flags(folder / "protocol") if protocol.is_logged_by(options.cutcheck) and not options.ceph else []
+    with make_lab(options.cutcheck, folder, log, nodes, options.keepers, options.zones, flags + logging) as hosts:
         api = _api(folder, hosts.door, log)
         load = clients.Clients(api, hosts.urls, options.seed, options.cutcheck, options.pace)
         injector = make_faults(hosts, load, options.seed)
@@ -63,12 +65,19 @@ def run(options):
             with contextlib.suppress(lab.Stuck):
                 expiry.Expiry(hosts, api, options.seed).run(_history(folder))
     kept = figures.report([_history(folder)], timed=not options.short)
+    if logging and protocol.check(options.cutcheck, folder / "protocol"):
+        kept = False
     if kept:
         for machine in hosts.machines:
             machine.scrap()
         if not options.dir:
             shutil.rmtree(folder)
     return kept
+
+
+def planted(options):
+    """Shows that the protocol's suite catches an early acknowledgement which its client does not notice."""
+    return protocol.catches_planted_bug(options.cutcheck, options.port)
 
 
 def prepare(options):
@@ -132,11 +141,13 @@ OPTIONS = {
     "--patience": dict(type=float, default=180, help="seconds for all jobs to finish after the last fault"),
     "--server": dict(type=lambda urls: urls.split(","), required=True, metavar="URL,URL"),
     "--credentials": dict(type=Path, help="a folder with ca.pem and write.token"),
+    "--port": dict(type=int, default=14_500, help="the first of the local cluster's ports"),
     "--seconds": dict(type=float, default=300),
 }
 
 COMMANDS = {
     run: "--seed --short --faults --kinds --deck --ceph --nodes --keepers --zones --certify --expiry --pace --patience --dir --cutcheck",
+    planted: "--port --cutcheck",
     prepare: "--dir --seed --cutcheck",
     load: "--dir --server --credentials --seed --seconds --pace --cutcheck",
     close: "--dir --server --credentials --patience",

@@ -28,6 +28,7 @@ lost has left the tree, and its entry names the commit that still has it.
 | trusting | [proofs](proofs.md) | what a proof holds, and whether to check every one |
 | | [planted-truth](planted-truth.md) | knowing a generated run's verdicts without checking it |
 | | [wrong-verdicts](wrong-verdicts.md) | what an adversary got out of the detectors, and what held up |
+| | [real-systems](real-systems.md) | what Apache Ratis and our own cluster showed, and what could not be asked |
 | the cluster | [zookeeper](zookeeper.md) | one ensemble for all agreement, and how far it goes |
 | | [old-disks](old-disks.md) | a ZooKeeper server never trusts its own disk |
 | | [replication](replication.md) | copying files, and removing them safely |
