@@ -308,8 +308,8 @@ class SpreadSearchTest {
     private byte[] last;
 
     @Override
-    public WorkerSession hire(Task task) {
-      WorkerSession crew = threads.hire(task);
+    public WorkerSession openSession(Task task) {
+      WorkerSession crew = threads.openSession(task);
       return new WorkerSession() {
         @Override
         public Supplier<byte[]> submit(byte[] unit) {

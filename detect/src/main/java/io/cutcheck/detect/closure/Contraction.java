@@ -5,8 +5,8 @@ import io.cutcheck.trace.Events;
 import java.util.Arrays;
 
 /**
- * A box as a {@link FlowNetwork}, with a node for each group and for each other of its {@link
- * Segments}. Nodes are numbered by rank, so that neighbours lie close in memory.
+ * Builds the {@link FlowNetwork} of a box, with a node for each group and for each other of its
+ * {@link Segments}. Nodes are numbered by rank, so that neighbours lie close in memory.
  */
 final class Contraction {
   final FlowNetwork network;

@@ -1,6 +1,9 @@
 package io.cutcheck.detect.closure;
 
-/** A set of small numbers. Unlike {@link java.util.BitSet} it never grows, so needs no branch. */
+/**
+ * A fixed-size bit set whose members can be numbered in ascending order. Unlike {@link
+ * java.util.BitSet} it never grows, so needs no branch.
+ */
 final class RankedBitSet {
   private final long[] words;
 

@@ -3,7 +3,7 @@ package io.cutcheck.detect.formula;
 import io.cutcheck.query.Relation;
 import java.util.function.LongBinaryOperator;
 
-/** What can be done to two values, state by state. Truth is 0 or 1. */
+/** A binary operation on the values of one process, applied state by state. Truth is 0 or 1. */
 enum LocalOperation implements LongBinaryOperator {
   ADD,
   MULTIPLY,

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Walks formulas and terms alike. */
+/** Lists the parts of formulas and terms. */
 public final class Subformulas {
   private Subformulas() {}
 

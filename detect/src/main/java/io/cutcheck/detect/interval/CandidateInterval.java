@@ -4,7 +4,8 @@ import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.EventOrder;
 
 /**
- * One process's true intervals, the first of them that is still a candidate, and why no earlier is.
+ * One process's true intervals, with the first that may still overlap the others', and the reason
+ * why each earlier one can't.
  */
 final class CandidateInterval {
   /** A false stretch of a track, by its step. */

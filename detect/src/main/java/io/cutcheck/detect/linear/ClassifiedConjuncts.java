@@ -21,7 +21,7 @@ public final class ClassifiedConjuncts {
   private final List<LinearConstraint> postLinear = new ArrayList<>();
   private final List<Formula> irregular = new ArrayList<>();
 
-  public ClassifiedConjuncts(List<Formula> parts, EventOrder order, Linearizer linears) {
+  public ClassifiedConjuncts(List<Formula> parts, EventOrder order, Linearizer linearizer) {
     this.order = order;
     for (Formula part : parts) {
       if (part instanceof Formula.Local(StepFunction holds)) {
@@ -29,7 +29,7 @@ public final class ClassifiedConjuncts {
       } else if (InFlightSum.noneIn(part) != null) {
         quiet.add(InFlightSum.noneIn(part));
       } else {
-        addSum(part, linears.of(part).filter(sum -> !sum.exact()).orElse(null));
+        addSum(part, linearizer.of(part).filter(sum -> !sum.exact()).orElse(null));
       }
     }
   }

@@ -8,11 +8,11 @@ import java.util.BitSet;
 import java.util.Optional;
 
 /**
- * The cuts in question: those from {@link #least} to {@link #greatest} that hold, with each event,
- * all that it {@link #needs}. For a whole run the edges are its messages; a slice has more, and
- * they may form cycles. The events of a cycle are a <em>group</em>, in a cut together or not at
- * all. Both bounds are such cuts themselves, and the events between them are the <em>open</em>
- * ones.
+ * A partial order of events, and so a set of cuts: those from {@link #least} to {@link #greatest}
+ * that hold, with each event, all that it {@link #needs}. For a whole run the edges are its
+ * messages; a slice has more, and they may form cycles. The events of a cycle are a <em>group</em>,
+ * in a cut together or not at all. Both bounds are such cuts themselves, and the events between
+ * them are the <em>open</em> ones.
  */
 public final class EventOrder {
   public static final int BEFORE = -1;

@@ -6,8 +6,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /**
- * Picks a chain of open events, each needed by the next, that much news passes through. Any chain
- * makes a correct {@link Timeline}; a well-connected one makes a sharp one.
+ * Picks a chain of open events, each needed by the next, through which many causal paths pass. Any
+ * chain makes a correct {@link Timeline}; a well-connected one makes a sharp one.
  *
  * <p>The critical path follows the action when a token goes round or the busiest process crashes,
  * but a process that only listens captures it. So it competes with each single process. News must

@@ -4,7 +4,10 @@ import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 
-/** Collects what a regular predicate demands of a cut: "this event only with that one". */
+/**
+ * Collects the constraints of a slice: bounds on processes, and edges that say "a cut with this
+ * event also has that one".
+ */
 public final class Implications {
   private final Events events;
   private final IntArrayList sources = new IntArrayList();

@@ -3,9 +3,10 @@ package io.cutcheck.detect.order;
 import io.cutcheck.trace.Events;
 
 /**
- * A cut that only ever moves one way, and drags along whatever it must to stay a cut. Rising, it
- * pulls in what its new events need; falling, it drops what needs the events that it gave up. Each
- * edge is looked at once, so all its moves together cost one pass over the graph.
+ * A cut that moves only forwards or only backwards, and moves other processes as far as it must to
+ * stay consistent. Rising, it pulls in what its new events need; falling, it drops what needs the
+ * events that it gave up. Each edge is looked at once, so all its moves together cost one pass over
+ * the graph.
  */
 public final class MovingCut {
   /** What {@link #settleNext} returns when no process has moved. */

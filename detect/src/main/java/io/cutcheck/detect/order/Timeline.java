@@ -4,10 +4,10 @@ import io.cutcheck.trace.Events;
 import java.util.function.IntPredicate;
 
 /**
- * Dates every cut of an order: its <em>tick</em> is how many events of one chain, the {@link
- * HubChain}, it holds. An open event can be done only {@link #since} the last tick that it has
- * heard of, and undone only {@link #until} the hub hears of it. So the cuts of a few ticks all lie
- * in a box that is small wherever news travels fast.
+ * A logical clock for the cuts of an order. The <em>tick</em> of a cut is how many events of one
+ * chain, the {@link HubChain}, it holds. An open event can be done only {@link #since} the last
+ * tick that it has heard of, and undone only {@link #until} the hub hears of it. So the cuts of a
+ * few ticks all lie in a box that is small wherever news travels fast.
  *
  * <p>These are one column of the vector clocks and one of their mirror image. Cost: two sweeps, and
  * eight bytes for each event and twelve for each tick.

@@ -6,8 +6,9 @@ import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
- * Whether one event needs another, by walking back from it, breadth first. The walk stays between
- * the two in the topological order, and ends at once where a message joins them directly.
+ * Tells whether one event needs another, by a breadth-first search backwards from it. The walk
+ * stays between the two in the topological order, and ends at once where a message joins them
+ * directly.
  */
 final class BackwardSearch {
   private final Events events;

@@ -3,9 +3,10 @@ package io.cutcheck.detect.pair;
 import java.util.Optional;
 
 /**
- * Mutual exclusion without clocks. Sorted by their starts, intervals exclude one another exactly if
- * each ends before the next starts. One {@link BackwardSearch} shows that for two neighbours. The
- * walks' windows are disjoint, so together they cost at most one pass.
+ * Checks that no two of some intervals hold at once, without vector clocks. Sorted by their starts,
+ * intervals exclude one another exactly if each ends before the next starts. One {@link
+ * BackwardSearch} shows that for two neighbours. The walks' windows are disjoint, so together they
+ * cost at most one pass.
  */
 public final class ExclusionCheck {
   private ExclusionCheck() {}

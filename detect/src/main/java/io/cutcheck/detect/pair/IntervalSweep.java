@@ -6,9 +6,9 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * Any relation between two processes (Stoller and Schneider 1995), looking only backwards. Meet the
- * intervals in the order of their starts. An earlier one can hold together with the present one
- * exactly if its end is not in the past of the present one's start.
+ * Finds two intervals that can hold at once and that a matcher accepts (Stoller and Schneider
+ * 1995). Meet the intervals in the order of their starts. An earlier one can hold together with the
+ * present one exactly if its end is not in the past of the present one's start.
  *
  * <p>Walks are tried first. Failing that, clocks are streamed, in shards of processes that are made
  * narrower until they fit the budget.

@@ -34,7 +34,7 @@ public sealed interface PairCondition {
 
   /** Empty if the conjunction has some other shape. */
   static Optional<PairCondition> of(
-      Formula conjunction, FormulaFactory formulas, Linearizer linears) {
+      Formula conjunction, FormulaFactory formulas, Linearizer linearizer) {
     int mostParts = 200;
     List<Formula> parts = FormulaFactory.conjuncts(conjunction);
     if (parts.size() == 2 && Intervals.canHold(parts.get(0)) && Intervals.canHold(parts.get(1))) {
@@ -46,7 +46,7 @@ public sealed interface PairCondition {
     for (Formula part : parts) {
       if (part instanceof Formula.Local(StepFunction holds)) {
         guards.add(holds);
-      } else if (betweenTwo(part, formulas, linears) instanceof Formula.Compare compare) {
+      } else if (betweenTwo(part, formulas, linearizer) instanceof Formula.Compare compare) {
         relations.add(compare);
         values.add((StepFunction) compare.left());
         values.add((StepFunction) compare.right());
@@ -64,12 +64,13 @@ public sealed interface PairCondition {
   }
 
   /** The formula as a comparison of one process's value with another's, or null. */
-  private static Formula betweenTwo(Formula formula, FormulaFactory formulas, Linearizer linears) {
+  private static Formula betweenTwo(
+      Formula formula, FormulaFactory formulas, Linearizer linearizer) {
     if (formula instanceof Formula.Compare(_, StepFunction _, StepFunction _)) {
       return formula;
     }
     LinearConstraint linear =
-        linears.of(formula).filter(sum -> sum.parts().size() == 2).orElse(null);
+        linearizer.of(formula).filter(sum -> sum.parts().size() == 2).orElse(null);
     if (linear == null) {
       return null;
     }

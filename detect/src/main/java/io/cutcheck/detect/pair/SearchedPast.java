@@ -3,9 +3,9 @@ package io.cutcheck.detect.pair;
 import io.cutcheck.detect.order.Timeline;
 
 /**
- * Knows the past without clocks. What ended long ago shows on the order's timeline, and what has
- * not ended yet shows in the ranks; only the few in between need a walk. Where they are not few,
- * this gives up.
+ * Tells which intervals have ended by searching backwards through the order, with no vector clocks.
+ * What ended long ago shows on the order's timeline, and what has not ended yet shows in the ranks;
+ * only the few in between need a walk. Where they are not few, this gives up.
  */
 final class SearchedPast implements CausalPast {
   private final Intervals intervals;

@@ -5,7 +5,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * Knows the past of one shard of the processes from vector clocks, if they fit in so many bytes.
+ * Tells which intervals have ended from vector clocks for some of the processes, if those fit in a
+ * given number of bytes.
  */
 final class VectorClockPast implements CausalPast {
   private static final int BYTES_PER_CLOCK = 24;

@@ -16,7 +16,10 @@ import java.util.Queue;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Carries units from a ledger to a crew, and outcomes back, until the ledger has a result. */
+/**
+ * Drives a search over boxes: hands the units of a ledger to the workers, and books their results,
+ * until the ledger has an answer.
+ */
 final class BoxSearch implements Workers.Task {
   private static final long LEAST_STEP_LIMIT = 1 << 12;
 
@@ -24,27 +27,27 @@ final class BoxSearch implements Workers.Task {
   private static final long LEAST_STEPS_TO_HAND_OUT = 1 << 16;
 
   private final SearchSpace space;
-  private final Supplier<BoxExaminer> judges;
+  private final Supplier<BoxExaminer> examiners;
   private final LongSupplier fingerprint;
   private final SafePoint safePoint;
   private UnitLedger ledger;
 
   BoxSearch(
       SearchSpace space,
-      Supplier<BoxExaminer> judges,
+      Supplier<BoxExaminer> examiners,
       LongSupplier fingerprint,
       SafePoint safePoint) {
     this.safePoint = safePoint;
     this.fingerprint = fingerprint;
     this.space = space;
-    this.judges = judges;
+    this.examiners = examiners;
     // A unit must do more than find its box again, which may take a pass over all edges.
     this.ledger = new UnitLedger(LEAST_STEP_LIMIT + 2L * space.needs().count());
   }
 
   @Override
   public byte[] run(byte[] unit) {
-    return UnitRunner.run(space, judges.get(), SearchUnit.of(unit), safePoint).toBytes();
+    return UnitRunner.run(space, examiners.get(), SearchUnit.of(unit), safePoint).toBytes();
   }
 
   @Override
@@ -56,29 +59,29 @@ final class BoxSearch implements Workers.Task {
     return ledger;
   }
 
-  UnitLedger.Result drive(WorkerSession crew, long budget) {
-    ledger = crew.checkpoint(budget).map(this::resumed).orElse(ledger);
+  UnitLedger.Result drive(WorkerSession session, long budget) {
+    ledger = session.checkpoint(budget).map(this::resumed).orElse(ledger);
     Queue<Supplier<byte[]>> running = new ArrayDeque<>();
     long unsubmitted = 0;
     Optional<UnitLedger.Result> result = ledger.book(budget);
     while (result.isEmpty()) {
       safePoint.reach();
-      crew.passed(this::progress, this::checkpoint);
+      session.passed(this::progress, this::checkpoint);
       for (SearchUnit unit : ledger.openFrom(unsubmitted)) {
         byte[] bytes = unit.toBytes();
         boolean small = unit.stepLimit() < LEAST_STEPS_TO_HAND_OUT;
-        running.add(small ? () -> run(bytes) : crew.submit(bytes));
+        running.add(small ? () -> run(bytes) : session.submit(bytes));
         unsubmitted = unit.serial() + 1;
       }
       UnitResult outcome = UnitResult.of(running.remove().get());
-      SearchedRange.of(ledger.openFrom(0).getFirst(), outcome).ifPresent(crew::searched);
+      SearchedRange.of(ledger.openFrom(0).getFirst(), outcome).ifPresent(session::searched);
       ledger.receive(outcome);
       result = ledger.book(budget);
     }
     if (result.get() instanceof UnitLedger.OutOfBudget) {
-      crew.suspend(this::checkpoint);
+      session.suspend(this::checkpoint);
     } else if (result.get() instanceof UnitLedger.AllCovered) {
-      crew.exhausted();
+      session.exhausted();
     }
     return result.get();
   }

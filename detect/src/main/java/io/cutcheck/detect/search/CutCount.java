@@ -39,8 +39,8 @@ public record CutCount(BigInteger count, boolean complete) {
     BoxSearch search =
         new BoxSearch(
             space, () -> new CutCounter(space), space::fingerprint, SafePoint.ON_INTERRUPT);
-    try (WorkerSession crew = workers.hire(search)) {
-      boolean complete = search.drive(crew, budget) instanceof UnitLedger.AllCovered;
+    try (WorkerSession session = workers.openSession(search)) {
+      boolean complete = search.drive(session, budget) instanceof UnitLedger.AllCovered;
       return new CutCount(search.ledger().tally().cuts(), complete);
     }
   }

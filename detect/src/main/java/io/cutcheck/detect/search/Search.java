@@ -22,8 +22,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Decides any formula, given steps enough. It looks only at the events that can change the formula.
- * A step is about what it costs to visit one cut: a few nanoseconds.
+ * The fallback search, which decides any formula if it has enough steps. It looks only at the
+ * events that can change the formula. A step is about what it costs to visit one cut: a few
+ * nanoseconds.
  */
 public final class Search {
 
@@ -33,7 +34,7 @@ public final class Search {
           + " could make it true, by way of %,d cuts";
   private static final long LEAST_SUGGESTION = 1_000_000;
   private static final long LEAST_MOVES_TO_WALK = 128;
-  private static final long HUNT_EFFORT = 8;
+  private static final long ANNEALING_EFFORT = 8;
   private static final long BEAM_EFFORT = 128;
   private static final long MAX_STEPS_FOR_WALKING = 500_000_000;
 
@@ -55,14 +56,14 @@ public final class Search {
             () -> new WitnessFinder(program, tracks),
             program::fingerprint,
             program.safePoint());
-    try (WorkerSession crew = workers.hire(search)) {
-      long walking = stepsForWalking(whole, HUNT_EFFORT, budget);
-      Optional<int[]> hunted =
+    try (WorkerSession session = workers.openSession(search)) {
+      long walking = stepsForWalking(whole, ANNEALING_EFFORT, budget);
+      Optional<int[]> annealed =
           walking == 0 ? Optional.empty() : SimulatedAnnealing.witness(whole, walking);
-      if (hunted.isPresent()) {
-        return new Decision.Held(METHOD, hunted.get());
+      if (annealed.isPresent()) {
+        return new Decision.Held(METHOD, annealed.get());
       }
-      UnitLedger.Result result = search.drive(crew, budget - walking);
+      UnitLedger.Result result = search.drive(session, budget - walking);
       given.chargeSearch(walking + search.ledger().tally().steps());
       return switch (result) {
         case UnitLedger.Witness(int[] positions) ->
@@ -89,13 +90,13 @@ public final class Search {
     Program program = whole.projected();
     long walking = stepsForWalking(whole, BEAM_EFFORT, budget);
     LevelSearch levels = new LevelSearch(program, budget - walking);
-    try (WorkerSession crew = workers.hire(levels)) {
+    try (WorkerSession session = workers.openSession(levels)) {
       Optional<Supplier<Schedule>> walked =
           walking == 0 ? Optional.empty() : BeamSearch.avoid(program, walking);
       if (walked.isPresent()) {
         return new Decision.Avoidable(METHOD, walked.get());
       }
-      LevelSearch.Result result = levels.search(crew, workers.spill());
+      LevelSearch.Result result = levels.search(session, workers.spill());
       given.chargeSearch(walking + levels.steps());
       return switch (result) {
         case LevelSearch.Unavoidable _ ->

@@ -3,7 +3,7 @@ package io.cutcheck.detect.search;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Where a search puts what may not fit in memory. */
+/** Storage for the part of a search that may not fit in memory. */
 public interface Spill {
   Shelf open();
 

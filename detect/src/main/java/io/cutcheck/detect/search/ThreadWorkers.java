@@ -25,7 +25,7 @@ final class ThreadWorkers implements Workers {
   }
 
   @Override
-  public WorkerSession hire(Task task) {
+  public WorkerSession openSession(Task task) {
     return new WorkerSession() {
       private volatile boolean closed;
 

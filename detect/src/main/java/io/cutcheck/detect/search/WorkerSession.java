@@ -5,8 +5,9 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * The workers of one search, called from that search's thread alone. Whatever a crew does, in what
- * order it runs units and which checkpoints it keeps, changes only the time that the search takes.
+ * A search's connection to the workers that run its units, used from that search's thread alone.
+ * Whatever a session does, in what order it runs units and which checkpoints it keeps, changes only
+ * the time that the search takes.
  */
 public interface WorkerSession extends AutoCloseable {
   /** The state of a search after so many steps. It serves any budget of at least that many. */

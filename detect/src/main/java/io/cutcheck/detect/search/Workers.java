@@ -1,6 +1,6 @@
 package io.cutcheck.detect.search;
 
-/** Where the units of searches run. */
+/** Runs the units of searches, on threads of this process or on other machines. */
 public interface Workers {
   /**
    * Runs the units of one search: a pure function, safe to call from many threads. Any machine that
@@ -13,7 +13,7 @@ public interface Workers {
     long fingerprint();
   }
 
-  WorkerSession hire(Task task);
+  WorkerSession openSession(Task task);
 
   default Spill spill() {
     return Spill.inMemory();
@@ -33,8 +33,8 @@ public interface Workers {
     Workers workers = this;
     return new Workers() {
       @Override
-      public WorkerSession hire(Task task) {
-        return workers.hire(task);
+      public WorkerSession openSession(Task task) {
+        return workers.openSession(task);
       }
 
       @Override

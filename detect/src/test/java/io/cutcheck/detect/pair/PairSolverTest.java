@@ -53,11 +53,11 @@ class PairSolverTest {
       RandomRun run = RandomRuns.small(seed);
       Trace trace = run.trace();
       FormulaFactory formulas = new FormulaFactory(Meter.unlimited());
-      Linearizer linears = new Linearizer(trace, formulas);
+      Linearizer linearizer = new Linearizer(trace, formulas);
       Formula formula = new Binder(trace).bind(query.predicate(), formulas);
       List<Optional<PairCondition>> cases =
           FormulaFactory.disjuncts(formula).stream()
-              .map(c -> PairCondition.of(c, formulas, linears))
+              .map(c -> PairCondition.of(c, formulas, linearizer))
               .toList();
       if (cases.stream().anyMatch(Optional::isEmpty)) {
         continue;

@@ -63,7 +63,7 @@ class DeterminismTest {
     private int resumed;
 
     @Override
-    public WorkerSession hire(Task task) {
+    public WorkerSession openSession(Task task) {
       return new WorkerSession() {
         @Override
         public Supplier<byte[]> submit(byte[] unit) {

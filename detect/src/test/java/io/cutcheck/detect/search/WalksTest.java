@@ -44,7 +44,7 @@ class WalksTest {
         Optional<Decision> walked =
             possibly
                 ? SimulatedAnnealing.witness(program, STEPS)
-                    .map(cut -> new Decision.Held("hunt", cut))
+                    .map(cut -> new Decision.Held("annealing", cut))
                 : BeamSearch.avoid(program.projected(), STEPS)
                     .map(schedule -> new Decision.Avoidable("beam", schedule));
         walked.ifPresent(it -> question.confirm(it, truth, run + ": " + question.query().text()));

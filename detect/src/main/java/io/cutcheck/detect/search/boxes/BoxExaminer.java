@@ -3,7 +3,7 @@ package io.cutcheck.detect.search.boxes;
 import io.cutcheck.detect.search.space.SearchBox;
 import java.math.BigInteger;
 
-/** Deals with a box, or says where to split it. One judge serves one unit. */
+/** Decides a box of cuts, or says on which event to split it. One examiner serves one unit. */
 public interface BoxExaminer {
   /** Every cut of the box is dealt with. */
   int COVERED = -1;

@@ -14,21 +14,21 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 /** Runs one unit, depth first, so that its memory is its depth. */
 public final class UnitRunner {
   private final SearchBox box;
-  private final BoxExaminer judge;
+  private final BoxExaminer examiner;
   private final IntArrayList splits = new IntArrayList();
   private final LongArrayList marks = new LongArrayList();
 
-  private UnitRunner(SearchSpace space, BoxExaminer judge) {
+  private UnitRunner(SearchSpace space, BoxExaminer examiner) {
     this.box = new SearchBox(space);
-    this.judge = judge;
+    this.examiner = examiner;
   }
 
-  /** The judge must be new, or the steps would depend on what it had seen before. */
+  /** The examiner must be new, or the steps would depend on what it had seen before. */
   public static UnitResult run(
-      SearchSpace space, BoxExaminer judge, SearchUnit unit, SafePoint safePoint) {
-    UnitRunner explorer = new UnitRunner(space, judge);
+      SearchSpace space, BoxExaminer examiner, SearchUnit unit, SafePoint safePoint) {
+    UnitRunner explorer = new UnitRunner(space, examiner);
     UnitResult.End end = explorer.explore(unit, Meter.of(Long.MAX_VALUE, safePoint));
-    WorkTotals tally = new WorkTotals(explorer.steps(), judge.dropped(), judge.cuts());
+    WorkTotals tally = new WorkTotals(explorer.steps(), examiner.dropped(), examiner.cuts());
     return new UnitResult(unit.serial(), tally, end);
   }
 
@@ -39,9 +39,9 @@ public final class UnitRunner {
     long limit = steps() + unit.stepLimit();
     do {
       meter.charge(steps() - meter.used());
-      int answer = judge.examine(box);
+      int answer = examiner.examine(box);
       if (answer == BoxExaminer.FOUND) {
-        return new UnitResult.Found(judge.witness());
+        return new UnitResult.Found(examiner.witness());
       } else if (answer != BoxExaminer.COVERED) {
         descend(SplitPath.split(answer, false));
       } else if (!moveOn(unit.floor())) {
@@ -70,6 +70,6 @@ public final class UnitRunner {
   }
 
   private long steps() {
-    return box.work() + judge.steps();
+    return box.work() + examiner.steps();
   }
 }

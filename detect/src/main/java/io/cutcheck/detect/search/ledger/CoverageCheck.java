@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Stretches of the depth-first order that do not overlap. Neighbours are joined, so there is at
- * most one more of them than there are gaps.
+ * Records which stretches of the depth-first order have been searched, and refuses any that
+ * overlap. Neighbours are joined, so there is at most one more of them than there are gaps.
  */
 final class CoverageCheck {
   private final TreeMap<SearchPosition, SearchPosition> ends = new TreeMap<>();

@@ -3,8 +3,8 @@ package io.cutcheck.detect.search.ledger;
 import java.nio.ByteBuffer;
 
 /**
- * Some boxes, to be searched for so many steps: that of the path, and all that follow it within the
- * box to which the path's first {@code floor} splits lead.
+ * A unit of a search: some boxes to be searched for a number of steps. They are the box of the
+ * path, and all that follow it within the box to which the path's first {@code floor} splits lead.
  *
  * @param serial the unit's place in the fixed order of its search
  * @param guess at the steps that all its boxes will take. It serves only to show progress

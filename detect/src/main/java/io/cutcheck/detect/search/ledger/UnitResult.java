@@ -2,7 +2,7 @@ package io.cutcheck.detect.search.ledger;
 
 import java.nio.ByteBuffer;
 
-/** What came of a unit: a pure function of the question and the unit. */
+/** The result of running one unit, which depends only on the question and the unit. */
 public record UnitResult(long serial, WorkTotals tally, End end) {
   public sealed interface End {}
 

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
-/** Rows in memory, one after another. */
+/** A growable array of encoded cuts. */
 final class CutRows {
   private final int words;
   private long[] all = LongArrays.EMPTY_ARRAY;

@@ -72,21 +72,21 @@ public final class LevelSearch implements Workers.Task {
     return ~program.fingerprint() + FORMAT;
   }
 
-  public Result search(WorkerSession crew, Spill spill) {
+  public Result search(WorkerSession session, Spill spill) {
     // A checkpoint has no way back, so a schedule that was found from one is searched again.
-    return search(crew, spill, crew.checkpoint(budget))
-        .or(() -> search(crew, spill, Optional.empty()))
+    return search(session, spill, session.checkpoint(budget))
+        .or(() -> search(session, spill, Optional.empty()))
         .orElseThrow();
   }
 
-  private Optional<Result> search(WorkerSession crew, Spill spill, Optional<byte[]> checkpoint) {
+  private Optional<Result> search(WorkerSession session, Spill spill, Optional<byte[]> checkpoint) {
     try (Spill.Shelf shelf = spill.open()) {
       frontiers = new LevelStore(layout.lanes(), layout.words(), shelf);
       checkpoint.ifPresentOrElse(this::resume, this::start);
       frontiers.advance();
       while (level < last && frontiers.bytes() > 0) {
-        if (!expand(crew)) {
-          crew.suspend(this::checkpoint);
+        if (!expand(session)) {
+          session.suspend(this::checkpoint);
           return Optional.of(new OutOfBudget(level, last, cuts));
         }
       }
@@ -114,18 +114,18 @@ public final class LevelSearch implements Workers.Task {
   }
 
   /** Goes on to the next level, if the budget pays for all of this one. */
-  private boolean expand(WorkerSession crew) {
+  private boolean expand(WorkerSession session) {
     Iterator<LevelPart> parts = frontiers.parts();
     Queue<Supplier<Successors>> running = new ArrayDeque<>();
     long spent = steps;
     long seen = cuts;
     while (parts.hasNext() || !running.isEmpty()) {
       program.safePoint().reach();
-      crew.passed(this::progress, this::checkpoint);
+      session.passed(this::progress, this::checkpoint);
       while (parts.hasNext() && running.size() < MAX_UNITS_AT_ONCE) {
         LevelPart part = parts.next();
         boolean alone = running.isEmpty() && !parts.hasNext();
-        running.add(alone ? () -> expansion.run(part) : submit(crew, part));
+        running.add(alone ? () -> expansion.run(part) : submit(session, part));
       }
       Successors successors = running.remove().get();
       if (successors.steps() > budget - spent) {
@@ -142,8 +142,8 @@ public final class LevelSearch implements Workers.Task {
     return true;
   }
 
-  private Supplier<Successors> submit(WorkerSession crew, LevelPart part) {
-    Supplier<byte[]> outcome = crew.submit(part.toBytes());
+  private Supplier<Successors> submit(WorkerSession session, LevelPart part) {
+    Supplier<byte[]> outcome = session.submit(part.toBytes());
     return () -> Successors.of(outcome.get(), layout.words());
   }
 

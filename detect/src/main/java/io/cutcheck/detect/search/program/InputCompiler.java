@@ -9,7 +9,10 @@ import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import java.util.List;
 
-/** Turns a sum of steps and flights into an input: a value at the least cut, and effects. */
+/**
+ * Turns a sum of step functions and messages in flight into an input: a value at the least cut, and
+ * effects.
+ */
 final class InputCompiler {
   private static final int WORDS_PER_EFFECT = 3;
 

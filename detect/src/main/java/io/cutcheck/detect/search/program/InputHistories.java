@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A program's effects by lane and input: a lane's tracks are {@code first(lane)} and on. */
+/** The {@link InputHistory} of each lane and input: a lane's are {@code first(lane)} and on. */
 public final class InputHistories {
   private final Program program;
   private final List<InputHistory> tracks = new ArrayList<>();

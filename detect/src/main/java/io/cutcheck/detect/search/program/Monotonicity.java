@@ -18,21 +18,21 @@ public final class Monotonicity {
   private final NodeBounds bounds;
 
   /** What a rise of each node may do to the formula. */
-  private final byte[] leanings;
+  private final byte[] monotonicity;
 
   public Monotonicity(Program program) {
     nodes = program.nodes();
     effects = program.effects();
     moves = program.space().moves();
     bounds = NodeBounds.overall(nodes);
-    leanings = new byte[nodes.count()];
-    leanings[nodes.root()] = RAISES;
+    monotonicity = new byte[nodes.count()];
+    monotonicity[nodes.root()] = RAISES;
     for (int node = nodes.root(); node >= 0; node--) {
       if (bounds.isFixed(node)) {
-        leanings[node] = 0;
-      } else if (leanings[node] != 0) {
+        monotonicity[node] = 0;
+      } else if (monotonicity[node] != 0) {
         if (mayWrap(node)) {
-          leanings[node] = BOTH;
+          monotonicity[node] = BOTH;
         }
         passDown(node);
       }
@@ -61,7 +61,7 @@ public final class Monotonicity {
   private int leaning(int move) {
     int leaning = 0;
     for (int effect = effects.first(move); effect < effects.first(move + 1); effect++) {
-      leaning |= signed(leanings[effects.input(effect)], effects.amount(effect));
+      leaning |= signed(monotonicity[effects.input(effect)], effects.amount(effect));
     }
     return leaning;
   }
@@ -72,7 +72,7 @@ public final class Monotonicity {
   }
 
   private void passDown(int node) {
-    int leaning = leanings[node];
+    int leaning = monotonicity[node];
     for (int slot = nodes.firstOperand(node); slot < nodes.firstOperand(node + 1); slot++) {
       int index = slot - nodes.firstOperand(node);
       int passed =
@@ -86,7 +86,7 @@ public final class Monotonicity {
             case EQUAL -> compared(leaning, other(node, index), at(node, index));
             case NOT_EQUAL -> compared(leaning, at(node, index), other(node, index));
           };
-      leanings[nodes.operandAt(slot)] |= (byte) passed;
+      monotonicity[nodes.operandAt(slot)] |= (byte) passed;
     }
   }
 

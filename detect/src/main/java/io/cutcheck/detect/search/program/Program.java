@@ -8,7 +8,10 @@ import io.cutcheck.detect.search.space.SearchSpace;
 import io.cutcheck.query.meter.SafePoint;
 import java.util.stream.IntStream;
 
-/** A formula on a space: its nodes, and what each move does to their inputs. Immutable. */
+/**
+ * A formula compiled for a search space: its nodes, and what each move does to their inputs.
+ * Immutable.
+ */
 public final class Program {
   private final SearchSpace space;
   private final ProgramNodes nodes;

@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Turns a formula into nodes. All steps and flights of one sum become one input, so a move changes
- * the sum with one addition, and "all" and "any" become sums that count.
+ * Turns a formula into nodes. All step functions and messages in flight of one sum become one
+ * input, so a move changes the sum with one addition, and "all" and "any" become sums that count.
  */
 final class ProgramCompiler {
   /** A leaf that is used more often than this is shared, so that its effects are not copied. */

@@ -7,7 +7,7 @@ import io.cutcheck.detect.search.space.CutCursor;
 import io.cutcheck.query.meter.Meter;
 import java.util.function.IntUnaryOperator;
 
-/** A cut that moves, from the least one, and the formula's value there. */
+/** A movable cut, starting at the least one, that keeps track of the formula's value. */
 public final class CutWalker {
   private final CutCursor cursor;
   private final IncrementalEvaluator evaluator;

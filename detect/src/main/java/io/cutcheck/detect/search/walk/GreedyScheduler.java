@@ -35,13 +35,14 @@ public final class GreedyScheduler {
 
   /** The program must not be projected. Each attempt that fails tells at which cut it ended. */
   public static Optional<Supplier<Schedule>> avoid(Program program, Consumer<int[]> deadEnds) {
-    Monotonicity leanings = new Monotonicity(program);
-    BitSet risky = leanings.risky();
+    Monotonicity monotonicity = new Monotonicity(program);
+    BitSet risky = monotonicity.risky();
     EventOrder order = program.space().order();
     int[] lanes = new GreedyScheduler(program, risky).follow(asSwept(order, risky), deadEnds);
     if (lanes == null) {
       lanes =
-          new GreedyScheduler(program, risky).follow(asNeeded(order, risky, leanings), deadEnds);
+          new GreedyScheduler(program, risky)
+              .follow(asNeeded(order, risky, monotonicity), deadEnds);
     }
     return Optional.ofNullable(lanes)
         .map(found -> () -> LazyScheduler.replay(program, risky, found));
@@ -66,7 +67,7 @@ public final class GreedyScheduler {
   }
 
   /** Each risky event as late as it can be: when one that leads away from true needs it. */
-  private static IntArrayList asNeeded(EventOrder order, BitSet risky, Monotonicity leanings) {
+  private static IntArrayList asNeeded(EventOrder order, BitSet risky, Monotonicity monotonicity) {
     IntArrayList plan = new IntArrayList();
     LazyScheduler lazy =
         new LazyScheduler(
@@ -77,7 +78,7 @@ public final class GreedyScheduler {
               }
             });
     for (int rank = 0; rank < order.openCount(); rank++) {
-      if (leanings.mayMakeFalse(order.eventAt(rank))) {
+      if (monotonicity.mayMakeFalse(order.eventAt(rank))) {
         lazy.runThrough(order.eventAt(rank));
       }
     }

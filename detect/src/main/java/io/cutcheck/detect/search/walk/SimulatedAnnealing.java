@@ -45,9 +45,9 @@ public final class SimulatedAnnealing {
   }
 
   public static Optional<int[]> witness(Program program, long budget) {
-    SimulatedAnnealing hunt = new SimulatedAnnealing(program);
-    return hunt.run(budget)
-        ? Optional.of(program.space().cutAt(hunt.walker.positions()))
+    SimulatedAnnealing search = new SimulatedAnnealing(program);
+    return search.run(budget)
+        ? Optional.of(program.space().cutAt(search.walker.positions()))
         : Optional.empty();
   }
 

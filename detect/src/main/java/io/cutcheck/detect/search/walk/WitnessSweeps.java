@@ -31,10 +31,10 @@ public final class WitnessSweeps {
    */
   public static Optional<int[]> several(Program program) {
     long limit = LEAST_WORK + WORK_PER_EVENT * program.space().moves();
-    Monotonicity leanings = new Monotonicity(program);
+    Monotonicity monotonicity = new Monotonicity(program);
     return sweep(program, new CutWalker(program), true, program.effects()::any, limit)
-        .or(() -> sweep(program, new CutWalker(program), true, leanings::mayMakeTrue, limit))
-        .or(() -> sweep(program, new CutWalker(program), false, leanings::mayMakeFalse, limit));
+        .or(() -> sweep(program, new CutWalker(program), true, monotonicity::mayMakeTrue, limit))
+        .or(() -> sweep(program, new CutWalker(program), false, monotonicity::mayMakeFalse, limit));
   }
 
   /** The risky events after which the order's own sweep is true; none if too many are risky. */
