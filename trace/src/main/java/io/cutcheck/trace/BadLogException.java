@@ -1,6 +1,9 @@
 package io.cutcheck.trace;
 
-/** A problem on its way up to the code that knows its file and line. */
+/**
+ * Thrown where a log breaks a rule. The catcher, who knows the file and line, makes it a {@link
+ * Problem}.
+ */
 final class BadLogException extends RuntimeException {
   private static final int QUOTED_CHARS = 140;
 

@@ -2,7 +2,7 @@ package io.cutcheck.trace;
 
 import java.util.Arrays;
 
-/** The string that was read last, as UTF-8 without escapes. Copied only if it had any. */
+/** The JSON string that was read last, as UTF-8 without escapes. Copied only if it had any. */
 final class JsonString {
   private static final String ESCAPES = "\"\\/bfnrt";
   private static final String ESCAPED = "\"\\/\b\f\n\r\t";

@@ -30,7 +30,7 @@ final class LineParser {
   private LogKey lineKey;
   private LogKey messageKey;
 
-  /** A fault of meaning waits for the end of the line: if that is not JSON, it has no meaning. */
+  /** A wrong type, seq or destination. It is thrown only if the rest of the line is well formed. */
   private BadLogException deferred;
 
   LineParser(PartialTrace partial, ShapeLearner shapes) {

@@ -53,7 +53,7 @@ final class LinkProblems {
     add(redeliveries, event, id, Code.UNMATCHED_RECEIVE, why);
   }
 
-  /** With an id sent twice, or a receipt refused, the later checks could blame the innocent. */
+  /** With an id sent twice, or a receipt refused, later problems may be only its consequences. */
   void throwIfAny() throws RejectedRun {
     for (var earliest : List.of(sends, receipts, redeliveries)) {
       var problems = new ArrayList<Problem>();

@@ -8,7 +8,10 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 
-/** The hash of a list with, for each process in order, its name, a zero byte and its log's hash. */
+/**
+ * Computes the SHA-256 that identifies a run's logs: over each process's name, a zero byte and its
+ * log's own SHA-256, in process order.
+ */
 final class LogDigest {
   private LogDigest() {}
 

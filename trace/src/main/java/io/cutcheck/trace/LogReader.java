@@ -9,10 +9,11 @@ final class LogReader {
    */
   record Result(Problem problem, int events, boolean hasEnd) {}
 
-  /** Where lines never repeat a shape, learning is wasted: after these, only one in so many. */
-  private static final int FREE_LESSONS = 8192;
+  /** The first so many lines that the fast parser can't read are all shown to the learner. */
+  private static final int LINES_ALWAYS_LEARNT = 8192;
 
-  private static final int LINES_PER_LESSON = 64;
+  /** After those only one in so many is, since in some logs no shape of line ever repeats. */
+  private static final int LEARNING_INTERVAL = 64;
 
   private final PartialTrace partial;
   private final LineBuffer buffer;
@@ -77,7 +78,7 @@ final class LogReader {
     if (endLine > 0) {
       throw BadLogException.malformed("\"end\" must be the last line, but is on line " + endLine);
     }
-    if (slowLines++ < FREE_LESSONS || slowLines % LINES_PER_LESSON == 0) {
+    if (slowLines++ < LINES_ALWAYS_LEARNT || slowLines % LEARNING_INTERVAL == 0) {
       shapes.startLine(bytes, at);
     } else {
       shapes.stop();
@@ -94,7 +95,7 @@ final class LogReader {
     return parser.next();
   }
 
-  /** In bulk, so that a bomb of line breaks reaches its limit in seconds. */
+  /** Skips many at once, so that gigabytes of line breaks reach the size limit in seconds. */
   private int skipBlankLines(byte[] bytes, int from) {
     int next = from;
     int lines = 0;

@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.Arrays;
 
-/** Numbers distinct texts from 0, in the order in which they are added, without making strings. */
+/**
+ * Interns texts: numbers distinct ones from 0, in the order in which they are added, without making
+ * strings.
+ */
 final class StringTable {
   static final int ABSENT = -1;
 

@@ -139,7 +139,7 @@ final class TopologicalSort {
     return counts;
   }
 
-  /** Each event's time is needed no more once it is placed, and makes way for its rank. */
+  /** The last step of a counting sort. It reuses the array of times for the ranks. */
   private Sorted place(int[] nextRanks) {
     int[] order = new int[times.length];
     for (int event = 0; event < times.length; event++) {
