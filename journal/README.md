@@ -10,6 +10,7 @@ lost has left the tree, and its entry names the commit that still has it.
 | the whole | [modules](modules.md) | why there are `check`, `view` and `testkit` |
 | | [baseline](baseline.md) | the first version that did the whole job, against which later ones are timed |
 | reading | [reading-logs](reading-logs.md) | learn the shapes of a run's lines, and read them without looking at keys |
+| | [reading-payments](reading-payments.md) | keep only changes, in few bytes; parse groups of logs in parallel, and merge them in order |
 | | [query-front-end](query-front-end.md) | a parser by hand, and how a query is fitted to a run |
 | | [span-order](span-order.md) | ordering OpenTelemetry spans whose clock is coarse |
 | | [logging-libraries](logging-libraries.md) | one write for each event, and tests that run the program |
@@ -39,7 +40,7 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [sharing-a-node](sharing-a-node.md) | classes of work, shares, turns and cancelling |
 | | [http-router](http-router.md) | paths are matched by Jetty |
 | | [faults](faults.md) | the audit from outside, and each bug that it found |
-| | [stored-form](stored-form.md) | runs are stored as they were uploaded |
+| | [stored-form](stored-form.md) | runs are stored as they were uploaded; their columns are only a cache |
 | | [compressing-uploads](compressing-uploads.md) | plain logs are stored as a seekable `.tar.zst` |
 | | [nightly-habits](nightly-habits.md) | recurring names, suite versions, and deleting batches |
 | speed | [start-up-and-memory](start-up-and-memory.md) | the JVM's settings, and the launcher |

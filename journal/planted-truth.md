@@ -66,3 +66,14 @@ It differs in that payments are small at 512 processes (the limit of 10,000 is s
 A full-size run takes 1.2 s on one core once the JVM is warm (1.17 to 1.25 s over four), and 2.0 to 2.6 s as a fresh
 command. The aim was 1 s. About 0.4 s is zstd at level 1 and a fifth of the rest is writing digits. A night of 20,000 is
 then under 7 core-hours, or 24 s on each of 1,000 machines, before the clock starts; so it was left there.
+
+## Keys, history and time (2.0)
+
+The new violations went into a second system, `--shape sharded`. Adding them to the payment cluster would have changed the logs
+of every 1.0 seed, and its suite. The method is the same: a background that breaks nothing, and short scenarios that each break
+one invariant or miss it by one step or one millisecond.
+
+Each clock is ahead of true time by a fixed 0 to 10 ms, so the order of writing is a schedule under `skew = 10`, and a scenario
+makes time pass by moving all clocks. A successor that waits 11 ms by the timestamps is then after the last holder in every
+schedule, and one that waits 10 is not. The truth agreed with brute force on 30 small seeds; that took three minutes, so the test
+keeps 12, and evaluates the joins that stay true only at the last cut.

@@ -34,3 +34,36 @@ cheaper with columns. If that becomes a nightly habit, or disks become the const
 
 The digest of the decompressed logs costs another pass, so it is not computed at upload either: only when a run's name
 is uploaded again with different bytes.
+
+## Again for 2.0: columns as a cache
+
+Both conditions came true: payments runs cost four times as much to parse, and asking a stored night a new question is a daily
+habit. `bench/StoredColumns.java` takes a trace's arrays and stores them three ways. Warm CPU, best to worst of the last four
+of five rounds, on a busy machine:
+
+| payments run, 70 MB of logs | MB | write, ms | load, ms |
+| --- | --- | --- | --- |
+| parse the logs | | | 1,540 to 2,000 |
+| plain arrays | 160 | 13 to 24 | 15 to 23 |
+| under zstd | 71 | 240 to 340 | 110 to 160 |
+| **under zstd, with ints as differences** | **39** | 210 to 300 | 120 to 160 |
+
+On the yardstick the last row is 19 MB beside 26, 90 ms to write, and 55 ms to load against 470. So columns now pay as soon as
+one run in six is asked again. The reasons against columns *alone* stand, so they came back as a cache: `node --column-cache MIB`.
+
+- The file is written by the node that checks an upload, and new checks prefer that node. It is not replicated, not synced, and
+  does not outlive the process. That removes the questions of versions, upgrades and repair; its checksum stays in memory.
+- A new upload displaces the oldest file. A stored run that had to be parsed displaces none, or a batch larger than the cache
+  would evict each run just before its turn.
+
+`bench/recheck.py`, three nodes of one core each on a busy machine, six payments runs, three trials of three new questions:
+
+| | nodes' CPU for a new question, s a run | the batch, s |
+| --- | --- | --- |
+| no cache | 2.22 to 2.58 | 4.5 to 5.1 |
+| **cache** | **0.34 to 0.46** | 0.5 to 0.9 |
+
+The quarter of a second that each upload pays was lost in the noise of its whole check.
+
+**It is off by default.** It adds a fifth to the bytes that a night writes, on the disks whose syncs acknowledge uploads, and I did
+not measure that on real machines. A restart empties it, and the next question then pays for parsing and writing.
