@@ -8,9 +8,12 @@ import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.algebra.SymmetryBreaking;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Variable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A predicate that fits a run, as the alternatives that a {@link JoinSolver} works on. */
 public final class JoinQuery {
@@ -21,10 +24,15 @@ public final class JoinQuery {
 
   private static final int MOST_NAMES = 24;
 
+  /** An equality that leaves larger groups of processes than this does little for a join. */
+  private static final int LARGEST_GROUP = 16;
+
+  private final Trace trace;
   private final StringCodes codes;
   private final List<ConjunctiveQuery> alternatives;
 
-  private JoinQuery(StringCodes codes, List<ConjunctiveQuery> alternatives) {
+  private JoinQuery(Trace trace, StringCodes codes, List<ConjunctiveQuery> alternatives) {
+    this.trace = trace;
     this.codes = codes;
     this.alternatives = alternatives;
   }
@@ -38,6 +46,7 @@ public final class JoinQuery {
     Scalar scalar = ScalarTranslator.translate(predicate, trace, codes);
     return Optional.of(
         new JoinQuery(
+            trace,
             codes,
             ConjunctiveQuery.alternativesOf(scalar).stream().map(SymmetryBreaking::of).toList()));
   }
@@ -45,11 +54,11 @@ public final class JoinQuery {
   /**
    * Whether a join is likely to do better than writing the predicate out. That is so when it is
    * about one cut, or about single keys, events or messages, or when equalities tie its processes
-   * together. Aggregates over a whole channel or a whole map are better kept up to date event by
-   * event, as the written-out form does.
+   * into small groups. Aggregates over a whole channel or a whole map are better kept up to date
+   * event by event, as the written-out form does.
    */
   public boolean suitsJoin() {
-    return alternatives.stream().anyMatch(JoinQuery::suitsJoin);
+    return alternatives.stream().anyMatch(this::suitsJoin);
   }
 
   /** Whether it has {@code before}, whose meaning would change on any order but the run's. */
@@ -67,7 +76,7 @@ public final class JoinQuery {
     return alternatives;
   }
 
-  private static boolean suitsJoin(ConjunctiveQuery query) {
+  private boolean suitsJoin(ConjunctiveQuery query) {
     if (query.conditions().contains(new Scalar.AtFullCut())) {
       return true;
     }
@@ -76,13 +85,44 @@ public final class JoinQuery {
       return false;
     }
     return query.names().stream().anyMatch(name -> name.sort() != BoundName.Sort.CURRENT_STATE)
+        || allConditions(query).anyMatch(this::isSelectiveLink)
         || query
             .parts()
             .anyMatch(
+                part -> part instanceof Scalar.OfEntry || part instanceof Scalar.HappensBefore);
+  }
+
+  private static Stream<Scalar> allConditions(ConjunctiveQuery query) {
+    return Stream.concat(
+        query.conditions().stream(),
+        query
+            .parts()
+            .flatMap(
                 part ->
-                    ConjunctiveQuery.isLink(part)
-                        || part instanceof Scalar.OfEntry
-                        || part instanceof Scalar.HappensBefore);
+                    part instanceof Scalar.Reduce reduce
+                        ? reduce.conditions().stream()
+                        : Stream.empty()));
+  }
+
+  private boolean isSelectiveLink(Scalar condition) {
+    return ConjunctiveQuery.isLink(condition)
+        && condition.operands().stream().noneMatch(this::hasFewValues);
+  }
+
+  private boolean hasFewValues(Scalar side) {
+    if (!(side instanceof Scalar.OfState read)
+        || read.attribute() != Scalar.StateAttribute.VARIABLE) {
+      return false;
+    }
+    Variable variable = trace.variables().get(read.variable());
+    int processes = trace.processNames().size();
+    int enough = read.state().name().processes().length / LARGEST_GROUP;
+    return IntStream.range(0, variable.first(processes))
+            .mapToLong(variable::value)
+            .distinct()
+            .limit(enough)
+            .count()
+        < enough;
   }
 
   /** An aggregate over messages that no equality narrows beyond their sender and receiver. */
