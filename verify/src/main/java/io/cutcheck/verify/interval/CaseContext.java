@@ -47,7 +47,7 @@ public final class CaseContext {
     return first.length - 1;
   }
 
-  public QuantifiedName newName(QuantifiedName.Kind kind) {
+  public QuantifiedName newName(QuantifiedName.NameKind kind) {
     var name = new QuantifiedName(kind, processes() + names.size());
     names.add(name);
     return name;

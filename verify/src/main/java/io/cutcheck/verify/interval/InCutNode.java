@@ -36,7 +36,7 @@ public final class InCutNode extends IntervalNode {
 
   /** The event with which it leaves, or a negative number if it never does. */
   int leaving() {
-    if (name.kind == QuantifiedName.Kind.CURRENT_STATE) {
+    if (name.kind == QuantifiedName.NameKind.CURRENT_STATE) {
       return name.to == run.length(name.member) ? NO_EVENT : context.first[name.member] + name.to;
     }
     return name.stage == MessageStage.IN_FLIGHT ? run.receive(name.member) : NO_EVENT;
@@ -47,7 +47,7 @@ public final class InCutNode extends IntervalNode {
     if (name.slice != null) {
       dating = dating == null ? new SliceDating(context, name, this) : dating;
       dating.date(this);
-    } else if (name.kind == QuantifiedName.Kind.FIXED_STATE) {
+    } else if (name.kind == QuantifiedName.NameKind.FIXED_STATE) {
       compareRange();
     } else {
       int entering = entering(name.from);
@@ -94,9 +94,9 @@ public final class InCutNode extends IntervalNode {
   public void assume() {
     OrderedBox box = context.box;
     setExactly(1);
-    if (name.kind == QuantifiedName.Kind.CURRENT_STATE) {
+    if (name.kind == QuantifiedName.NameKind.CURRENT_STATE) {
       box.pin(name.member, name.from, name.to);
-    } else if (name.kind == QuantifiedName.Kind.FIXED_STATE) {
+    } else if (name.kind == QuantifiedName.NameKind.FIXED_STATE) {
       box.pin(name.member, name.from, Integer.MAX_VALUE);
       context.narrow(name.dimension, 0, box.upper(name.member));
       int lower = box.lower(name.member);

@@ -40,13 +40,13 @@ public final class LogicNodes {
   }
 
   /** {@code and} or {@code or}. */
-  public static final class ConnectiveNode extends IntervalNode {
+  public static final class AndOrNode extends IntervalNode {
     private final IntervalNode[] parts;
 
     /** The value of one part that settles the whole: 0 for {@code and}, 1 for {@code or}. */
     private final long decisive;
 
-    public ConnectiveNode(boolean isAnd, List<IntervalNode> parts) {
+    public AndOrNode(boolean isAnd, List<IntervalNode> parts) {
       super(parts.toArray(IntervalNode[]::new));
       this.parts = parts.toArray(IntervalNode[]::new);
       this.decisive = isAnd ? 0 : 1;

@@ -5,7 +5,7 @@ import io.cutcheck.verify.run.MapChanges;
 
 /** A name that an aggregate binds: what it may stand for, and what it stands for just now. */
 public final class QuantifiedName {
-  public enum Kind {
+  public enum NameKind {
     /** A process's state at the cut. */
     CURRENT_STATE,
     /** A state that does not move with the cut, from {@code events} or {@code history}. */
@@ -14,7 +14,7 @@ public final class QuantifiedName {
     KEY
   }
 
-  public final Kind kind;
+  public final NameKind kind;
 
   /** For a state: the processes that it may belong to. */
   public int[] processes;
@@ -44,14 +44,14 @@ public final class QuantifiedName {
 
   final int dimension;
 
-  QuantifiedName(Kind kind, int dimension) {
+  QuantifiedName(NameKind kind, int dimension) {
     this.kind = kind;
     this.dimension = dimension;
-    this.detached = kind == Kind.FIXED_STATE;
+    this.detached = kind == NameKind.FIXED_STATE;
   }
 
   public boolean isState() {
-    return kind == Kind.CURRENT_STATE || kind == Kind.FIXED_STATE;
+    return kind == NameKind.CURRENT_STATE || kind == NameKind.FIXED_STATE;
   }
 
   public void bind(int newMember, int newFrom, int newTo) {

@@ -35,7 +35,9 @@ public final class SeriesRead extends IntervalNode {
         process -> {
           var series = new StateSeries();
           int from =
-              name.kind == QuantifiedName.Kind.FIXED_STATE ? 0 : context.box.startLower(process);
+              name.kind == QuantifiedName.NameKind.FIXED_STATE
+                  ? 0
+                  : context.box.startLower(process);
           int to = context.box.startUpper(process);
           name.borrow(() -> bisect(context, node, process, from, to, series));
           return series;

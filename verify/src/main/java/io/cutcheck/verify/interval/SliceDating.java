@@ -79,7 +79,7 @@ final class SliceDating {
   }
 
   private IntervalNode label(IntUnaryOperator labelOf, boolean enters) {
-    boolean fixed = name.kind == QuantifiedName.Kind.FIXED_STATE;
+    boolean fixed = name.kind == QuantifiedName.NameKind.FIXED_STATE;
     int none = enters ? 0 : ChainLabels.NEVER;
     return new IntervalNode(List.of(), Set.of(name), false) {
       @Override

@@ -4,7 +4,7 @@ import io.cutcheck.verify.clock.OrderedBox;
 
 /** A state expression, such as {@code prev(p)} or {@code sender(m)}, as a range of states. */
 public final class StateLocator {
-  public enum Origin {
+  public enum StateSource {
     NAME,
     SENDER,
     RECEIVER
@@ -19,12 +19,12 @@ public final class StateLocator {
   public int to;
 
   final CaseContext context;
-  private final Origin origin;
+  private final StateSource origin;
 
   /** How many times {@code prev} is applied. */
   private final int back;
 
-  public StateLocator(CaseContext context, QuantifiedName name, Origin origin, int back) {
+  public StateLocator(CaseContext context, QuantifiedName name, StateSource origin, int back) {
     this.context = context;
     this.name = name;
     this.origin = origin;
@@ -32,7 +32,7 @@ public final class StateLocator {
   }
 
   public static StateLocator of(CaseContext context, QuantifiedName name) {
-    return new StateLocator(context, name, Origin.NAME, 0);
+    return new StateLocator(context, name, StateSource.NAME, 0);
   }
 
   public StateLocator previous() {
@@ -41,14 +41,14 @@ public final class StateLocator {
 
   /** Whether it is the state that its name stands for. */
   public boolean isBare() {
-    return origin == Origin.NAME && back == 0;
+    return origin == StateSource.NAME && back == 0;
   }
 
   /** The name may not stand for a slice. */
   public void locate() {
-    if (origin != Origin.NAME) {
+    if (origin != StateSource.NAME) {
       int event =
-          origin == Origin.SENDER
+          origin == StateSource.SENDER
               ? context.run.send(name.member)
               : context.run.receive(name.member);
       process = context.run.processOf(event);
@@ -72,7 +72,7 @@ public final class StateLocator {
   }
 
   int processOnly() {
-    if (origin == Origin.NAME) {
+    if (origin == StateSource.NAME) {
       return name.member;
     }
     locate();

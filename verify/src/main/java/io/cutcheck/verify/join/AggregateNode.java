@@ -56,11 +56,11 @@ final class AggregateNode extends IntervalNode {
   private static boolean readsCut(BindingPlan plan, IntervalNode value) {
     List<QuantifiedName> outer = List.copyOf(outerNames(plan, value));
     return outer.size() != 1
-        || outer.getFirst().kind != QuantifiedName.Kind.CURRENT_STATE
+        || outer.getFirst().kind != QuantifiedName.NameKind.CURRENT_STATE
         || value.readsCut()
         || Stream.of(plan.conjuncts).anyMatch(IntervalNode::readsCut)
         || Stream.of(plan.steps)
-            .anyMatch(step -> step.name.kind == QuantifiedName.Kind.CURRENT_STATE);
+            .anyMatch(step -> step.name.kind == QuantifiedName.NameKind.CURRENT_STATE);
   }
 
   private void findParameters(IntervalNode node) {

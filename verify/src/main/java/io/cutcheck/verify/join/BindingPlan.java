@@ -3,7 +3,7 @@ package io.cutcheck.verify.join;
 import io.cutcheck.verify.interval.CaseContext;
 import io.cutcheck.verify.interval.InCutNode;
 import io.cutcheck.verify.interval.IntervalNode;
-import io.cutcheck.verify.interval.LogicNodes.ConnectiveNode;
+import io.cutcheck.verify.interval.LogicNodes.AndOrNode;
 import io.cutcheck.verify.interval.QuantifiedName;
 import io.cutcheck.verify.interval.SeriesRead;
 import io.cutcheck.verify.term.CheckerLimitReached;
@@ -105,7 +105,7 @@ final class BindingPlan {
   }
 
   static IntervalNode allOf(List<IntervalNode> conditions) {
-    return conditions.size() == 1 ? conditions.getFirst() : new ConnectiveNode(true, conditions);
+    return conditions.size() == 1 ? conditions.getFirst() : new AndOrNode(true, conditions);
   }
 
   static IntervalNode tabulated(CaseContext context, IntervalNode condition) {

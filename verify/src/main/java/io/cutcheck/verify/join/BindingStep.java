@@ -170,7 +170,7 @@ final class BindingStep {
    * listed for each stretch, the cost would be keys times states.
    */
   private boolean needsWholeProcesses() {
-    return name.kind == QuantifiedName.Kind.CURRENT_STATE && !plan.outermost
+    return name.kind == QuantifiedName.NameKind.CURRENT_STATE && !plan.outermost
         || Stream.of(plan.steps)
             .skip(level + 1)
             .anyMatch(later -> later.byKey != null && later.byKey.state.name == name);
@@ -230,7 +230,7 @@ final class BindingStep {
   /** Rows are sorted by time where order matters, and otherwise by a side of an inequality. */
   private LongSupplier sortKey() {
     List<IntervalNode> parts = conjuncts(openInTable).flatMap(BindingStep::parts).toList();
-    if (name.kind != QuantifiedName.Kind.KEY
+    if (name.kind != QuantifiedName.NameKind.KEY
         && parts.stream().anyMatch(it -> it instanceof InCutNode || it instanceof BeforeNode)) {
       var row = new InCutNode(context, name);
       return () -> {

@@ -130,7 +130,7 @@ public final class CutEvaluator {
         for (String text : clause.domain().names()) {
           QuantifiedName name = scope.get(text);
           int state =
-              name.kind == QuantifiedName.Kind.CURRENT_STATE
+              name.kind == QuantifiedName.NameKind.CURRENT_STATE
                   ? context.box.lower(name.member)
                   : name.from;
           members.add(new BoundMember(text, clause.domain(), name.member, state));

@@ -13,7 +13,7 @@ import io.cutcheck.verify.interval.LeafNodes;
 import io.cutcheck.verify.interval.LogicNodes.ComparisonNode;
 import io.cutcheck.verify.interval.MapRead;
 import io.cutcheck.verify.interval.QuantifiedName;
-import io.cutcheck.verify.interval.QuantifiedName.Kind;
+import io.cutcheck.verify.interval.QuantifiedName.NameKind;
 import io.cutcheck.verify.interval.StateLocator;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -93,16 +93,16 @@ final class DomainBinder {
   /** A name for the domain's members, or for each side of its pairs. */
   QuantifiedName newName(Domain domain, NameScope scope) {
     return switch (domain) {
-      case Domain.Processes it -> states(Kind.CURRENT_STATE, processes(it.glob()), 0);
-      case Domain.ProcessPairs it -> states(Kind.CURRENT_STATE, processes(it.glob()), 0);
-      case Domain.EventStates it -> states(Kind.FIXED_STATE, processes(it.glob()), 1);
+      case Domain.Processes it -> states(NameKind.CURRENT_STATE, processes(it.glob()), 0);
+      case Domain.ProcessPairs it -> states(NameKind.CURRENT_STATE, processes(it.glob()), 0);
+      case Domain.EventStates it -> states(NameKind.FIXED_STATE, processes(it.glob()), 1);
       case Domain.StateHistory it -> {
         QuantifiedName source = locate(it.state(), scope).name;
         yield states(
-            Kind.FIXED_STATE, source.isState() ? source.processes : processes(Glob.ALL), 0);
+            NameKind.FIXED_STATE, source.isState() ? source.processes : processes(Glob.ALL), 0);
       }
       case Domain.MessageSet it -> {
-        QuantifiedName name = context.newName(Kind.MESSAGE);
+        QuantifiedName name = context.newName(NameKind.MESSAGE);
         name.stage = it.stage();
         yield name;
       }
@@ -111,7 +111,7 @@ final class DomainBinder {
     };
   }
 
-  private QuantifiedName states(Kind kind, int[] processes, int firstState) {
+  private QuantifiedName states(NameKind kind, int[] processes, int firstState) {
     QuantifiedName name = context.newName(kind);
     name.processes = processes;
     name.firstState = firstState;
@@ -119,7 +119,7 @@ final class DomainBinder {
   }
 
   private QuantifiedName keys(String map) {
-    QuantifiedName name = context.newName(Kind.KEY);
+    QuantifiedName name = context.newName(NameKind.KEY);
     name.map = context.columns.map(map).orElse(null);
     return name;
   }
@@ -138,15 +138,15 @@ final class DomainBinder {
       case StateRef.Named it -> state(namedProcesses.computeIfAbsent(it.process(), this::named));
       case StateRef.Previous it -> locate(it.state(), scope).previous();
       case StateRef.Sender it ->
-          new StateLocator(context, scope.get(it.message()), StateLocator.Origin.SENDER, 0);
+          new StateLocator(context, scope.get(it.message()), StateLocator.StateSource.SENDER, 0);
       case StateRef.Receiver it ->
-          new StateLocator(context, scope.get(it.message()), StateLocator.Origin.RECEIVER, 0);
+          new StateLocator(context, scope.get(it.message()), StateLocator.StateSource.RECEIVER, 0);
     };
   }
 
   /** {@code proc("n1")} is a name that is always bound to that process. */
   private QuantifiedName named(String process) {
-    QuantifiedName name = states(Kind.CURRENT_STATE, new int[] {context.run.named(process)}, 0);
+    QuantifiedName name = states(NameKind.CURRENT_STATE, new int[] {context.run.named(process)}, 0);
     name.member = name.processes[0];
     return name;
   }

@@ -16,7 +16,7 @@ abstract class InnerLoop extends BindingLoop {
     this.fixedStates =
         Stream.of(plan.steps)
             .map(step -> step.name)
-            .filter(name -> name.kind == QuantifiedName.Kind.FIXED_STATE)
+            .filter(name -> name.kind == QuantifiedName.NameKind.FIXED_STATE)
             .toArray(QuantifiedName[]::new);
   }
 

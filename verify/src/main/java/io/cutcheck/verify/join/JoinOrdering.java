@@ -43,7 +43,7 @@ record JoinOrdering(List<IntervalNode> conjuncts, int processes) {
       // A key comes first, since it leads to the few processes that have it.
       QuantifiedName next =
           linked.stream()
-              .filter(it -> it.kind == QuantifiedName.Kind.KEY)
+              .filter(it -> it.kind == QuantifiedName.NameKind.KEY)
               .findFirst()
               .orElse(linked.isEmpty() ? unbound.getFirst() : linked.getFirst());
       order.add(next);

@@ -11,8 +11,8 @@ import io.cutcheck.verify.interval.IntervalNode;
 import io.cutcheck.verify.interval.KeyRead;
 import io.cutcheck.verify.interval.LeafNodes;
 import io.cutcheck.verify.interval.LogicNodes;
+import io.cutcheck.verify.interval.LogicNodes.AndOrNode;
 import io.cutcheck.verify.interval.LogicNodes.ComparisonNode;
-import io.cutcheck.verify.interval.LogicNodes.ConnectiveNode;
 import io.cutcheck.verify.interval.MapRead;
 import io.cutcheck.verify.interval.QuantifiedName;
 import io.cutcheck.verify.interval.SeriesRead;
@@ -117,7 +117,7 @@ final class NodeCompiler {
     return switch (expr) {
       case Expr.Not it -> condition(it.operand(), !positive, scope);
       case Expr.And _, Expr.Or _ ->
-          new ConnectiveNode(
+          new AndOrNode(
               expr instanceof Expr.And == positive,
               List.of(
                   prepared(expr.children().stream().map(it -> condition(it, positive, scope)))));
@@ -194,7 +194,7 @@ final class NodeCompiler {
                 side(it.value(), literals.getFirst(), scope), positive ? test : test.negated()));
       }
     }
-    return tests.size() == 1 ? tests.getFirst() : new ConnectiveNode(!positive, tests);
+    return tests.size() == 1 ? tests.getFirst() : new AndOrNode(!positive, tests);
   }
 
   private static boolean isConstant(IntervalNode node) {
@@ -210,14 +210,14 @@ final class NodeCompiler {
     Relation relation = same ? Relation.EQUAL : Relation.NOT_EQUAL;
     IntervalNode processes = DomainBinder.compareProcesses(relation, left, right);
     if (Stream.of(left, right)
-        .allMatch(it -> it.isBare() && it.name.kind == QuantifiedName.Kind.CURRENT_STATE)) {
+        .allMatch(it -> it.isBare() && it.name.kind == QuantifiedName.NameKind.CURRENT_STATE)) {
       return processes;
     }
     return new ComparisonNode(relation, LeafNodes.place(left), LeafNodes.place(right));
   }
 
   IntervalNode ascending(QuantifiedName lower, QuantifiedName upper) {
-    return lower.kind == QuantifiedName.Kind.CURRENT_STATE
+    return lower.kind == QuantifiedName.NameKind.CURRENT_STATE
         ? DomainBinder.compareProcesses(Relation.LESS, domains.state(lower), domains.state(upper))
         : new ComparisonNode(
             Relation.LESS, LeafNodes.identity(context, lower), LeafNodes.identity(context, upper));
@@ -255,7 +255,7 @@ final class NodeCompiler {
       QuantifiedName name = block.names().getFirst();
       if (!positive
           && block.declared().size() == 1
-          && name.kind == QuantifiedName.Kind.CURRENT_STATE
+          && name.kind == QuantifiedName.NameKind.CURRENT_STATE
           && conjuncts.stream().allMatch(it -> it.owner() == name)) {
         IntervalNode none = LogicNodes.not(BindingPlan.allOf(conjuncts));
         parts.add(new EveryProcessNode(context, name, BindingPlan.tabulated(context, none)));
@@ -265,7 +265,7 @@ final class NodeCompiler {
             signed(new AggregateNode(context, plan, Fold.ANY, LeafNodes.constant(1)), positive));
       }
     }
-    return parts.size() == 1 ? parts.getFirst() : new ConnectiveNode(!positive, parts);
+    return parts.size() == 1 ? parts.getFirst() : new AndOrNode(!positive, parts);
   }
 
   private IntervalNode fold(Expr.Aggregate aggregate, NameScope scope) {

@@ -144,7 +144,7 @@ final class SlicedBucket implements RowSlice {
 
   /** How many things the slice's rows stand for. */
   long members() {
-    if (name.kind != QuantifiedName.Kind.FIXED_STATE) {
+    if (name.kind != QuantifiedName.NameKind.FIXED_STATE) {
       return to - from;
     }
     if (statesBefore == null) {
@@ -175,7 +175,8 @@ final class SlicedBucket implements RowSlice {
     long[] sums = new long[size + 1];
     forEachRow(
         row -> {
-          long width = name.kind == QuantifiedName.Kind.FIXED_STATE ? name.to - name.from + 1 : 1;
+          long width =
+              name.kind == QuantifiedName.NameKind.FIXED_STATE ? name.to - name.from + 1 : 1;
           sums[row + 1] = Math.addExact(sums[row], Math.multiplyExact(value.getAsLong(), width));
         });
     return sums;

@@ -45,7 +45,7 @@ final class TableFiller {
 
   /** The first state that a name for states can have on the process. */
   static int firstState(CaseContext context, QuantifiedName name, int process) {
-    return name.kind == QuantifiedName.Kind.FIXED_STATE
+    return name.kind == QuantifiedName.NameKind.FIXED_STATE
         ? name.firstState
         : context.box.startLower(process);
   }
@@ -112,7 +112,7 @@ final class TableFiller {
 
   private void noteRange(int process, int lastState) {
     allInCut &=
-        name.kind == QuantifiedName.Kind.FIXED_STATE
+        name.kind == QuantifiedName.NameKind.FIXED_STATE
             && lastState <= context.box.startLower(process);
   }
 

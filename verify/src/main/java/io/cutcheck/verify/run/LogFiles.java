@@ -51,14 +51,14 @@ public final class LogFiles {
   private final SortedMap<String, ParsedLog> logs = new TreeMap<>();
   private final SortedMap<String, LoggedMap> maps = new TreeMap<>();
 
-  private interface Content {
+  private interface FileContent {
     InputStream open() throws IOException;
   }
 
   private LogFiles() {}
 
   public static Run read(Path folderOrTar) throws IOException, BadLogs {
-    Map<String, Content> files = new HashMap<>();
+    Map<String, FileContent> files = new HashMap<>();
     if (Files.isDirectory(folderOrTar)) {
       try (Stream<Path> paths = Files.list(folderOrTar)) {
         paths
@@ -71,7 +71,8 @@ public final class LogFiles {
     try (TarFile tar = openTar(folderOrTar)) {
       for (TarArchiveEntry entry : tar.getEntries()) {
         String name = entry.getName().replaceAll("^(\\.?/)+", "");
-        Content earlier = entry.isFile() ? files.put(name, () -> tar.getInputStream(entry)) : null;
+        FileContent earlier =
+            entry.isFile() ? files.put(name, () -> tar.getInputStream(entry)) : null;
         require(earlier == null || !LOG.matcher(name).matches(), name, "is in the tar twice");
       }
       return new LogFiles().read(files);
@@ -88,7 +89,7 @@ public final class LogFiles {
     }
   }
 
-  private Run read(Map<String, Content> files) throws IOException, BadLogs {
+  private Run read(Map<String, FileContent> files) throws IOException, BadLogs {
     String folder = "";
     SortedMap<String, String> paths = new TreeMap<>();
     for (String path : new TreeMap<>(files).keySet()) {
@@ -123,7 +124,7 @@ public final class LogFiles {
     void add(JsonNode line) throws BadLogs;
   }
 
-  private static void readLines(Content content, String file, LineReader reader)
+  private static void readLines(FileContent content, String file, LineReader reader)
       throws IOException, BadLogs {
     InputStream raw = new BufferedInputStream(content.open());
     try (raw;
