@@ -134,9 +134,15 @@ public final class JoinQuery {
             .allMatch(JoinQuery::comparesProcess);
   }
 
+  /** An aggregate over keys that no equality narrows to one. */
   private static boolean readsWholeMap(Scalar part) {
     return part instanceof Scalar.Reduce reduce
-        && reduce.names().stream().anyMatch(BoundName::isKey);
+        && reduce.names().stream().anyMatch(BoundName::isKey)
+        && reduce.conditions().stream()
+            .filter(ConjunctiveQuery::isLink)
+            .flatMap(link -> link.operands().stream())
+            .noneMatch(
+                side -> side instanceof Scalar.OfKey key && reduce.names().contains(key.key()));
   }
 
   private static boolean comparesProcess(Scalar link) {
