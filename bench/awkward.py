@@ -1,10 +1,13 @@
 #!/usr/bin/env python3
 """Scores the corpus of awkward queries: how many are decided, by which rules, and how many are confirmed in full.
 
-  bench/awkward.py RUN [--against OLD_CUTCHECK | --against OLD_REPORT.json] [--threads N]
+  bench/awkward.py RUN [--suite FILE] [--against OLD_CUTCHECK | --against OLD_REPORT.json] [--threads N]
 
 RUN comes from `cutcheck generate --processes 512 --events 2000000`. With --against, it exits 1 if the older version
 decides a query that this one does not, or decides it differently.
+
+The simulators in bench/systems write runs of other systems, each with its own questions: give it RUN/suite.toml as the
+suite. It also exits 1 if a verdict contradicts RUN/expected.json.
 """
 import argparse, collections, json, pathlib, subprocess, sys
 
@@ -16,7 +19,7 @@ def verdicts(tool, options):
     if tool.suffix == ".json":
         report = tool.read_text()
     else:
-        command = [tool, "check", options.run, "--suite", HERE / "awkward.toml", "--json", "--threads", options.threads]
+        command = [tool, "check", options.run, "--suite", options.suite, "--json", "--threads", options.threads]
         done = subprocess.run(command, stdout=subprocess.PIPE, text=True)
         if done.returncode == 4:
             sys.exit(f"{tool} failed")
@@ -34,6 +37,7 @@ def summary(name, all_verdicts):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("run")
+    parser.add_argument("--suite", type=pathlib.Path, default=HERE / "awkward.toml")
     parser.add_argument("--against", type=pathlib.Path)
     parser.add_argument("--tool", type=pathlib.Path, default=HERE.parent / "cutcheck", help="or a report of it")
     parser.add_argument("--threads", default="1")
@@ -42,9 +46,12 @@ def main():
     old = verdicts(options.against, options) if options.against else {}
 
     lost = [name for name, v in old.items() if v["status"] in DECIDED and new[name]["status"] != v["status"]]
+    truth = pathlib.Path(options.run) / "expected.json"
+    known = json.loads(truth.read_text()) if truth.exists() else {}
+    wrong = [name for name, v in new.items() if v["status"] in DECIDED and known.get(name, v["status"]) != v["status"]]
     for name, v in new.items():
         before = f"{old[name]['status']:11} {old[name]['stats']['millis']:6} ms -> " if old else ""
-        note = "LOST" if name in lost else v.get("certified", "").removeprefix("confirmed in full")
+        note = "WRONG" if name in wrong else "LOST" if name in lost else v.get("certified", "").removeprefix("confirmed in full")
         print(f"{name:34} {before}{v['status']:11} {v['stats']['millis']:6} ms  {v.get('method', '')}  {note}".rstrip())
 
     if old:
@@ -55,7 +62,7 @@ def main():
     print(f"confirmed in full: {whole} of the {len(by_rules)} that needed no search")
     rules = collections.Counter(rule for v in decided for rule in v["method"].split("+"))
     print("rules:", ", ".join(f"{rule} {count}" for rule, count in rules.most_common()))
-    sys.exit(1 if lost else 0)
+    sys.exit(1 if lost or wrong else 0)
 
 
 if __name__ == "__main__":
