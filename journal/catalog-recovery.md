@@ -38,3 +38,11 @@ A wrong guess: that histories could run side by side in one JVM. One failure wou
 wait for each other in libraries' locks, and virtual time then moves on without them. Reading the code for that failure still found a
 hole: a late manifest of a deleted run could replace that of a new run with the same logs. Histories now run one after the other, at 8
 to 19 ms each.
+
+## On real processes
+
+The audit on disks passed with the new clean-up (824ed9b, seed 43: 46 faults and `--expiry`). Four nodes of 1.0, with TLS and under load, were
+upgraded one by one. All 140 runs were decided rightly, and every replica had its manifests afterwards. With all ZooKeeper folders then deleted,
+the rebuild took 2 s and gave the same batch summary, byte for byte. No rebuild of a full catalog has been timed.
+
+Two relatives turned up later. A node kept a suite's old text in its cache through a restore, and a pin that a restore had lost was not noticed.

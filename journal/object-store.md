@@ -63,3 +63,15 @@ finished and at the end, and had a sound object in the bucket. All 47 re-checks 
 The three that were left worked at about half their rate for 40 s, and the longest wait was 112 s. They had inherited 94 runs and the re-checks, but
 we did not find out where the time went. Twenty uploads that were cut short left a second copy of their trace. A copy with the right hash is kept until
 its run goes.
+
+## The audit against Ceph
+
+`python3 audit run --ceph`, five nodes on one busy machine. Both runs killed and paused storage daemons and the gateway, and killed all of Ceph.
+
+| commit, seed | faults | runs acknowledged | result |
+| --- | --- | --- | --- |
+| 28c4db9, 41 | 70 | 2,914 | 19 of 20 kept. A read token could cancel an ad-hoc query, which has nothing to do with the store and was fixed in ef3297c |
+| 824ed9b, 42 | 51 | 1,982 | all 20 kept |
+
+An earlier trial of three faults also showed reports that differed from the local ones. The sources had changed under it, and the launcher
+had built another engine for the restarted nodes. Give a long audit a release, with `--cutcheck`.
