@@ -180,7 +180,9 @@ public final class Verifier {
             Meter.unlimited(),
             _ ->
                 new GroundChecker(
-                    new HappenedBefore(run, skew.bound().map(joins::ticks)), columns));
+                    new HappenedBefore(run, skew.bound().map(joins::ticks)),
+                    columns,
+                    joins.clocks()));
     return new VerdictCheck(run, joins, ground, UnsetKeys.resolved(question, run), proof, meter)
         .of(outcome);
   }

@@ -19,7 +19,7 @@ public record ChainLabels(int[] past, int[] future) {
   private static final int EVENTS_BETWEEN_POLLS = 1 << 16;
 
   /** The chain is the given events, each of which happens before the next. */
-  static ChainLabels ofEvents(Run run, int[] chain, Meter meter) {
+  public static ChainLabels ofEvents(Run run, int[] chain, Meter meter) {
     int[] past = new int[run.events()];
     int[] future = new int[past.length];
     Arrays.fill(future, NEVER);

@@ -45,7 +45,7 @@ public final class RunClocks {
   }
 
   /** Labels against a longest causal chain, which order nearly all events that are far apart. */
-  synchronized ChainLabels longestChain(Meter meter) {
+  public synchronized ChainLabels longestChain(Meter meter) {
     if (longestChain == null) {
       longestChain = ChainLabels.ofEvents(run, findLongestChain(), meter);
     }

@@ -23,6 +23,9 @@ final class AggregateExpansion {
   private final LoopPlan plan;
   private final boolean isRunningTotal;
 
+  /** Whether the body is neither among the conditions nor in the counts. */
+  private final boolean hasValue;
+
   /** By loop, its members for each state that they are taken from, or for null. */
   private final List<Map<State, MemberLookup>> indexes = new ArrayList<>();
 
@@ -33,6 +36,10 @@ final class AggregateExpansion {
     this.terms = grounding.terms;
     this.aggregate = aggregate;
     this.plan = LoopPlan.of(aggregate);
+    this.hasValue =
+        !LoopPlan.isLogical(aggregate.fold())
+            && aggregate.fold() != Fold.COUNT
+            && !DomainMembers.weighsMessages(aggregate);
     this.isRunningTotal = RunningTotal.suits(aggregate);
     plan.loops().forEach(_ -> indexes.add(new HashMap<>()));
   }
@@ -52,7 +59,6 @@ final class AggregateExpansion {
   private void expand(
       int depth, Bindings outer, GroundTerm count, GroundTerm selected, List<Tuple> tuples) {
     if (depth == plan.loops().size()) {
-      boolean hasValue = !LoopPlan.isLogical(aggregate.fold()) && aggregate.fold() != Fold.COUNT;
       GroundTerm value = hasValue ? grounding.ground(aggregate.body(), outer) : GroundTerm.ONE;
       if (aggregate.fold() != Fold.SUM || !GroundTerm.ZERO.equals(value)) {
         terms.made(2);
@@ -79,7 +85,7 @@ final class AggregateExpansion {
           member.value.equals(partner) ? GroundTerm.ZERO : grounding.all(loop.joining(), inner);
       GroundTerm all =
           joined.max() == 0 ? joined : grounding.all(selected, member.selected, joined);
-      if (all.max() != 0 && member.count().max() != 0) {
+      if (all.max() != 0 && !GroundTerm.ZERO.equals(member.count())) {
         expand(depth + 1, inner, times(count, member.count()), all, tuples);
       }
     }

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,6 +62,19 @@ final class DomainMembers {
     this.run = grounding.run;
     this.aggregate = aggregate;
     this.loop = loop;
+  }
+
+  /**
+   * Whether the aggregate just adds up a field of messages in flight. Each then counts as often as
+   * its field says, and the field need not divide them into groups.
+   */
+  static boolean weighsMessages(Expr.Aggregate aggregate) {
+    return aggregate.fold() == Fold.SUM
+        && aggregate.clauses().size() == 1
+        && aggregate.domain() instanceof Domain.MessageSet(String name, MessageStage stage, _)
+        && stage == MessageStage.IN_FLIGHT
+        && aggregate.body() instanceof Expr.FieldOf field
+        && field.message().equals(name);
   }
 
   /** {@code source} is the state that a history or a map's keys are taken from. */
@@ -203,7 +217,9 @@ final class DomainMembers {
         aggregate.clauses().stream()
             .dropWhile(it -> it.domain() != loop.domain())
             .flatMap(it -> it.filter().stream());
-    return Stream.concat(Stream.of(aggregate.body()), filters).toList();
+    return Stream.concat(
+            weighsMessages(aggregate) ? Stream.of() : Stream.of(aggregate.body()), filters)
+        .toList();
   }
 
   private List<Expr> readsOfName(List<Expr> exprs) {
@@ -221,9 +237,9 @@ final class DomainMembers {
   private GroundTerm count(IntArrayList messages, MessageStage stage) {
     grounding.terms.made(messages.size());
     if (stage == MessageStage.IN_FLIGHT) {
-      long[] ones = new long[messages.size()];
-      Arrays.fill(ones, 1);
-      return Traffic.of(messages.toIntArray(), ones);
+      return inFlight(
+          messages,
+          weighsMessages(aggregate) ? grounding.columns.attribute(aggregate.body()) : _ -> 1);
     }
     int[] events = new int[messages.size()];
     Arrays.setAll(
@@ -251,5 +267,19 @@ final class DomainMembers {
       }
     }
     return grounding.terms.sum(0, counts);
+  }
+
+  private static GroundTerm inFlight(IntArrayList group, IntToLongFunction weight) {
+    int[] messages = new int[group.size()];
+    int size = 0;
+    for (int i = 0; i < messages.length; i++) {
+      messages[size] = group.getInt(i);
+      size += weight.applyAsLong(messages[size]) != 0 ? 1 : 0;
+    }
+    long[] weights = new long[size];
+    for (int i = 0; i < size; i++) {
+      weights[i] = weight.applyAsLong(messages[i]);
+    }
+    return Traffic.of(size == messages.length ? messages : Arrays.copyOf(messages, size), weights);
   }
 }

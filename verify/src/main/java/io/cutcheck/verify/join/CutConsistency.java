@@ -30,13 +30,17 @@ final class CutConsistency {
     int[] sends = run.sendsReceived();
     for (int process = 0; process < cut.length; process++) {
       meter.poll(cut[process]);
-      for (int event = run.first(process), end = event + cut[process]; event < end; event++) {
-        for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
-          if (!run.isIn(sends[slot], cut)) {
-            return Optional.of(
-                "the witness is not consistent: it has %s without the send at %s"
-                    .formatted(run.describe(event), run.describe(sends[slot])));
+      int event = run.first(process);
+      for (int slot = firstReceipts[event], end = firstReceipts[event + cut[process]];
+          slot < end;
+          slot++) {
+        if (!run.isIn(sends[slot], cut)) {
+          while (firstReceipts[event + 1] <= slot) {
+            event++;
           }
+          return Optional.of(
+              "the witness is not consistent: it has %s without the send at %s"
+                  .formatted(run.describe(event), run.describe(sends[slot])));
         }
       }
     }

@@ -34,6 +34,11 @@ public final class JoinChecker {
     this.clocks = new RunClocks(run);
   }
 
+  /** The run's clocks, which the ground rules share. */
+  public RunClocks clocks() {
+    return clocks;
+  }
+
   /** The ticks of a bound on skew, shared with this checker. */
   public Ticks ticks(BigDecimal skew) {
     return clocks.ticks(skew);

@@ -128,7 +128,7 @@ public final class CausalClosure {
       followed[process] = now;
       moved.set(process);
       if (labels != null) {
-        label(labels.shift[process] + Math.min(before, now), Math.abs(now - before));
+        label(labels.shift()[process] + Math.min(before, now), Math.abs(now - before));
       }
       if (process == order.tickProcess()) {
         followTicks(now - order.first(process));
@@ -142,7 +142,7 @@ public final class CausalClosure {
   }
 
   private void label(int place, int count) {
-    int[] all = labels.labels;
+    int[] all = labels.labels();
     for (int end = place + count; place < end; place++) {
       all[place] = up ? Math.min(all[place], label) : label;
     }

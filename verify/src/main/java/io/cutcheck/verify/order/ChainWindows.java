@@ -1,6 +1,8 @@
 package io.cutcheck.verify.order;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.clock.ChainLabels;
+import io.cutcheck.verify.run.Run;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
@@ -23,37 +25,66 @@ public final class ChainWindows implements Windows {
   private final EventLabels mustFrom;
   private final BitSet empty = new BitSet();
 
-  private ChainWindows(CutInterval cuts, int[] events, int[] members, Meter meter) {
+  private ChainWindows(
+      CutInterval cuts, int[] chain, int[] members, EventLabels mayFrom, EventLabels mustFrom) {
     this.cuts = cuts;
     this.order = cuts.order();
-    int usable = 0;
-    while (usable < events.length && order.isIn(events[usable], cuts.upper())) {
-      usable++;
-    }
-    this.chain = usable == events.length ? events : Arrays.copyOf(events, usable);
+    this.chain = chain;
     this.members = members;
+    this.mayFrom = mayFrom;
+    this.mustFrom = mustFrom;
     isMember = new boolean[order.processes()];
     IntStream.of(members).forEach(process -> isMember[process] = true);
-    mayFrom = new EventLabels(cuts, members, 0);
-    mustFrom = new EventLabels(cuts, members, size());
-    meter.charge(mayFrom.labels.length + 2L * events.length);
+  }
+
+  /** Windows that say nothing yet: each may have every event, and none must. */
+  private static ChainWindows unlabelled(
+      CutInterval cuts, int[] chain, int[] members, Meter meter) {
+    EventLabels mayFrom = EventLabels.of(cuts, members, 0);
+    meter.charge(mayFrom.labels().length + 2L * chain.length);
+    return new ChainWindows(
+        cuts, chain, members, mayFrom, EventLabels.of(cuts, members, chain.length + 1));
   }
 
   /** Nothing, if the events are no chain. Windows that lie beyond the interval are left off. */
-  public static Optional<ChainWindows> of(CutInterval cuts, int[] chain, Meter meter) {
-    for (int event : chain) {
-      if (!cuts.order().isEvent(event)) {
+  public static Optional<ChainWindows> of(CutInterval cuts, int[] events, Meter meter) {
+    HappenedBefore order = cuts.order();
+    int[] chain =
+        IntStream.of(events)
+            .takeWhile(event -> order.isEvent(event) && order.isIn(event, cuts.upper()))
+            .toArray();
+    if (chain.length > 0 && cuts.isWhole() && !order.hasTicks()) {
+      return ofWholeRun(cuts, chain, meter);
+    }
+    ChainWindows windows = unlabelled(cuts, chain, cuts.allProcesses(), meter);
+    return windows.labelByClosure(meter) ? Optional.of(windows) : Optional.empty();
+  }
+
+  /** Where only messages order the events, two passes along a topological order are quicker. */
+  private static Optional<ChainWindows> ofWholeRun(CutInterval whole, int[] chain, Meter meter) {
+    Run run = whole.run();
+    meter.charge(6L * run.events());
+    ChainLabels labels = ChainLabels.ofEvents(run, chain, meter);
+    int[] past = labels.past();
+    for (int i = 0; i < chain.length; i++) {
+      int before = run.number(chain[i]) > 1 ? past[chain[i] - 1] : 0;
+      for (int slot = run.firstReceipts()[chain[i]];
+          slot < run.firstReceipts()[chain[i] + 1];
+          slot++) {
+        before = Math.max(before, past[run.sendsReceived()[slot]]);
+      }
+      if (before != i) {
         return Optional.empty();
       }
     }
-    ChainWindows windows = new ChainWindows(cuts, chain, cuts.allProcesses(), meter);
-    boolean isChain =
-        chain.length == 0
-            || (cuts.isWhole() && !cuts.order().hasTicks()
-                ? ChainPasses.label(
-                    cuts.run(), chain, windows.mayFrom.labels, windows.mustFrom.labels, meter)
-                : windows.labelByClosure(meter));
-    return isChain ? Optional.of(windows) : Optional.empty();
+    int[] unshifted = new int[whole.lower().length];
+    return Optional.of(
+        new ChainWindows(
+            whole,
+            chain,
+            whole.allProcesses(),
+            new EventLabels(past, unshifted),
+            new EventLabels(labels.future(), unshifted)));
   }
 
   /**
@@ -64,7 +95,7 @@ public final class ChainWindows implements Windows {
       CutInterval cuts, int[] events, int[] processes, Meter meter) {
     int[] members = Arrays.copyOf(processes, processes.length + 1);
     members[processes.length] = cuts.order().tickProcess();
-    ChainWindows windows = new ChainWindows(cuts, events, members, meter);
+    ChainWindows windows = unlabelled(cuts, events, members, meter);
     windows.sweep(true, CutConstraint.NONE, meter);
     windows.sweep(false, CutConstraint.NONE, meter);
     return windows;
@@ -72,11 +103,11 @@ public final class ChainWindows implements Windows {
 
   /** The same windows, narrowed to the cuts that meet the constraint. */
   public ChainWindows narrowed(CutConstraint constraint, Meter meter) {
-    ChainWindows narrowed = new ChainWindows(cuts, chain, members, meter);
+    ChainWindows narrowed = unlabelled(cuts, chain, members, meter);
     narrowed.sweep(true, constraint, meter);
     narrowed.sweep(false, constraint, meter);
-    int[] may = narrowed.mayFrom.labels;
-    int[] must = narrowed.mustFrom.labels;
+    int[] may = narrowed.mayFrom.labels();
+    int[] must = narrowed.mustFrom.labels();
     // A window is empty if its cuts must have an event that they may not have.
     int[] emptyUntil = new int[narrowed.size() + 1];
     for (int place = 0; place < may.length; place++) {
@@ -128,10 +159,9 @@ public final class ChainWindows implements Windows {
     return chain.length + 1;
   }
 
-  /** The windows that may have a cut, as a new set. What is said of the others means nothing. */
+  @Override
   public BitSet occupied() {
-    BitSet occupied = new BitSet();
-    occupied.set(0, size());
+    BitSet occupied = Windows.super.occupied();
     occupied.andNot(empty);
     return occupied;
   }
@@ -151,7 +181,7 @@ public final class ChainWindows implements Windows {
       return state <= cuts.lower()[process] ? 0 : size();
     }
     return isMember[process]
-        ? from.labels[from.shift[process] + order.first(process) + state - 1]
+        ? Math.min(size(), from.labels()[from.shift()[process] + order.first(process) + state - 1])
         : ofOthers;
   }
 

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.order;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.clock.RunClocks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,10 +13,12 @@ public final class WindowCache {
   private static final int MOST_THINNED_WINDOWS = 4096;
 
   private final CutInterval whole;
+  private final RunClocks clocks;
   private final MeteredCache<IntArrayList, Optional<ChainWindows>> byChain = new MeteredCache<>(3);
   private final MeteredCache<BitSet, int[]> longestChains = new MeteredCache<>(4);
 
-  public WindowCache(HappenedBefore order) {
+  public WindowCache(HappenedBefore order, RunClocks clocks) {
+    this.clocks = clocks;
     this.whole = CutInterval.whole(order);
   }
 
@@ -36,6 +39,15 @@ public final class WindowCache {
     int[] thinned = new int[chain.length / stride];
     Arrays.setAll(thinned, i -> chain[i * stride + stride - 1]);
     return of(whole, thinned, meter);
+  }
+
+  /** The windows of a longest chain through the run: all of them, or only a few thousand. */
+  public Windows ofLongestChain(boolean thinned, Meter meter) {
+    meter.charge(9L * whole.run().events());
+    return new LongestChainWindows(
+        whole.run(),
+        clocks.longestChain(meter),
+        thinned ? MOST_THINNED_WINDOWS : Integer.MAX_VALUE);
   }
 
   /** The windows of a long chain among these events. */

@@ -1,11 +1,20 @@
 package io.cutcheck.verify.order;
 
+import java.util.BitSet;
+
 /**
  * A list of boxes of states that covers some set of cuts. From one window to the next, no process's
  * least or greatest state falls. Only states from 1 on may be asked about.
  */
 public interface Windows {
   int size();
+
+  /** The windows that may have a cut, as a new set. What is said of the others means nothing. */
+  default BitSet occupied() {
+    BitSet all = new BitSet();
+    all.set(0, size());
+    return all;
+  }
 
   /** The first window in which the process may have got to this state; {@link #size} if none. */
   int mayReach(int process, int state);

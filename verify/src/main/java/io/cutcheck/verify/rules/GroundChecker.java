@@ -4,6 +4,7 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.verify.clock.RunClocks;
 import io.cutcheck.verify.ground.Grounding;
 import io.cutcheck.verify.ground.GroundingCache;
 import io.cutcheck.verify.order.CutInterval;
@@ -24,10 +25,10 @@ public final class GroundChecker {
   private final GroundingCache columns;
   private final WindowCache windowCache;
 
-  public GroundChecker(HappenedBefore order, GroundingCache columns) {
+  public GroundChecker(HappenedBefore order, GroundingCache columns, RunClocks clocks) {
     this.order = order;
     this.columns = columns;
-    this.windowCache = new WindowCache(order);
+    this.windowCache = new WindowCache(order, clocks);
   }
 
   /** A consistent cut at which the predicate is true, or nothing if there is none. */

@@ -11,8 +11,8 @@ import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.WindowCache;
 import io.cutcheck.verify.rules.OpenCase.Stage;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.sums.InequalityWeakening;
 import io.cutcheck.verify.sums.LinearForms;
+import io.cutcheck.verify.sums.NonLinearRelaxation;
 import io.cutcheck.verify.sums.SumBoundCheck;
 import io.cutcheck.verify.sums.SumFacts;
 import io.cutcheck.verify.term.GroundTerm;
@@ -23,7 +23,6 @@ import io.cutcheck.verify.term.TermBuilder;
 import io.cutcheck.verify.term.WindowBounds;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,13 +114,13 @@ final class RefutationReplay {
           replay(
               it.rest(),
               open.with(
-                  InequalityWeakening.ofStaircases(
+                  NonLinearRelaxation.ofStaircases(
                       open.term(), it.staircases(), open.cuts(), meter)),
               facts);
       case Derivation.CountWeakening it ->
           replay(
               it.rest(),
-              open.with(InequalityWeakening.ofCounts(open.term(), it.weakening(), meter)),
+              open.with(NonLinearRelaxation.ofCounts(open.term(), it.weakening(), meter)),
               facts);
       default -> {
         GroundTerm term = facts.simplify(open.term(), forms, meter);
@@ -132,13 +131,9 @@ final class RefutationReplay {
 
   private boolean isFalseThroughout(GroundTerm term, int pivot) {
     Run run = windowCache.whole().run();
-    if (pivot < 0 || pivot >= run.processes()) {
-      return false;
-    }
-    var windows = new DirectWindows(run, pivot, meter);
-    BitSet all = new BitSet();
-    all.set(0, windows.size());
-    return new WindowBounds(run, windows, meter).possible(term, all).isEmpty();
+    return pivot >= 0
+        && pivot < run.processes()
+        && WindowBounds.refute(term, new DirectWindows(run, pivot, meter), run, meter);
   }
 
   private void requireWellFormed(Flow flow) {

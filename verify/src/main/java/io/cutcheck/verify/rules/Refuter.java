@@ -100,6 +100,10 @@ final class Refuter {
     if (open.stage() != Stage.WHOLE) {
       return Optional.empty();
     }
+    if (WindowBounds.refute(
+        open.term(), windowCache.ofLongestChain(true, meter), open.cuts().run(), meter)) {
+      return Optional.of(List.of());
+    }
     BitSet relevant = new RelevantEvents(open.term(), open.cuts(), meter).asSet();
     List<OpenCase> windows = byWindows(open, windowCache.along(relevant, meter));
     long width = open.cuts().width();

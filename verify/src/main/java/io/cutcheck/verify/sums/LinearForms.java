@@ -46,7 +46,7 @@ public final class LinearForms {
               ? 2L * traffic.messages().length
               : part.term() instanceof Local local ? local.pieces() : 4;
     }
-    WeightTable table = new WeightTable(run, changes * DENSE > run.events(), meter);
+    EventWeightsBuilder table = new EventWeightsBuilder(run, changes * DENSE > run.events(), meter);
     table.addConstant(Inequality.constantOf(term));
     linear.forEach(table::add);
     long low = 0;

@@ -45,7 +45,7 @@ final class ProductCancellation {
   }
 
   /** Adds the parts to the table if all products of two or more events cancel. */
-  static boolean addIfLinear(List<Part> parts, WeightTable table, Run run, Meter meter) {
+  static boolean addIfLinear(List<Part> parts, EventWeightsBuilder table, Run run, Meter meter) {
     var polynomial = new ProductCancellation(run, meter);
     if (!parts.stream().allMatch(polynomial::expand) || !polynomial.products.isEmpty()) {
       return false;

@@ -108,7 +108,7 @@ final class StaircaseCheck {
 
   private GroundTerm total(Staircase staircase) {
     long[] levels = staircase.levels();
-    WeightTable table = new WeightTable(run, false, meter);
+    EventWeightsBuilder table = new EventWeightsBuilder(run, false, meter);
     for (int level = 0; level < staircase.events().length; level++) {
       long step = Math.subtractExact(levels[level + 1], levels[level]);
       table.add(staircase.events()[level], staircase.rising() ? step : -step);

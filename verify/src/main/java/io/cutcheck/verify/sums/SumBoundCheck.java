@@ -91,20 +91,31 @@ public final class SumBoundCheck {
     }
     List<List<Multiple>> mixes =
         mix.isEmpty() ? wanted.stream().limit(MOST_GUESSES).map(List::of).toList() : List.of(mix);
-    ChainWindows windows =
-        mixes.isEmpty() ? null : windowCache.of(cuts, bound.chain(), meter).orElse(null);
-    for (int i = 0; windows != null && i < mixes.size(); i++) {
-      facts = facts.and(mixes.get(i), ceiling(total(mixes.get(i), cuts), cuts, windows, bound));
+    for (List<Multiple> each : mixes) {
+      facts = facts.and(each, ceiling(total(each, cuts), cuts, bound));
     }
     return facts;
   }
 
-  /** Narrowing the windows to the slice costs two passes, so it is done only where it is needed. */
-  private long ceiling(GroundTerm sum, CutInterval cuts, ChainWindows windows, SumBound bound) {
+  /**
+   * Each set of windows costs two passes over the run. So those that all questions share come
+   * first, and they are narrowed to the slice only where that is needed.
+   */
+  private long ceiling(GroundTerm sum, CutInterval cuts, SumBound bound) {
     if (slice == null) {
       slice = new ConjunctSlice(term, meter);
     }
     var ceiling = new SumCeiling(sum, slice, new ArcCheck(cuts, slice, meter), meter);
+    if (cuts.isWhole() && bound.windows().isEmpty()) {
+      long most = ceiling.over(windowCache.ofLongestChain(false, meter), cuts.run());
+      if (most <= bound.most()) {
+        return most;
+      }
+    }
+    ChainWindows windows = windowCache.of(cuts, bound.chain(), meter).orElse(null);
+    if (windows == null) {
+      return sum.max();
+    }
     long most = ceiling.over(windows, bound.windows(), bound.most(), cuts.run());
     return most <= bound.most() || slice.isTrivial()
         ? most

@@ -6,6 +6,7 @@ import io.cutcheck.query.proof.SumBound;
 import io.cutcheck.verify.order.ChainWindows;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
+import io.cutcheck.verify.order.Windows;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
@@ -37,6 +38,12 @@ final class SumCeiling {
     this.slice = slice;
     this.arcs = arcs;
     this.meter = meter;
+  }
+
+  /** A bound on the sum, from windows that all have cuts. */
+  long over(Windows windows, Run run) {
+    long[] ceilings = new WindowBounds(run, windows, meter).bound(guarded(), true);
+    return Arrays.stream(ceilings, 0, windows.size()).max().orElseThrow();
   }
 
   /** A bound on the sum. Flows are moved only where it is above {@code enough} without them. */

@@ -29,6 +29,11 @@ public final class WindowBounds extends RangeBounds {
     this.windows = windows;
   }
 
+  /** Whether bounds show the condition to be false in every window. */
+  public static boolean refute(GroundTerm condition, Windows windows, Run run, Meter meter) {
+    return new WindowBounds(run, windows, meter).possible(condition, windows.occupied()).isEmpty();
+  }
+
   /** The totals fit 64 bits, as the bounds of their sum do, so any wrapping cancels. */
   @Override
   protected long[] boundOfLinear(List<Part> parts, boolean above) {

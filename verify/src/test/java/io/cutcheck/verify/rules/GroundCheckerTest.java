@@ -59,7 +59,7 @@ class GroundCheckerTest {
 
   private record Trial(HappenedBefore order, BruteForce truth, String predicate, Random random) {
     GroundChecker checker() {
-      return new GroundChecker(order, new GroundingCache(order.run()));
+      return new GroundChecker(order, new GroundingCache(order.run()), new RunClocks(order.run()));
     }
 
     Query query(String modality) {

@@ -20,19 +20,19 @@ import java.util.function.UnaryOperator;
  * Weakens the inequalities of a condition that have non-linear parts. Only those under nothing but
  * "and" and "or" are changed, so the result is true wherever the condition is.
  */
-public final class InequalityWeakening extends TermRewriter {
+public final class NonLinearRelaxation extends TermRewriter {
   private final BiFunction<Inequality, TermBuilder, GroundTerm> weaker;
 
-  private InequalityWeakening(BiFunction<Inequality, TermBuilder, GroundTerm> weaker, Meter meter) {
+  private NonLinearRelaxation(BiFunction<Inequality, TermBuilder, GroundTerm> weaker, Meter meter) {
     super(meter);
     this.weaker = weaker;
   }
 
   public static GroundTerm ofCounts(GroundTerm condition, Derivation.Weakening how, Meter meter) {
     return switch (how) {
-      case LOCAL_PARTS -> ofParts(condition, InequalityWeakening::byOneOperand, meter);
+      case LOCAL_PARTS -> ofParts(condition, NonLinearRelaxation::byOneOperand, meter);
       case SOME_PART ->
-          new InequalityWeakening(InequalityWeakening::somePart, meter).rewrite(condition);
+          new NonLinearRelaxation(NonLinearRelaxation::somePart, meter).rewrite(condition);
     };
   }
 
@@ -43,7 +43,7 @@ public final class InequalityWeakening extends TermRewriter {
 
   /** {@code raise} gives a part that is never smaller. */
   private static GroundTerm ofParts(GroundTerm condition, UnaryOperator<Part> raise, Meter meter) {
-    return new InequalityWeakening(
+    return new NonLinearRelaxation(
             (inequality, terms) -> {
               List<Part> parts =
                   inequality.parts().stream()

@@ -8,14 +8,14 @@ import io.cutcheck.verify.term.GroundTerm.Traffic;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
 /** Adds up by how much each event changes a sum. */
-final class WeightTable {
+final class EventWeightsBuilder {
   private final Run run;
   private final Meter meter;
   private final long[] dense;
   private final Int2LongOpenHashMap sparse = new Int2LongOpenHashMap();
   private long constant;
 
-  WeightTable(Run run, boolean isDense, Meter meter) {
+  EventWeightsBuilder(Run run, boolean isDense, Meter meter) {
     this.run = run;
     this.meter = meter;
     this.dense = isDense ? new long[run.events()] : null;
