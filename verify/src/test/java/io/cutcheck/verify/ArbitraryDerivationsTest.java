@@ -35,6 +35,8 @@ class ArbitraryDerivationsTest {
           "proc(\"n0\").up <= proc(\"n1\").up and sum(-p.balance for p in procs)",
           "count(p.b for p in procs) >= 2 and sum(m.credits for m in inflight)",
           "count(p.b for p in procs) * sum(p.x for p in procs)",
+          "count(p.b and q.b for p, q in pairs(procs)) - count(p.a and q.up > 0 for p, q in"
+              + " pairs(procs))",
           "sum(max(p.up, q.up) - min(p.x, q.x) for p, q in pairs(procs))",
           "count(p.a and q.b for p, q in pairs(procs)) - count(p.a or q.x > 1 for p, q in"
               + " pairs(procs))",

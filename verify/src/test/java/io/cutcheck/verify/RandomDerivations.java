@@ -66,7 +66,7 @@ final class RandomDerivations {
   private Derivation next(int depth) {
     int[] chain = chain();
     int process = random.nextInt(run.processes());
-    return switch (random.nextInt(depth == 0 ? 4 : 13)) {
+    return switch (random.nextInt(depth == 0 ? 4 : 14)) {
       case 0, 1 -> Derivation.BOUNDS;
       case 2 -> new Derivation.MutualExclusion(chain);
       case 3 -> new Derivation.DirectMessages(process);
@@ -83,6 +83,7 @@ final class RandomDerivations {
         int[] cases = random.ints(starts.length, -1, 2).toArray();
         yield new Derivation.StateSplit(process, starts, cases, several(2, () -> next(depth - 1)));
       }
+      case 12 -> new Derivation.Factoring(next(depth - 1));
       default ->
           new Derivation.Cases(
               several(2, () -> new Derivation.Case(processes(), next(depth - 1))), next(depth - 1));

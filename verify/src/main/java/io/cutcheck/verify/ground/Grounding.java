@@ -17,6 +17,8 @@ import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.Operation.Basic;
 import io.cutcheck.verify.term.TermBuilder;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -40,8 +42,28 @@ public final class Grounding {
   private final Map<Expr, IntToLongFunction> attributes = new IdentityHashMap<>();
   private final Map<Expr, AggregateExpansion> expansions = new IdentityHashMap<>();
 
-  /** An expression's free names and, if there is at most one, its term for each value of that. */
-  private record Known(List<String> free, Map<Bindings.Value, GroundTerm> terms) {}
+  /**
+   * What is known of an expression.
+   *
+   * @param inputs all that it reads through its free names, if it has an aggregate and those are
+   *     plain reads; else nothing
+   * @param terms by the values of the inputs, or else by that of its only free name
+   */
+  private record Known(List<String> free, List<Expr> inputs, Map<Object, GroundTerm> terms) {
+    static Known of(Expr expr) {
+      List<Expr> reads = NameUses.uses(expr).stream().map(NameUses.Use::reader).toList();
+      boolean plain =
+          reads.stream()
+              .allMatch(it -> it instanceof Expr.VariableOf || it instanceof Expr.FieldOf);
+      return new Known(
+          NameUses.of(expr), plain && hasAggregate(expr) ? reads : List.of(), new HashMap<>());
+    }
+
+    private static boolean hasAggregate(Expr expr) {
+      return expr instanceof Expr.Aggregate
+          || expr.children().stream().anyMatch(Known::hasAggregate);
+    }
+  }
 
   private Grounding(HappenedBefore order, GroundingCache columns, Meter meter) {
     this.run = order.run();
@@ -57,26 +79,38 @@ public final class Grounding {
     return new Grounding(order, columns, meter).ground(predicate, null);
   }
 
-  /** What does not depend on all the names around it is worked out once. */
+  /** What does not depend on all the names around it, or on which they are, is worked out once. */
   GroundTerm ground(Expr expr, Bindings bindings) {
     meter.charge(NODE_STEPS);
-    Known seen = known.get(expr);
-    if (seen == null) {
-      known.put(expr, seen = new Known(NameUses.of(expr), new HashMap<>()));
+    Known seen = known.computeIfAbsent(expr, Known::of);
+    Object key = seen.inputs().isEmpty() ? null : constantsOf(seen.inputs(), bindings);
+    if (key == null) {
+      int bound = bindings == null ? 0 : bindings.outer() == null ? 1 : 2;
+      if (seen.free().size() >= bound
+          || expr instanceof Expr.FieldOf
+          || expr instanceof Expr.KeyName) {
+        return build(expr, bindings);
+      }
+      key = seen.free().isEmpty() ? List.of() : bindings.get(seen.free().getFirst());
     }
-    int bound = bindings == null ? 0 : bindings.outer() == null ? 1 : 2;
-    if (seen.free().size() >= bound
-        || expr instanceof Expr.FieldOf
-        || expr instanceof Expr.KeyName) {
-      return build(expr, bindings);
-    }
-    Bindings.Value value = seen.free().isEmpty() ? null : bindings.get(seen.free().getFirst());
-    GroundTerm term = seen.terms().get(value);
+    GroundTerm term = seen.terms().get(key);
     if (term == null) {
       terms.made(0);
-      seen.terms().put(value, term = build(expr, bindings));
+      seen.terms().put(key, term = build(expr, bindings));
     }
     return term;
+  }
+
+  /** Null, unless each has the same value at every cut. */
+  private LongList constantsOf(List<Expr> reads, Bindings bindings) {
+    LongList values = new LongArrayList(reads.size());
+    for (Expr read : reads) {
+      if (!(ground(read, bindings) instanceof Constant(long value))) {
+        return null;
+      }
+      values.add(value);
+    }
+    return values;
   }
 
   private GroundTerm build(Expr expr, Bindings bindings) {

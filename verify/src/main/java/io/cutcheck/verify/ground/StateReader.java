@@ -5,7 +5,7 @@ import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.ground.Bindings.State;
 import io.cutcheck.verify.order.HappenedBefore;
-import io.cutcheck.verify.order.PastCounts;
+import io.cutcheck.verify.order.PastCursor;
 import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
@@ -107,10 +107,11 @@ final class StateReader {
   }
 
   private GroundTerm clock(int process, int other) {
-    int[] counts = PastCounts.of(order, process, other, meter);
-    terms.made(counts.length);
-    for (int state = 0; state < counts.length; state++) {
-      pieces.add(state, counts[state]);
+    PastCursor past = new PastCursor(order, process, meter);
+    terms.made(run.length(process));
+    for (int state = 1; state <= run.length(process); state++) {
+      past.advanceTo(state);
+      pieces.change(state, past.count(other));
     }
     return pieces.build(process);
   }

@@ -3,78 +3,135 @@ package io.cutcheck.verify.rules;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
-import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.order.PastCursor;
 import io.cutcheck.verify.term.CheckerLimitReached;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.NearbyEvaluator;
 import io.cutcheck.verify.term.RelevantEvents;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.Optional;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Looks for a way to the full cut through false cuts (Cooper and Marzullo 1991). Only the order of
- * the events that can change the term matters, so a step is one of those, with whatever others it
- * needs, and a set of them stands for its least cut.
+ * the events that can change the term matters. So a step is one of those, and a point of the search
+ * says how many of them each process has done.
  */
 final class AvoidanceSearch {
-  /** In array entries; a cut counts as its processes and some overhead. */
+  /** In array entries; a point or a clock counts as its processes and some overhead. */
   private static final long MAX_STORED = 32_000_000;
 
-  private AvoidanceSearch() {}
+  private final HappenedBefore order;
+  private final Meter meter;
+  private final int[] processes;
+
+  /** By process, 0 and then the states that its relevant events lead to. */
+  private final int[][] states;
+
+  /** By process and relevant event, how many of each process's relevant events it needs. */
+  private final List<List<int[]>> clocks = new ArrayList<>();
+
+  private final PastCursor[] cursors;
+  private long stored;
+
+  private AvoidanceSearch(RelevantEvents relevant, HappenedBefore order, Meter meter) {
+    this.order = order;
+    this.meter = meter;
+    processes = relevant.processes();
+    states = new int[processes.length][];
+    cursors = new PastCursor[processes.length];
+    BitSet events = relevant.asSet();
+    for (int i = 0; i < processes.length; i++) {
+      BitSet own = events.get(order.first(processes[i]), order.first(processes[i] + 1));
+      states[i] = IntStream.concat(IntStream.of(0), own.stream().map(event -> event + 1)).toArray();
+      clocks.add(new ArrayList<>());
+    }
+  }
 
   static boolean canAvoid(GroundTerm term, CutInterval whole, Meter meter) {
-    HappenedBefore order = whole.order();
-    Run run = order.run();
-    RelevantEvents changes = new RelevantEvents(term, whole, meter);
-    BitSet relevant = changes.asSet();
-    int[] processes = changes.processes();
-    NearbyEvaluator evaluator = new NearbyEvaluator(term, run, meter);
+    return new AvoidanceSearch(new RelevantEvents(term, whole, meter), whole.order(), meter)
+        .search(new NearbyEvaluator(term, whole.run(), meter));
+  }
+
+  private boolean search(NearbyEvaluator term) {
     Set<IntArrayList> seen = new HashSet<>();
     Deque<int[]> open = new ArrayDeque<>();
-    open.push(whole.lower());
+    open.push(new int[processes.length]);
     while (!open.isEmpty()) {
-      int[] cut = open.pop();
-      if (evaluator.isTrue(cut)) {
+      int[] point = open.pop();
+      if (term.isTrue(cutAt(point))) {
         continue;
       }
-      // As far as each process can go without an event that matters.
-      int[] limit = whole.upper().clone();
-      IntArrayList steps = new IntArrayList();
-      for (int process : processes) {
-        int event = relevant.nextSetBit(run.first(process) + cut[process]);
-        if (event >= 0 && run.processOf(event) == process) {
-          limit[process] = run.number(event) - 1;
-          steps.add(event);
+      boolean isEnd = true;
+      for (int i = 0; i < point.length; i++) {
+        if (point[i] + 1 < states[i].length) {
+          isEnd = false;
+          if (isEnabled(i, point)) {
+            int[] next = point.clone();
+            next[i]++;
+            meter.charge(20 + point.length);
+            if (seen.add(IntArrayList.wrap(next))) {
+              store();
+              open.push(next);
+            }
+          }
         }
       }
-      if (steps.isEmpty()) {
+      if (isEnd) {
         return true;
-      }
-      for (int event : steps) {
-        limit[run.processOf(event)]++;
-        Optional<CutInterval> next = new CutInterval(order, cut, limit).with(meter, event);
-        limit[run.processOf(event)]--;
-        if (next.isPresent() && seen.add(statesOf(processes, next.get().lower()))) {
-          open.push(next.get().lower());
-        }
-      }
-      if (seen.size() * (processes.length + 24L) + (long) open.size() * cut.length > MAX_STORED) {
-        throw new CheckerLimitReached("there are too many schedules for the checker to try");
       }
     }
     return false;
   }
 
-  /** These processes' states tell which relevant events a cut has. */
-  private static IntArrayList statesOf(int[] processes, int[] cut) {
-    int[] states = new int[processes.length];
-    Arrays.setAll(states, i -> cut[processes[i]]);
-    return IntArrayList.wrap(states);
+  /** It has just the relevant events of the point, which is all that the term can see of a cut. */
+  private int[] cutAt(int[] point) {
+    int[] cut = new int[order.processes()];
+    for (int i = 0; i < point.length; i++) {
+      cut[processes[i]] = states[i][point[i]];
+    }
+    return cut;
+  }
+
+  private boolean isEnabled(int index, int[] point) {
+    if (point[index] == clocks.get(index).size()) {
+      clocks.get(index).add(clock(index, states[index][point[index] + 1]));
+    }
+    int[] needed = clocks.get(index).get(point[index]);
+    int other = 0;
+    while (other < point.length && (other == index || needed[other] <= point[other])) {
+      other++;
+    }
+    meter.charge(2 + other / 2);
+    return other == point.length;
+  }
+
+  private int[] clock(int index, int state) {
+    if (cursors[index] == null) {
+      cursors[index] = new PastCursor(order, processes[index], meter);
+    }
+    cursors[index].advanceTo(state);
+    store();
+    meter.charge(4L * processes.length);
+    int[] needed = new int[processes.length];
+    for (int other = 0; other < needed.length; other++) {
+      int found = Arrays.binarySearch(states[other], cursors[index].count(processes[other]));
+      needed[other] = found >= 0 ? found : -found - 2;
+    }
+    return needed;
+  }
+
+  private void store() {
+    stored += processes.length + 24;
+    if (stored > MAX_STORED) {
+      throw new CheckerLimitReached("there are too many schedules for the checker to try");
+    }
   }
 }

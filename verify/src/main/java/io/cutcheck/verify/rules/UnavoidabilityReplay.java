@@ -13,6 +13,7 @@ import io.cutcheck.verify.term.RelevantEvents;
 import io.cutcheck.verify.term.Restriction;
 import io.cutcheck.verify.term.StepFunctions;
 import io.cutcheck.verify.term.TermBuilder;
+import io.cutcheck.verify.term.TermProjection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -58,12 +59,9 @@ final class UnavoidabilityReplay {
           about(it.processes(), term).stream()
               .limit(MOST_DISJUNCTS)
               .anyMatch(disjunct -> firstTime(disjunct, it));
-      case Derivation.SchedulesSearched it -> {
-        List<GroundTerm> some = about(it.processes(), term);
-        yield !some.isEmpty()
-            && some.size() < term.disjuncts().size()
-            && !AvoidanceSearch.canAvoid(terms.extreme(true, some), whole, meter);
-      }
+      case Derivation.SchedulesSearched it ->
+          !AvoidanceSearch.canAvoid(
+              TermProjection.implying(term, it.processes(), whole, meter), whole, meter);
       default -> false;
     };
   }

@@ -13,10 +13,13 @@ import io.cutcheck.verify.term.Operation.Weighted;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Builds arithmetic terms, folding what it can. A value or a bound that does not fit 64 bits throws
@@ -29,7 +32,10 @@ public class ArithmeticBuilder {
   private static final int TERM_SIZE = 6;
   private static final int TERM_STEPS = 20;
 
+  /** With no more than these, looking for a repeat costs more than it saves. */
   private static final int FEW_PIECES = 8;
+
+  private static final int FEW_OPERANDS = 8;
 
   private final Meter meter;
   private final StepFunctions scratch = new StepFunctions();
@@ -180,6 +186,10 @@ public class ArithmeticBuilder {
     }
     meter.charge(4L * operands.size());
     operands = undominated(greatest, operands);
+    if (operands.size() > FEW_OPERANDS) {
+      Set<GroundTerm> seen = Collections.newSetFromMap(new IdentityHashMap<>(operands.size()));
+      operands.removeIf(term -> !seen.add(term));
+    }
     operands.sort(Comparator.comparingInt(ArithmeticBuilder::process));
     Basic pick = greatest ? Basic.MAX : Basic.MIN;
     List<GroundTerm> merged = new ArrayList<>(operands.size());

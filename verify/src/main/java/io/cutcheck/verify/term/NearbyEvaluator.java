@@ -25,7 +25,7 @@ public final class NearbyEvaluator {
     this.meter = meter;
   }
 
-  /** The cut must be consistent, and must not be changed afterwards. */
+  /** The cut must have the send of each of the term's messages that it receives. It is kept. */
   public boolean isTrue(int[] cut) {
     return Restriction.of(around(cut, REACH.length - 1), run, cut, cut, meter).min() != 0;
   }

@@ -16,6 +16,7 @@ import io.cutcheck.testkit.RandomHistoryQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.clock.RunClocks;
 import io.cutcheck.verify.ground.Grounding;
 import io.cutcheck.verify.ground.GroundingCache;
 import io.cutcheck.verify.order.HappenedBefore;
