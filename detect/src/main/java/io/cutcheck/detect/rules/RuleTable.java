@@ -110,6 +110,11 @@ public final class RuleTable {
               "factor",
               new FactoringRule(),
               "writes a count over pairs as a product of counts"),
+          method(
+              WHOLE,
+              "blend",
+              CuttingPlanesRule::onWholeFormula,
+              "weighs several sums against each other, and bounds their blends by flows"),
           step(WHOLE, "possibly", new WholeFormulaRule(), "looks for a true cut"),
           method(
               POSSIBLY,

@@ -31,7 +31,7 @@ public final class BranchAndCut {
 
   public record NeverTrue(Derivation derivation) implements Result {}
 
-  /** A box had to be split too often. */
+  /** A box had to be split too often, or there is only one sum, whose range is quicker to find. */
   public record GaveUp() implements Result {}
 
   private static final int WINDOW_EVENTS = 8_192;
@@ -43,6 +43,7 @@ public final class BranchAndCut {
 
   private final EventOrder order;
   private final FunctionOfSums function;
+  private final List<long[]> weights;
   private final MixMaximiser maximiser;
   private final long[] ids;
   private final double[] scales;
@@ -57,9 +58,11 @@ public final class BranchAndCut {
     this.order = order;
     this.function = function;
     this.meter = meter;
-    this.maximiser = new MixMaximiser(order, function.weights, meter);
+    meter.charge(2L * function.sums.size() * order.events().count());
+    this.weights = function.sums.stream().map(it -> it.weights(order.events())).toList();
+    this.maximiser = new MixMaximiser(order, weights, meter);
     this.ids = function.sums.stream().mapToLong(it -> it.id(order.trace().events())).toArray();
-    this.scales = function.weights.stream().mapToDouble(BranchAndCut::rootMeanSquare).toArray();
+    this.scales = weights.stream().mapToDouble(BranchAndCut::rootMeanSquare).toArray();
 
     this.usualMix = new long[ids.length];
   }
@@ -77,6 +80,9 @@ public final class BranchAndCut {
         new SumSpaceSearch(function, ids, scales, List.of(), meter).refute();
     if (byValues.isPresent()) {
       return new NeverTrue(byValues.get());
+    }
+    if (ids.length == 1) {
+      return new GaveUp();
     }
     List<CuttingPlane> overall = new ArrayList<>();
     return withBounds(overall, byWindows(overall));
@@ -121,15 +127,13 @@ public final class BranchAndCut {
       long sign = usualMix[sum] < 0 ? -1 : 1;
       long[] factors = new long[ids.length];
       factors[sum] = sign;
-      long[] weights =
-          sign > 0
-              ? function.weights.get(sum)
-              : Arrays.stream(function.weights.get(sum)).map(it -> -it).toArray();
+      long[] signed =
+          sign > 0 ? weights.get(sum) : Arrays.stream(weights.get(sum)).map(it -> -it).toArray();
       planes.add(
           CuttingPlane.overall(
               order,
               factors,
-              weights,
+              signed,
               sign * function.sums.get(sum).weightAt(order.least()),
               meter));
     }
@@ -247,7 +251,7 @@ public final class BranchAndCut {
         event -> {
           double effect = 0;
           for (int sum : bounded) {
-            effect += Math.abs(function.weights.get(sum)[event]) / scales[sum];
+            effect += Math.abs(weights.get(sum)[event]) / scales[sum];
           }
           return effect;
         });

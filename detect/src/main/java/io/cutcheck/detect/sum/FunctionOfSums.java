@@ -12,7 +12,6 @@ import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Relation;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +43,7 @@ public final class FunctionOfSums {
   }
 
   final List<WeightedSum> sums = new ArrayList<>();
-  final List<long[]> weights = new ArrayList<>();
+
   private final LongArrayList least = new LongArrayList();
   private final LongArrayList greatest = new LongArrayList();
   private final Map<Term, Node> linearTerms = new IdentityHashMap<>();
@@ -53,6 +52,7 @@ public final class FunctionOfSums {
   private final Linearizer linearizer;
   private Node root;
   private int nodes;
+  private int uses;
 
   private FunctionOfSums(EventOrder order, FormulaFactory formulas, Linearizer linearizer) {
     this.order = order;
@@ -70,6 +70,11 @@ public final class FunctionOfSums {
     } catch (Unsuitable _) {
       return Optional.empty();
     }
+  }
+
+  /** Whether it has several sums, and compares them in many combinations. */
+  public boolean repeatsItsSums() {
+    return sums.size() > 2 && uses > 2 * sums.size();
   }
 
   /** What one evaluation costs. */
@@ -134,6 +139,7 @@ public final class FunctionOfSums {
   }
 
   private Node linear(Term term) {
+    uses++;
     return linearTerms.computeIfAbsent(term, this::variable);
   }
 
@@ -148,10 +154,9 @@ public final class FunctionOfSums {
     long start =
         sum.constraint().sumAt(new int[order.events().processCount()]) - sum.constraint().bound();
     TermRange range = formulas.terms().rangeOf(term);
-    formulas.meter().charge(2L * order.events().count());
-    long[] own = sum.weights(order.events());
+    formulas.meter().charge(sum.constraint().parts().stream().mapToLong(StepFunction::size).sum());
     int index = 0;
-    while (index < sums.size() && !Arrays.equals(weights.get(index), own)) {
+    while (index < sums.size() && !sums.get(index).hasWeightsOf(sum)) {
       index++;
     }
     if (index == MOST_SUMS) {
@@ -159,7 +164,7 @@ public final class FunctionOfSums {
     }
     if (index == sums.size()) {
       sums.add(sum);
-      weights.add(own);
+
       least.add(-(long) GREATEST_VARIATION);
       greatest.add((long) GREATEST_VARIATION);
     }

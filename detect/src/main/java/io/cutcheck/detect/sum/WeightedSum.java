@@ -4,6 +4,9 @@ import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.query.proof.SumId;
 import io.cutcheck.trace.Events;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A linear sum as proofs see it: each event has a weight, which is its change to the sum in units
@@ -63,6 +66,32 @@ public final class WeightedSum {
 
   public long weightAt(int[] cut) {
     return (constraint.sumAt(cut) - atStart) / unit;
+  }
+
+  /** Whether each event weighs the same in both sums. */
+  boolean hasWeightsOf(WeightedSum other) {
+    List<StepFunction> mine = byProcess();
+    List<StepFunction> theirs = other.byProcess();
+    return mine.size() == theirs.size()
+        && IntStream.range(0, mine.size())
+            .allMatch(i -> sameWeights(mine.get(i), theirs.get(i), other.unit));
+  }
+
+  private List<StepFunction> byProcess() {
+    return constraint.parts().stream()
+        .sorted(Comparator.comparingInt(StepFunction::process))
+        .toList();
+  }
+
+  private boolean sameWeights(StepFunction part, StepFunction other, long otherUnit) {
+    return part.process() == other.process()
+        && part.size() == other.size()
+        && IntStream.range(1, part.size())
+            .allMatch(
+                step ->
+                    part.start(step) == other.start(step)
+                        && (part.value(step) - part.value(0)) / unit
+                            == (other.value(step) - other.value(0)) / otherUnit);
   }
 
   /** The weight of each of these events. */

@@ -1,5 +1,7 @@
 package io.cutcheck.detect.rules.possibly;
 
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -20,17 +22,35 @@ public final class CuttingPlanesRule implements Rule<ConjunctionGoal> {
 
   @Override
   public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
-    if (goal.linear().isPresent()) {
-      return Optional.empty();
-    }
-    Optional<FunctionOfSums> function =
-        FunctionOfSums.of(goal.formula(), goal.order(), context.formulas(), context.linearizer());
-    if (function.isEmpty()) {
-      return Optional.empty();
-    }
+    return goal.linear().isPresent()
+        ? Optional.empty()
+        : functionOf(goal.formula(), goal.order(), context)
+            .flatMap(function -> decide(function, goal.order(), context));
+  }
+
+  /**
+   * Takes a formula such as "three of these four sums" whole, since its cases would repeat each
+   * other's flows.
+   */
+  public static Optional<Conclusion> onWholeFormula(
+      WholeFormulaGoal goal, PlanningContext context) {
+    return goal.formula() instanceof Formula.Compare
+        ? Optional.empty()
+        : functionOf(goal.formula(), goal.order(), context)
+            .filter(FunctionOfSums::repeatsItsSums)
+            .flatMap(function -> decide(function, goal.order(), context));
+  }
+
+  private static Optional<FunctionOfSums> functionOf(
+      Formula formula, EventOrder order, PlanningContext context) {
+    return FunctionOfSums.of(formula, order, context.formulas(), context.linearizer());
+  }
+
+  private static Optional<Conclusion> decide(
+      FunctionOfSums function, EventOrder order, PlanningContext context) {
     Meter meter = context.meter().share(context.stepsOfPasses(MOST_PASSES));
     try {
-      return switch (new BranchAndCut(goal.order(), function.get(), meter).solve()) {
+      return switch (new BranchAndCut(order, function, meter).solve()) {
         case BranchAndCut.TrueAt(int[] cut) -> Optional.of(Conclusion.witness(cut));
         case BranchAndCut.NeverTrue(Derivation derivation) ->
             Optional.of(Conclusion.refuted(derivation));
