@@ -10,6 +10,7 @@ import io.cutcheck.query.proof.SumBound;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -37,8 +38,7 @@ public final class BranchAndCut {
   private static final int WINDOW_EVENTS = 8_192;
   private static final int WINDOW_TO_OVERLAP = 3;
   private static final long STEPS_PER_DISPUTED_EVENT = 50;
-  private static final int FLOWS_PER_EASY_WINDOW = 2;
-  private static final int MIXES_AVERAGED = 8;
+  private static final int FLOWS_PER_EASY_WINDOW = 3;
   private static final int MOST_SPLITS_DEEP = 100;
 
   private final EventOrder order;
@@ -49,8 +49,11 @@ public final class BranchAndCut {
   private final double[] scales;
   private final Meter meter;
 
-  /** A moving average of the mixes that closed earlier windows. It often closes the next alone. */
-  private final long[] usualMix;
+  /** The mixes that closed the last window, which often close the next one too. */
+  private List<long[]> goodMixes;
+
+  /** For each sum, how many more mixes have pushed it up than down. */
+  private final int[] pushed;
 
   private int flows;
 
@@ -63,8 +66,8 @@ public final class BranchAndCut {
     this.maximiser = new MixMaximiser(order, weights, meter);
     this.ids = function.sums.stream().mapToLong(it -> it.id(order.trace().events())).toArray();
     this.scales = weights.stream().mapToDouble(BranchAndCut::rootMeanSquare).toArray();
-
-    this.usualMix = new long[ids.length];
+    this.pushed = new int[ids.length];
+    this.goodMixes = List.of(new long[ids.length]);
   }
 
   private static double rootMeanSquare(long[] weights) {
@@ -124,7 +127,7 @@ public final class BranchAndCut {
   private List<CuttingPlane> boundsOnEachSum() {
     List<CuttingPlane> planes = new ArrayList<>();
     for (int sum = 0; sum < ids.length; sum++) {
-      long sign = usualMix[sum] < 0 ? -1 : 1;
+      long sign = pushed[sum] < 0 ? -1 : 1;
       long[] factors = new long[ids.length];
       factors[sum] = sign;
       long[] signed =
@@ -153,22 +156,25 @@ public final class BranchAndCut {
     List<CuttingPlane> planes = new ArrayList<>(known);
     List<MixMaximiser.Optimum> seen = new ArrayList<>(cuts);
     Result result = null;
-
-    for (long[] mix = seen.isEmpty() ? usualMix.clone() : null; result == null; ) {
+    Iterator<long[]> inherited = goodMixes.iterator();
+    for (long[] mix = seen.isEmpty() ? inherited.next() : null; result == null; ) {
       if (mix != null) {
         MixMaximiser.Optimum optimum = maximiser.maximise(mix, least, greatest);
         if (function.isTrueThroughout(SumBox.at(optimum.sums()))) {
           return new TrueAt(optimum.cut());
         }
         flows++;
-
+        for (int sum = 0; sum < mix.length; sum++) {
+          pushed[sum] += Long.signum(mix[sum]);
+        }
         seen.add(optimum);
         planes.add(CuttingPlane.through(optimum, mix));
       }
       SumSpaceSearch search = new SumSpaceSearch(function, ids, scales, planes, meter);
       if (search.refute().orElse(null) instanceof Derivation derivation) {
         result = new NeverTrue(derivation);
-
+      } else if (depth == 0 && inherited.hasNext()) {
+        mix = inherited.next();
       } else {
         meter.charge(200L * seen.size() * ids.length);
         SeparatingMix next =
@@ -188,15 +194,10 @@ public final class BranchAndCut {
       }
     }
     List<CuttingPlane> needed = planes.stream().skip(known.size()).filter(it -> it.needed).toList();
-    if (depth == 0) {
-      needed.forEach(this::learnFrom);
+    if (depth == 0 && !needed.isEmpty() && needed.size() <= ids.length) {
+      goodMixes = needed.stream().map(it -> it.factors).toList();
     }
     return withBounds(needed, result);
-  }
-
-  private void learnFrom(CuttingPlane plane) {
-    Arrays.setAll(
-        usualMix, sum -> usualMix[sum] + (plane.factors[sum] - usualMix[sum]) / MIXES_AVERAGED);
   }
 
   private Result withBounds(List<CuttingPlane> planes, Result result) {
