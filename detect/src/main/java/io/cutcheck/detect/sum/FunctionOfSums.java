@@ -72,9 +72,14 @@ public final class FunctionOfSums {
     }
   }
 
-  /** Whether it has several sums, and compares them in many combinations. */
+  /**
+   * Whether it has several sums over more than two processes each, and compares them in many
+   * combinations.
+   */
   public boolean repeatsItsSums() {
-    return sums.size() > 2 && uses > 2 * sums.size();
+    return sums.size() > 2
+        && uses > 2 * sums.size()
+        && sums.stream().allMatch(it -> it.constraint().parts().size() > 2);
   }
 
   /** What one evaluation costs. */
