@@ -62,6 +62,25 @@ class BatchTest {
     }
   }
 
+  /** Large sums of messages are kept from one question to the next, with their linear form. */
+  @Test
+  void questionsThatRunAtOnceMayShareOneSum() throws IOException, InterruptedException {
+    Suite suite =
+        new Suite(
+            IntStream.range(0, 8)
+                .mapToObj(
+                    i ->
+                        Question.of(
+                            "q" + i,
+                            Queries.parse("possibly count(true for m in inflight) > " + (5 + i))))
+                .toList());
+    List<RunSource> run = List.of(RunSource.ofLogs("r", RandomRuns.of(1, 8, 300_000).logs()));
+    List<String> alone = heard(run, suite, 1);
+    for (int repeat = 0; repeat < 5; repeat++) {
+      assertThat(heard(run, suite, 8)).isEqualTo(alone);
+    }
+  }
+
   private static List<String> heard(List<RunSource> runs, Suite suite, int threads)
       throws IOException, InterruptedException {
     List<String> heard = new ArrayList<>();

@@ -11,12 +11,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaConstructorCall;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -122,6 +126,34 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAnyPackage("org.apache.zookeeper..", "org.apache.curator..")
         .check(PRODUCT);
+  }
+
+  /**
+   * A subtype's initialisation waits for that of its superclass, or of an interface with default
+   * methods. If that in turn makes a subtype, two threads that start at once wait for each other
+   * for ever.
+   */
+  @Test
+  void noClassMakesItsOwnSubtypeWhileItIsInitialised() {
+    assertThat(
+            PRODUCT.stream()
+                .filter(type -> !type.isEnum() && isInitialisedBySubtypes(type))
+                .flatMap(type -> type.getStaticInitializer().stream())
+                .flatMap(initializer -> initializer.getConstructorCallsFromSelf().stream())
+                .filter(
+                    call ->
+                        call.getOriginOwner().getAllSubclasses().contains(call.getTargetOwner()))
+                .map(JavaConstructorCall::getDescription))
+        .isEmpty();
+  }
+
+  private static boolean isInitialisedBySubtypes(JavaClass type) {
+    return !type.isInterface()
+        || type.getMethods().stream()
+            .anyMatch(
+                method ->
+                    Collections.disjoint(
+                        method.getModifiers(), Set.of(JavaModifier.ABSTRACT, JavaModifier.STATIC)));
   }
 
   @Test

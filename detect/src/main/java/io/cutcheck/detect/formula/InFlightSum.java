@@ -3,9 +3,9 @@ package io.cutcheck.detect.formula;
 import io.cutcheck.query.Relation;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** The total weight of those of some messages that are in flight. No weight is 0. */
 public final class InFlightSum implements Term {
@@ -15,14 +15,17 @@ public final class InFlightSum implements Term {
   private final long lightest;
   private final long heaviest;
 
-  /** Kept by {@link Linearizer}, for the next query that asks about these messages. */
-  final List<StepFunction> parts;
+  /**
+   * Kept by {@link Linearizer}, for other queries that ask about these messages, on any thread.
+   * Empty until then.
+   */
+  final AtomicReference<List<StepFunction>> parts;
 
   private BitSet endpoints;
 
   /** Takes the arrays over. No message may occur twice. */
   public InFlightSum(int[] messages, long[] weights) {
-    this.parts = new ArrayList<>(0);
+    this.parts = new AtomicReference<>(List.of());
     this.messages = messages;
     this.weights = weights;
     long least = 0;

@@ -97,10 +97,13 @@ public final class Linearizer {
               : ((InFlightSum) addend.term()).size();
     }
     formulas.meter().charge(size);
-    List<StepFunction> parts = sum instanceof InFlightSum flight ? flight.parts : new ArrayList<>();
+    List<StepFunction> parts = sum instanceof InFlightSum flight ? flight.parts.get() : List.of();
     if (parts.isEmpty()) {
       List<StepFunction> all = size > trace.events().count() / 16 ? dense(sum) : sparse(sum);
-      parts.addAll(all.stream().filter(part -> part.size() > 1).toList());
+      parts = all.stream().filter(part -> part.size() > 1).toList();
+      if (sum instanceof InFlightSum flight) {
+        flight.parts.set(parts);
+      }
     }
     parts.forEach(part -> formulas.memory().keep(12 + part.size()));
     return new Collected(parts, constant);
@@ -110,13 +113,13 @@ public final class Linearizer {
     Events events = trace.events();
     long[] weights = new long[events.count()];
     for (Addend addend : TermFactory.addends(sum)) {
-      if (addend.term() instanceof InFlightSum flight && flight.parts.isEmpty()) {
+      if (addend.term() instanceof InFlightSum flight && flight.parts.get().isEmpty()) {
         addChanges(flight, addend.factor(), weights);
         continue;
       }
       for (StepFunction part :
           addend.term() instanceof InFlightSum flight
-              ? flight.parts
+              ? flight.parts.get()
               : List.of((StepFunction) addend.term())) {
         part.addChanges(addend.factor(), weights, events.first(part.process()));
       }

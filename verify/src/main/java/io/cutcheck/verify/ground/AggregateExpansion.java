@@ -7,6 +7,7 @@ import io.cutcheck.verify.ground.Bindings.State;
 import io.cutcheck.verify.ground.DomainMembers.Member;
 import io.cutcheck.verify.ground.LoopPlan.Loop;
 import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.Operation.Basic;
 import io.cutcheck.verify.term.TermBuilder;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ final class AggregateExpansion {
     List<Tuple> tuples = new ArrayList<>();
     GroundTerm selected = grounding.all(plan.first(), outer);
     if (selected.max() != 0) {
-      expand(0, outer, GroundTerm.ONE, selected, tuples);
+      expand(0, outer, Constant.ONE, selected, tuples);
     }
     return AggregateTerms.of(aggregate.fold(), tuples, terms);
   }
@@ -59,8 +60,8 @@ final class AggregateExpansion {
   private void expand(
       int depth, Bindings outer, GroundTerm count, GroundTerm selected, List<Tuple> tuples) {
     if (depth == plan.loops().size()) {
-      GroundTerm value = hasValue ? grounding.ground(aggregate.body(), outer) : GroundTerm.ONE;
-      if (aggregate.fold() != Fold.SUM || !GroundTerm.ZERO.equals(value)) {
+      GroundTerm value = hasValue ? grounding.ground(aggregate.body(), outer) : Constant.ONE;
+      if (aggregate.fold() != Fold.SUM || !Constant.ZERO.equals(value)) {
         terms.made(2);
         tuples.add(new Tuple(count, selected, value));
       }
@@ -75,17 +76,17 @@ final class AggregateExpansion {
             : Optional.empty();
     if (join.isPresent()) {
       GroundTerm some = join.get().someMatch(grounding, outer);
-      tuples.add(new Tuple(count, terms.and(selected, some), GroundTerm.ONE));
+      tuples.add(new Tuple(count, terms.and(selected, some), Constant.ONE));
       return;
     }
     for (Member member : index.candidates(outer)) {
       grounding.meter.charge(8);
       Bindings inner = new Bindings(loop.name(), member.value, outer);
       GroundTerm joined =
-          member.value.equals(partner) ? GroundTerm.ZERO : grounding.all(loop.joining(), inner);
+          member.value.equals(partner) ? Constant.ZERO : grounding.all(loop.joining(), inner);
       GroundTerm all =
           joined.max() == 0 ? joined : grounding.all(selected, member.selected, joined);
-      if (all.max() != 0 && !GroundTerm.ZERO.equals(member.count())) {
+      if (all.max() != 0 && !Constant.ZERO.equals(member.count())) {
         expand(depth + 1, inner, times(count, member.count()), all, tuples);
       }
     }
@@ -123,8 +124,8 @@ final class AggregateExpansion {
 
   /** For {@code any} and {@code all}, it only matters whether a count is positive. */
   private GroundTerm times(GroundTerm a, GroundTerm b) {
-    if (a == GroundTerm.ONE || b == GroundTerm.ONE) {
-      return a == GroundTerm.ONE ? b : a;
+    if (a == Constant.ONE || b == Constant.ONE) {
+      return a == Constant.ONE ? b : a;
     }
     return LoopPlan.isLogical(aggregate.fold()) || a.isBoolean() && b.isBoolean()
         ? terms.and(terms.atLeast(a, 1), terms.atLeast(b, 1))

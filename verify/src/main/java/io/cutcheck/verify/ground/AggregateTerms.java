@@ -20,13 +20,13 @@ final class AggregateTerms {
    */
   record Tuple(GroundTerm count, GroundTerm selected, GroundTerm value) {
     GroundTerm isPresent(TermBuilder terms) {
-      return count == GroundTerm.ONE ? selected : terms.and(terms.atLeast(count, 1), selected);
+      return count == Constant.ONE ? selected : terms.and(terms.atLeast(count, 1), selected);
     }
   }
 
   static GroundTerm of(Fold fold, List<Tuple> tuples, TermBuilder terms) {
     if (tuples.isEmpty()) {
-      return fold == Fold.ALL ? GroundTerm.ONE : GroundTerm.ZERO;
+      return fold == Fold.ALL ? Constant.ONE : Constant.ZERO;
     }
     return switch (fold) {
       case SUM, COUNT -> sum(tuples, terms);
@@ -38,7 +38,7 @@ final class AggregateTerms {
         yield terms.choice(
             terms.extreme(true, present),
             extremeOfPresent(fold == Fold.MAX, present, values, terms),
-            GroundTerm.ZERO);
+            Constant.ZERO);
       }
     };
   }
@@ -66,7 +66,7 @@ final class AggregateTerms {
       GroundTerm each =
           tuple.value() instanceof Constant
               ? selected
-              : terms.choice(selected, tuple.value(), GroundTerm.ZERO);
+              : terms.choice(selected, tuple.value(), Constant.ZERO);
       long factor = tuple.value() instanceof Constant ? tuple.value().min() : 1;
       if (tuple.selected().min() == 1 && tuple.value() instanceof Constant) {
         each = tuple.count();

@@ -3,6 +3,7 @@ package io.cutcheck.verify.ground;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.StepFunctions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -47,7 +48,7 @@ final class ChangesByKey {
   /** The key's value on the process, or whether it is present, as a function of the state. */
   GroundTerm entry(int process, int key, boolean presence, StepFunctions pieces) {
     if (key == MapChanges.NO_KEY) {
-      return GroundTerm.ZERO;
+      return Constant.ZERO;
     }
     for (int at = firstPlace(process, key);
         at < firstOfKey[key + 1] && processes[at] == process;

@@ -10,6 +10,7 @@ import io.cutcheck.verify.ground.LoopPlan.Condition;
 import io.cutcheck.verify.ground.LoopPlan.Loop;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
@@ -102,7 +103,7 @@ final class DomainMembers {
               .ifPresent(
                   map -> {
                     for (int key = 0; key < map.changes().keyCount(); key++) {
-                      add(new Bindings.Key(map, key), () -> GroundTerm.ONE);
+                      add(new Bindings.Key(map, key), () -> Constant.ONE);
                     }
                   });
       case Domain.PresentKeys it ->
@@ -133,7 +134,7 @@ final class DomainMembers {
 
   private void addProcesses(Glob glob) {
     for (int process : run.matching(glob)) {
-      add(State.current(process), () -> GroundTerm.ONE);
+      add(State.current(process), () -> Constant.ONE);
     }
   }
 

@@ -129,7 +129,7 @@ public final class Grounding {
       case Expr.HasKey it -> negatedIf(it.negated(), entry(it.map(), it.key(), true, bindings));
       case Expr.MapSize it ->
           states.map(it.map().map()).isEmpty()
-              ? GroundTerm.ZERO
+              ? Constant.ZERO
               : states.column(it, states.state(it.map().state(), bindings));
       case Expr.KeyName it -> key(it, isString(it, bindings), bindings);
       case Expr.Before it ->
@@ -157,7 +157,7 @@ public final class Grounding {
       case Expr.Comparison(Relation relation, Expr left, Expr right, _) ->
           compare(relation, comparand(left, right, bindings), comparand(right, left, bindings));
       case Expr.InList it -> {
-        List<GroundTerm> matches = new ArrayList<>(List.of(GroundTerm.ZERO));
+        List<GroundTerm> matches = new ArrayList<>(List.of(Constant.ZERO));
         for (Expr literal : it.literals()) {
           matches.add(
               terms.equal(comparand(it.value(), literal, bindings), ground(literal, bindings)));
@@ -166,11 +166,11 @@ public final class Grounding {
       }
       case Expr.Arithmetic it ->
           arithmetic(it.operator(), ground(it.left(), bindings), ground(it.right(), bindings));
-      case Expr.Negate it -> terms.difference(GroundTerm.ZERO, ground(it.operand(), bindings));
+      case Expr.Negate it -> terms.difference(Constant.ZERO, ground(it.operand(), bindings));
       case Expr.Abs it -> {
         GroundTerm value = ground(it.operand(), bindings);
         yield terms.extreme(
-            true, List.of(value, terms.difference(GroundTerm.ZERO, value), GroundTerm.ZERO));
+            true, List.of(value, terms.difference(Constant.ZERO, value), Constant.ZERO));
       }
       case Expr.Extreme it ->
           terms.extreme(
@@ -187,7 +187,7 @@ public final class Grounding {
       operands[i] =
           negatedIf(conditions.get(i).negated(), ground(conditions.get(i).expr(), bindings));
       if (operands[i].max() == 0) {
-        return GroundTerm.ZERO;
+        return Constant.ZERO;
       }
     }
     return all(operands);
@@ -200,7 +200,7 @@ public final class Grounding {
         open.add(condition);
       }
     }
-    return open.isEmpty() ? GroundTerm.ONE : terms.extreme(false, open);
+    return open.isEmpty() ? Constant.ONE : terms.extreme(false, open);
   }
 
   private GroundTerm junction(boolean any, List<Expr> exprs, Bindings bindings) {
@@ -258,7 +258,7 @@ public final class Grounding {
   private GroundTerm entry(MapRef map, Expr key, boolean presence, Bindings bindings) {
     ChangesByKey index = states.map(map.map()).orElse(null);
     if (index == null) {
-      return GroundTerm.ZERO;
+      return Constant.ZERO;
     }
     State state = states.state(map.state(), bindings);
     OptionalInt fixed = constantKey(index, key, bindings);
@@ -312,6 +312,6 @@ public final class Grounding {
   }
 
   private static GroundTerm truth(boolean value) {
-    return value ? GroundTerm.ONE : GroundTerm.ZERO;
+    return value ? Constant.ONE : Constant.ZERO;
   }
 }

@@ -148,7 +148,7 @@ final class MemberLookup {
     GroundTerm other = grounding.comparand(onLeft ? it.right() : it.left(), side, bindings);
     GroundTerm atZero =
         grounding.compare(
-            it.relation(), onLeft ? GroundTerm.ZERO : other, onLeft ? other : GroundTerm.ZERO);
+            it.relation(), onLeft ? Constant.ZERO : other, onLeft ? other : Constant.ZERO);
     return condition.negated() ? atZero.min() == 1 : atZero.max() == 0;
   }
 }

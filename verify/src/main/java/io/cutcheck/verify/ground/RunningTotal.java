@@ -50,10 +50,10 @@ final class RunningTotal {
       Grounding grounding, Expr.Aggregate aggregate, int process, int firstState) {
     var current = new Bindings(aggregate.domain().names().getFirst(), State.current(process), null);
     GroundTerm selected =
-        aggregate.filter().map(it -> grounding.ground(it, current)).orElse(GroundTerm.ONE);
+        aggregate.filter().map(it -> grounding.ground(it, current)).orElse(Constant.ONE);
     GroundTerm addend =
         grounding.terms.choice(
-            selected, grounding.ground(aggregate.body(), current), GroundTerm.ZERO);
+            selected, grounding.ground(aggregate.body(), current), Constant.ZERO);
     int length = grounding.run.length(process);
     grounding.terms.made(length);
     StepFunctions pieces = new StepFunctions();

@@ -93,7 +93,7 @@ final class StateReader {
   }
 
   GroundTerm isSame(State a, State b) {
-    return a.process() != b.process() ? GroundTerm.ZERO : terms.equal(number(a), number(b));
+    return a.process() != b.process() ? Constant.ZERO : terms.equal(number(a), number(b));
   }
 
   GroundTerm isBefore(State a, State b) {
@@ -151,7 +151,7 @@ final class StateReader {
       if (!isInteger || isLong(text)) {
         long value = isInteger ? Long.parseLong(text) : code;
         GroundTerm matches = terms.equal(key, new Constant(value));
-        parts.add(new Part(1, terms.choice(matches, entryAt.apply(value), GroundTerm.ZERO)));
+        parts.add(new Part(1, terms.choice(matches, entryAt.apply(value), Constant.ZERO)));
       }
     }
     return terms.sum(0, parts);

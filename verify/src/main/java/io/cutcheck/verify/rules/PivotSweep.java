@@ -5,6 +5,7 @@ import io.cutcheck.verify.order.ChainWindows;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.RangeBounds;
 import io.cutcheck.verify.term.SmallSupport;
@@ -48,7 +49,7 @@ final class PivotSweep {
 
   /** The restricted term, less the disjuncts that are shown to be false throughout the interval. */
   GroundTerm withoutRefuted(GroundTerm term) {
-    List<GroundTerm> left = new ArrayList<>(List.of(GroundTerm.ZERO));
+    List<GroundTerm> left = new ArrayList<>(List.of(Constant.ZERO));
     List<Disjunct> small = new ArrayList<>();
     for (GroundTerm disjunct : term.disjuncts()) {
       SmallSupport.of(disjunct, MOST_PROCESSES, meter)

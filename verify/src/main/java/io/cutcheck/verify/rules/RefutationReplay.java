@@ -17,6 +17,7 @@ import io.cutcheck.verify.sums.PairCountFactoring;
 import io.cutcheck.verify.sums.SumBoundCheck;
 import io.cutcheck.verify.sums.SumFacts;
 import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.RelevantEvents;
 import io.cutcheck.verify.term.Restriction;
 import io.cutcheck.verify.term.StepFunctions;
@@ -164,7 +165,7 @@ final class RefutationReplay {
     CutInterval whole = windowCache.whole();
     TermBuilder terms = new TermBuilder(meter);
     List<OpenCase> left = new ArrayList<>();
-    List<GroundTerm> rest = new ArrayList<>(List.of(GroundTerm.ZERO));
+    List<GroundTerm> rest = new ArrayList<>(List.of(Constant.ZERO));
     for (GroundTerm disjunct : disjunction.disjuncts()) {
       GroundTerm named = disjunction.disjuncts().size() > 1 ? disjunct : open.term();
       List<Derivation> candidates =
@@ -230,7 +231,7 @@ final class RefutationReplay {
     TermBuilder terms = new TermBuilder(meter);
     StepFunctions pieces = new StepFunctions();
     List<OpenCase> left = new ArrayList<>();
-    GroundTerm others = GroundTerm.ONE;
+    GroundTerm others = Constant.ONE;
     for (int index = 0; index < step.cases().size(); index++) {
       if (hasHints(step.cases().get(index))) {
         meter.charge(starts.length);

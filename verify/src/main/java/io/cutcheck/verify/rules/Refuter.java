@@ -132,7 +132,7 @@ final class Refuter {
             .span(some.getInt(0), some.getInt(some.size() - 1))
             .intersect(open.cuts())
             .orElse(null);
-    GroundTerm term = cuts == null ? GroundTerm.ZERO : Restriction.of(open.term(), cuts, meter);
+    GroundTerm term = cuts == null ? Constant.ZERO : Restriction.of(open.term(), cuts, meter);
     OpenCase part = new OpenCase(term, cuts, Stage.WINDOW);
     if (term.max() != 0 && some.size() == 1) {
       cases.add(part);

@@ -6,6 +6,7 @@ import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.sums.LinearForm;
 import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Extreme;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Threshold;
@@ -108,7 +109,7 @@ final class UnavoidabilityReplay {
             ? terms.not(terms.atLeast(it.term(), Math.addExact(it.bound(), rise)))
             : terms.atLeast(it.term(), Math.subtractExact(it.bound(), rise));
       }
-      default -> GroundTerm.ONE;
+      default -> Constant.ONE;
     };
   }
 

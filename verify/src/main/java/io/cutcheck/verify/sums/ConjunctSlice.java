@@ -5,6 +5,7 @@ import io.cutcheck.verify.order.CausalClosure;
 import io.cutcheck.verify.order.CutConstraint;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Threshold;
@@ -118,7 +119,7 @@ public final class ConjunctSlice implements CutConstraint {
 
   /** True in the states that the process may be in. */
   GroundTerm guard(int process) {
-    return guards.getOrDefault(process, GroundTerm.ONE);
+    return guards.getOrDefault(process, Constant.ONE);
   }
 
   @Override

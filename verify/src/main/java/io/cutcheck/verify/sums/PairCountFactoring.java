@@ -150,8 +150,7 @@ public final class PairCountFactoring extends TermRewriter {
           Basic.MULTIPLY, count(nodes, node -> node.side > 0), count(nodes, node -> node.side < 0));
     }
     GroundTerm count = count(nodes, _ -> true);
-    GroundTerm ordered =
-        terms.binary(Basic.MULTIPLY, count, terms.difference(count, GroundTerm.ONE));
+    GroundTerm ordered = terms.binary(Basic.MULTIPLY, count, terms.difference(count, Constant.ONE));
     return terms.binary(Basic.DIVIDE, ordered, new Constant(2));
   }
 

@@ -76,7 +76,7 @@ public record SumFacts(List<Fact> facts) {
       }
     }
     return facts.stream().anyMatch(fact -> isContradicted(fact, ranges))
-        ? GroundTerm.ZERO
+        ? Constant.ZERO
         : tightened;
   }
 

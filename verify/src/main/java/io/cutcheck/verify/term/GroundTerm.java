@@ -9,8 +9,6 @@ import java.util.List;
  * and true is 1, so "and" is a least operand and "or" a greatest. Only a constant has equal bounds.
  */
 public sealed interface GroundTerm {
-  GroundTerm ZERO = new Constant(0);
-  GroundTerm ONE = new Constant(1);
 
   long min();
 
@@ -35,6 +33,9 @@ public sealed interface GroundTerm {
   }
 
   record Constant(long value) implements GroundTerm {
+    public static final GroundTerm ZERO = new Constant(0);
+    public static final GroundTerm ONE = new Constant(1);
+
     @Override
     public long min() {
       return value;
@@ -96,7 +97,7 @@ public sealed interface GroundTerm {
         min = Math.addExact(min, Math.min(weight, 0));
         max = Math.addExact(max, Math.max(weight, 0));
       }
-      return min == max ? ZERO : new Traffic(messages, weights, min, max);
+      return min == max ? Constant.ZERO : new Traffic(messages, weights, min, max);
     }
   }
 

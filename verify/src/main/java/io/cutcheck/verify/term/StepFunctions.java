@@ -35,7 +35,7 @@ public final class StepFunctions {
     int pieces = size;
     size = 0;
     if (pieces <= 1) {
-      return pieces == 0 ? GroundTerm.ZERO : new Constant(values[0]);
+      return pieces == 0 ? Constant.ZERO : new Constant(values[0]);
     }
     return Local.of(
         process, Arrays.copyOf(states, pieces), Arrays.copyOf(values, pieces), 0, pieces - 1);

@@ -43,7 +43,7 @@ public final class TermBuilder extends ArithmeticBuilder {
 
   public GroundTerm not(GroundTerm term) {
     return switch (term) {
-      case Constant _, Local _ -> combine(new Weighted(-1, 1), term, GroundTerm.ONE);
+      case Constant _, Local _ -> combine(new Weighted(-1, 1), term, Constant.ONE);
       case Threshold it -> new Threshold(it.term(), it.bound(), !it.reached());
       case Extreme it -> {
         if (!negations.containsKey(it)) {
@@ -82,7 +82,7 @@ public final class TermBuilder extends ArithmeticBuilder {
   /** Both halves of an equality share one difference, so that work on it is done once. */
   public GroundTerm equal(GroundTerm a, GroundTerm b) {
     if (a.max() < b.min() || b.max() < a.min()) {
-      return GroundTerm.ZERO;
+      return Constant.ZERO;
     }
     if (StepFunctions.canCombine(a, b)) {
       return combine(Basic.EQUAL, a, b);
@@ -108,7 +108,7 @@ public final class TermBuilder extends ArithmeticBuilder {
 
   public GroundTerm atLeast(GroundTerm a, GroundTerm b) {
     if (a.min() >= b.max() || a.max() < b.min()) {
-      return a.min() >= b.max() ? GroundTerm.ONE : GroundTerm.ZERO;
+      return a.min() >= b.max() ? Constant.ONE : Constant.ZERO;
     }
     if (StepFunctions.canCombine(a, b)) {
       return combine(Basic.AT_LEAST, a, b);
@@ -123,7 +123,7 @@ public final class TermBuilder extends ArithmeticBuilder {
 
   public GroundTerm atLeast(GroundTerm term, long bound) {
     if (term.min() >= bound || term.max() < bound) {
-      return term.min() >= bound ? GroundTerm.ONE : GroundTerm.ZERO;
+      return term.min() >= bound ? Constant.ONE : Constant.ZERO;
     }
     return switch (term) {
       case Local _ -> combine(Basic.AT_LEAST, term, new Constant(bound));

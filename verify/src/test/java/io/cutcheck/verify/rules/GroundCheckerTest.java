@@ -24,6 +24,7 @@ import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.Ticks;
 import io.cutcheck.verify.run.TraceRun;
 import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.Restriction;
 import java.util.Arrays;
 import java.util.List;
@@ -81,7 +82,7 @@ class GroundCheckerTest {
           for (int i = 0; i < cuts.size(); i += 1 + cuts.size() / 50) {
             int[] cut = cuts.get(i);
             assertThat(Restriction.of(term, run, cut, cut, Meter.unlimited()))
-                .isEqualTo(trial.truth.isTrue(query, cut) ? GroundTerm.ONE : GroundTerm.ZERO);
+                .isEqualTo(trial.truth.isTrue(query, cut) ? Constant.ONE : Constant.ZERO);
           }
         });
   }

@@ -7,8 +7,6 @@ import java.util.stream.Stream;
 
 /** An expression with an integer value, given a cut and a member for each of its free names. */
 public sealed interface Scalar {
-  Scalar FALSE = new Literal(0);
-  Scalar TRUE = new Literal(1);
 
   /** The expressions directly inside this one. */
   default List<Scalar> operands() {
@@ -20,7 +18,10 @@ public sealed interface Scalar {
     return List.of();
   }
 
-  record Literal(long value) implements Scalar {}
+  record Literal(long value) implements Scalar {
+    public static final Scalar FALSE = new Literal(0);
+    public static final Scalar TRUE = new Literal(1);
+  }
 
   record Apply(ScalarOperator operator, List<Scalar> operands) implements Scalar {}
 

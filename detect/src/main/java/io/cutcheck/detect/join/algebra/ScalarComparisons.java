@@ -12,21 +12,21 @@ final class ScalarComparisons {
   private ScalarComparisons() {}
 
   static Scalar equal(Scalar left, Scalar right) {
-    if (isCount(left) && right.equals(Scalar.FALSE)) {
-      return Scalars.not(someMember((Scalar.Reduce) left, Scalar.TRUE));
+    if (isCount(left) && right.equals(Scalar.Literal.FALSE)) {
+      return Scalars.not(someMember((Scalar.Reduce) left, Scalar.Literal.TRUE));
     }
-    if (isCount(right) && left.equals(Scalar.FALSE)) {
+    if (isCount(right) && left.equals(Scalar.Literal.FALSE)) {
       return equal(right, left);
     }
     return Scalars.apply(ScalarOperator.EQUAL, left, right);
   }
 
   static Scalar less(Scalar left, Scalar right) {
-    if (isCount(right) && left.equals(Scalar.FALSE)) {
-      return someMember((Scalar.Reduce) right, Scalar.TRUE);
+    if (isCount(right) && left.equals(Scalar.Literal.FALSE)) {
+      return someMember((Scalar.Reduce) right, Scalar.Literal.TRUE);
     }
-    if (isCount(left) && right.equals(Scalar.TRUE)) {
-      return Scalars.not(someMember((Scalar.Reduce) left, Scalar.TRUE));
+    if (isCount(left) && right.equals(Scalar.Literal.TRUE)) {
+      return Scalars.not(someMember((Scalar.Reduce) left, Scalar.Literal.TRUE));
     }
     if (isExtreme(right, Scalar.Reduction.MAX, left)) {
       return someMemberOrZero((Scalar.Reduce) right, value -> less(left, value));
@@ -48,11 +48,11 @@ final class ScalarComparisons {
   /** Over no members an extreme is 0, which may pass the test too. */
   private static Scalar someMemberOrZero(Scalar.Reduce extreme, UnaryOperator<Scalar> test) {
     Scalar zeroPasses = test.apply(new Scalar.Literal(0));
-    if (!zeroPasses.equals(Scalar.FALSE)
+    if (!zeroPasses.equals(Scalar.Literal.FALSE)
         && extreme.conditions().stream().anyMatch(Scalars::hasAggregate)) {
       return asWritten(extreme, test);
     }
-    Scalar empty = Scalars.not(someMember(extreme, Scalar.TRUE));
+    Scalar empty = Scalars.not(someMember(extreme, Scalar.Literal.TRUE));
     return Scalars.apply(
         ScalarOperator.OR,
         someMember(extreme, test.apply(extreme.body())),
@@ -78,6 +78,6 @@ final class ScalarComparisons {
   private static boolean isCount(Scalar scalar) {
     return scalar instanceof Scalar.Reduce reduce
         && reduce.reduction() == Scalar.Reduction.SUM
-        && reduce.body().equals(Scalar.TRUE);
+        && reduce.body().equals(Scalar.Literal.TRUE);
   }
 }

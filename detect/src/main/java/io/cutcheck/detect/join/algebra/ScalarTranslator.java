@@ -40,17 +40,17 @@ public final class ScalarTranslator {
   private Scalar scalar(Expr expr) {
     return switch (expr) {
       case Expr.IntegerLiteral it -> new Scalar.Literal(it.value());
-      case Expr.BooleanLiteral it -> it.value() ? Scalar.TRUE : Scalar.FALSE;
+      case Expr.BooleanLiteral it -> it.value() ? Scalar.Literal.TRUE : Scalar.Literal.FALSE;
       case Expr.StringLiteral it -> new Scalar.Literal(codes.codeOf(it.value()));
       case Expr.VariableOf it ->
           trace.variables().containsKey(it.variable())
               ? new Scalar.OfState(state(it.state()), Scalar.StateAttribute.VARIABLE, it.variable())
-              : Scalar.FALSE;
+              : Scalar.Literal.FALSE;
       case Expr.MapSize it ->
           trace.maps().containsKey(it.map().map())
               ? new Scalar.OfState(
                   state(it.map().state()), Scalar.StateAttribute.MAP_SIZE, it.map().map())
-              : Scalar.FALSE;
+              : Scalar.Literal.FALSE;
       case Expr.NameOf it -> nameOf(state(it.state()));
       case Expr.StateProperty it ->
           new Scalar.OfState(state(it.state()), attribute(it.property()), null);
@@ -60,7 +60,7 @@ public final class ScalarTranslator {
                   scope.get(it.message()),
                   Scalar.MessageAttribute.FIELD,
                   trace.fields().get(it.field()))
-              : Scalar.FALSE;
+              : Scalar.Literal.FALSE;
       case Expr.EnvelopeOf it -> envelope(scope.get(it.message()), it.part());
       case Expr.MapEntry it -> entry(it.map(), it.key(), false);
       case Expr.HasKey it -> negatedIf(it.negated(), entry(it.map(), it.key(), true));
@@ -122,7 +122,7 @@ public final class ScalarTranslator {
   private Scalar entry(Expr.MapRef read, Expr key, boolean presence) {
     MapVariable map = trace.maps().get(read.map());
     return map == null
-        ? Scalar.FALSE
+        ? Scalar.Literal.FALSE
         : new Scalar.OfEntry(state(read.state()), map, scalar(key), isText(key), presence);
   }
 
@@ -154,7 +154,7 @@ public final class ScalarTranslator {
         Expr.Domain domain = clause.domain();
         List<BoundName> bound = bind(domain, conditions);
         if (bound.isEmpty()) {
-          return aggregate.fold() == Expr.Fold.ALL ? Scalar.TRUE : Scalar.FALSE;
+          return aggregate.fold() == Expr.Fold.ALL ? Scalar.Literal.TRUE : Scalar.Literal.FALSE;
         }
         for (int i = 0; i < bound.size(); i++) {
           scope.put(domain.names().get(i), bound.get(i));
@@ -175,7 +175,7 @@ public final class ScalarTranslator {
     }
     return switch (fold) {
       case ANY, ALL -> negatedIf(fold == Expr.Fold.ALL, Scalars.exists(names, conditions));
-      case COUNT -> Scalars.reduce(Scalar.Reduction.SUM, names, conditions, Scalar.TRUE);
+      case COUNT -> Scalars.reduce(Scalar.Reduction.SUM, names, conditions, Scalar.Literal.TRUE);
       case SUM -> Scalars.reduce(Scalar.Reduction.SUM, names, conditions, body);
       case MIN -> Scalars.reduce(Scalar.Reduction.MIN, names, conditions, body);
       case MAX -> Scalars.reduce(Scalar.Reduction.MAX, names, conditions, body);

@@ -26,8 +26,8 @@ public final class Scalars {
     if (operator == ScalarOperator.IF && operands.getFirst() instanceof Scalar.Literal(long test)) {
       return operands.get(test != 0 ? 1 : 2);
     }
-    if (operator == ScalarOperator.MULTIPLY && operands.contains(Scalar.FALSE)) {
-      return Scalar.FALSE;
+    if (operator == ScalarOperator.MULTIPLY && operands.contains(Scalar.Literal.FALSE)) {
+      return Scalar.Literal.FALSE;
     }
     return operator == ScalarOperator.NOT
         ? not(operands.getFirst())
@@ -69,20 +69,21 @@ public final class Scalars {
         flat.add(condition);
       }
     }
-    return reduce(Scalar.Reduction.EXISTS, allNames, flat, Scalar.TRUE);
+    return reduce(Scalar.Reduction.EXISTS, allNames, flat, Scalar.Literal.TRUE);
   }
 
   static Scalar reduce(
       Scalar.Reduction reduction, List<BoundName> names, List<Scalar> conditions, Scalar body) {
     Scalar condition = and(conditions);
-    return condition.equals(Scalar.FALSE) || body.equals(Scalar.FALSE)
-        ? Scalar.FALSE
+    return condition.equals(Scalar.Literal.FALSE) || body.equals(Scalar.Literal.FALSE)
+        ? Scalar.Literal.FALSE
         : new Scalar.Reduce(reduction, names, operandsOf(ScalarOperator.AND, condition), body);
   }
 
   /** The operands of an {@code and} or an {@code or}. Anything else is its own only operand. */
   public static List<Scalar> operandsOf(ScalarOperator connective, Scalar scalar) {
-    if (scalar.equals(connective == ScalarOperator.AND ? Scalar.TRUE : Scalar.FALSE)) {
+    if (scalar.equals(
+        connective == ScalarOperator.AND ? Scalar.Literal.TRUE : Scalar.Literal.FALSE)) {
       return List.of();
     }
     return scalar instanceof Scalar.Apply apply && apply.operator() == connective
@@ -130,7 +131,7 @@ public final class Scalars {
     for (Scalar part : parts(scalar).toList()) {
       if (part instanceof Scalar.OfEntry entry
           && required.stream().noneMatch(entry::isSameEntry)
-          && withoutEntry(scalar, entry).equals(Scalar.FALSE)) {
+          && withoutEntry(scalar, entry).equals(Scalar.Literal.FALSE)) {
         required.add(entry);
       }
     }
@@ -140,7 +141,7 @@ public final class Scalars {
   /** What the scalar comes to if the map lacks the key. */
   public static Scalar withoutEntry(Scalar scalar, Scalar.OfEntry absent) {
     return switch (scalar) {
-      case Scalar.OfEntry entry when entry.isSameEntry(absent) -> Scalar.FALSE;
+      case Scalar.OfEntry entry when entry.isSameEntry(absent) -> Scalar.Literal.FALSE;
       case Scalar.Apply(ScalarOperator operator, List<Scalar> operands) ->
           apply(operator, operands.stream().map(it -> withoutEntry(it, absent)).toList());
       default -> scalar;
@@ -148,7 +149,7 @@ public final class Scalars {
   }
 
   private static Scalar connect(ScalarOperator connective, List<Scalar> operands) {
-    Scalar decisive = connective == ScalarOperator.AND ? Scalar.FALSE : Scalar.TRUE;
+    Scalar decisive = connective == ScalarOperator.AND ? Scalar.Literal.FALSE : Scalar.Literal.TRUE;
     List<Scalar> flat =
         operands.stream().flatMap(operand -> operandsOf(connective, operand).stream()).toList();
     if (flat.contains(decisive)) {

@@ -138,7 +138,7 @@ final class JoinOrder {
                       new AccessPath.NeededEntry(
                           entry,
                           neededEntries.contains(entry)
-                              ? Scalar.FALSE
+                              ? Scalar.Literal.FALSE
                               : Scalars.and(
                                   conditions.stream()
                                       .filter(
@@ -150,7 +150,8 @@ final class JoinOrder {
                                       .toList())))
               .filter(
                   entry ->
-                      !entry.unless().equals(Scalar.TRUE) && !Scalars.hasAggregate(entry.entry()))
+                      !entry.unless().equals(Scalar.Literal.TRUE)
+                          && !Scalars.hasAggregate(entry.entry()))
               .findFirst();
       return new AccessPath.Rows(tables.get(name), usable, needed);
     }
