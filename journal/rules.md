@@ -1,0 +1,68 @@
+# One table of rules, and one meter
+
+**Problem.** 1.0's planner was 19 methods whose priority was the order of statements. A proof came from planning a second time, and the
+checker then found each argument again by search, at 3.7 times the cost of a plain check. So 24 of a yardstick run's 32 verdicts went out
+unchecked. Three private counters limited planning, the budget limited none of it, and only a search could be stopped. With
+`--budget 1000`, three nested `any` over 4,096 one-event processes took over 400 s.
+
+## Goals and rules
+
+A goal has a type, and a rule takes one type. I first wanted a single goal type, with every rule tried on every formula. But after a slice
+has failed on a conjunction, the split rule would try the unsliced one again, at each level. So any answer ends a goal, "left open" included,
+and what stays open of a whole formula becomes a goal of another type, for the costly rules that should run once.
+
+The methods were merged less than the design expected. It saw six ideas in the 19. The derivation has about that many kinds of argument,
+but as rules they stayed apart, because each has its own guess and its own cost, and a 50-line class for each reads better than one
+with modes. Two did go: the blend of sums is now [cutting planes](several-sums.md), and the hull is a split by time.
+
+## What a derivation says
+
+The checker writes the query out in its own way, so a step can't quote my formula. The options for naming a part of it:
+
+| option | why not, or why |
+| --- | --- |
+| its span in the query | gone once `pairs` is written out, or a `max` is lifted |
+| a global state at which it is true | the engine seldom has one |
+| learnt clauses over atoms of the run, as in a SAT proof | the most general, but relations between two processes are no atoms, and both sides would need a clause matcher |
+| the processes that it depends on, and for a sum a hash of its events' weights | chosen: both sides get the same without agreeing on any form, and a wrong name only fails a proof |
+
+For a sum, 1.0 solved a second flow over the whole run just for the proof. The first solving needs flows only in the windows where a
+ceiling reaches the bound, so the derivation now has the timeline and those flows, and the checker repeats the ceiling.
+
+## The meter
+
+The budget must bound planning, and yet all machines that share a search must have the same plan. So planning has a cap that does not depend on
+the budget, and a question whose budget ends before that cap is `incomplete` at once. Caches are charged as if they were empty.
+
+The 400 s were two tree walks over a shared formula, in the normaliser's test for "nothing to rewrite" and in the evaluator. Five such queries,
+with three loops at 4,096 processes or four at 512, now take 1.3 to 4.2 s of CPU, start-up included.
+
+## New rules, on a payments run of 512 processes
+
+Single runs on a busy machine, in seconds, without certifying and without the join.
+
+| question | 1.0 | rule | now |
+| --- | --- | --- | --- |
+| a leader's log is complete | 13.8 | `project` | 1.1 |
+| same index, same hash | 17.4 | `project` | 0.6 |
+| committed on a quorum | 73.4 | `project` | 1.4 |
+| credits never exceed commits | `incomplete` | `staircase` | 0.9 |
+| no inbox over 500 | 2.5 | `direct` | 1.0 |
+
+The design's trial ran 1.0 on 112 projected runs, in 5.2 s for six such questions. [The join](joins.md) now takes most of them first, and `project`
+is what is left for shapes that it declines. My first limit for a group was an eighth of the events. One hot shard had more, and that
+switched the rule off for all shards. It is now an eighth of the processes.
+
+For a sum of maxima the trial added a node for each level, whose past is the meet of the replicas' pasts, and took 0.8 s. That needs an order
+with more events, in the checker too. Crediting the level to the latest real event of that meet needs nothing new, and was enough.
+
+For the inboxes I built two rules (ae814dc). A ceiling on a coarse timeline refuted 396 of 511, and left 115 to a pass each: 269 million steps.
+Using only each process's own messages refuted all, in 34 million. The ceiling went in 21a61cc.
+
+## What went wrong
+
+- The corpus, `bench/awkward.toml`, caught two losses that no unit test did. `40 <= count < 45` was no longer unavoidable, because 1.0's blend had
+  happened to see that two bounds on one sum contradict each other. And a query with 128 cases ran out of steps, because cutting planes weighed
+  eight sums in each case before they found a ninth.
+- Answering questions side by side exposed a shared list, and a deadlock in class initialisation that a node could have met too. Each showed once
+  in 300 mid-size runs. Both have a test now.

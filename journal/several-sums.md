@@ -1,0 +1,39 @@
+# Several sums at once
+
+**Problem.** "At least 290 are busy, and 51,577 credits are in flight" is NP-hard in general. Of ten such queries on a yardstick run, each at
+its true maximum or one above, 1.0 decided two. It tried eight fixed blends of the sums, each over the whole run.
+
+## Options
+
+The design's trials, in seconds to `never_held`, with the queries encoded by hand:
+
+| | cutting planes | CP-SAT | Sat4j |
+| --- | --- | --- | --- |
+| two sums | 0.63 | 1.3 for each of 251 windows | open |
+| four sums | 0.58 | 9.8 | open |
+| three of four | 1.4 | 51 | open |
+| a product; a count over pairs | 0.61; 0.96 | open | not tried |
+
+Cutting planes won, need no library, and leave flows as their proof. The trial took only rising functions. Here the formula is evaluated by interval
+arithmetic on the sums, so any function will do, and that search over the sums is itself part of the derivation.
+
+## Where to split
+
+When the cuts seen so far surround the target, a box is split on an event. I copied the trial's choice: an event that half of the blend has, with
+many arcs. It failed on three of the eight queries then tried; one window was split 100 deep. The trial had contracted its graph first, and without
+that most disputed events trade nothing. Choosing the middle of the heaviest chain of disputed events closed the same window 15 deep, with 533 flows.
+
+## Which mix first
+
+Millions of steps to `never_held`:
+
+| | two sums | four sums | three of four | product | count over pairs |
+| --- | --- | --- | --- | --- | --- |
+| a moving average of earlier mixes | 70 | 100 | 773 | 56 | 542 |
+| the mixes that closed the last window (chosen) | 70 | 104 | 497 | 52 | 454 |
+
+A count over pairs is first factored into products of counts. It is convex, so one mix can't close a window unless each sum also has a bound of its
+own. Finding those once for the whole run, as soon as windows prove hard, took it from 790 to 461.
+
+Splitting "three of four" into its conjunctions was cheaper, at 383, but the checker writes that formula with other cases and could not follow. So a
+formula that repeats its sums is taken whole.
