@@ -51,6 +51,8 @@ final class DecidingFacts {
   /** The texts of the keys that were read, and of the values on which messages were joined. */
   final Set<String> keys = new LinkedHashSet<>();
 
+  final Set<String> joinedFields = new LinkedHashSet<>();
+
   /** The states that names from {@code events} or {@code history} stand for. */
   final Set<ProcessState> fixedStates = new LinkedHashSet<>();
 
@@ -68,7 +70,6 @@ final class DecidingFacts {
   private final Trace trace;
   private final int[] cut;
   private final EventDescriptions descriptions;
-  private final Set<String> joinedFields = new LinkedHashSet<>();
   private final Set<Integer> current = new LinkedHashSet<>();
   private final Set<Reason.Binding> bindings = new LinkedHashSet<>();
 

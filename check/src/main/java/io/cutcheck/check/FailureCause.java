@@ -2,10 +2,7 @@ package io.cutcheck.check;
 
 import io.cutcheck.check.DecidingFacts.StateRead;
 import io.cutcheck.check.EventDescriptions.EventSort;
-import io.cutcheck.trace.Field;
-import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.trace.ValueType;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -16,9 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToIntFunction;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -51,7 +45,7 @@ final class FailureCause {
     shown.addAll(search.commonSources());
     shown.addAll(search.changesBetweenReads());
     if (facts.hasOneKey()) {
-      keyField(search).ifPresent(field -> addKeyEvents(search, field));
+      keyField().ifPresent(field -> addKeyEvents(search, field));
     }
     boolean byKey = !candidates.isEmpty();
     Stream.concat(shown.stream(), byKey ? Stream.empty() : search.deciding().stream())
@@ -64,41 +58,29 @@ final class FailureCause {
   }
 
   /**
-   * The field in which the deciding messages, and those of the deciding maps, carry the key most.
+   * The field on which messages are joined, or else the one that carries the deciding map's keys.
    */
-  private Optional<Field> keyField(LeadUpSearch search) {
-    Set<String> read = names().collect(Collectors.toSet());
-    List<Integer> messages = new ArrayList<>(facts.singledOutMessages);
-    for (int event : search.changesToKeys(read::contains)) {
-      Messages all = trace.messages();
-      IntStream.range(all.firstSent(event), all.firstSent(event + 1)).forEach(messages::add);
-      IntStream.range(all.firstReceipt(event), all.firstReceipt(event + 1))
-          .map(all::received)
-          .forEach(messages::add);
-    }
-    ToLongFunction<Field> carriers =
-        field -> messages.stream().filter(it -> carriesKey(field, it)).count();
-    return trace.fields().values().stream()
-        .max(Comparator.comparingLong(carriers))
-        .filter(field -> carriers.applyAsLong(field) > 0);
+  private Optional<KeyField> keyField() {
+    return Stream.concat(
+            facts.joinedFields.stream()
+                .filter(trace.fields()::containsKey)
+                .map(name -> new KeyField(trace, trace.fields().get(name))),
+            names()
+                .distinct()
+                .filter(trace.maps()::containsKey)
+                .flatMap(name -> KeyField.of(trace, trace.maps().get(name)).stream()))
+        .findFirst();
   }
 
   /** Adds the events that both record something under the key and tell others about it. */
-  private void addKeyEvents(LeadUpSearch search, Field field) {
-    for (int event : search.changesToKeys(_ -> true)) {
-      EventSort sort = descriptions.sortOf(event, message -> carriesKey(field, message));
+  private void addKeyEvents(LeadUpSearch search, KeyField field) {
+    String key = facts.keys.iterator().next();
+    for (int event : search.changesToKey(key)) {
+      EventSort sort = descriptions.sortOf(event, message -> field.carries(message, key));
       if (!sort.kinds().isEmpty()) {
         candidates.put(event, sort);
       }
     }
-  }
-
-  private boolean carriesKey(Field field, int message) {
-    long value = field.valueOf(message);
-    return value != 0
-        && field.type() != ValueType.BOOLEAN
-        && facts.keys.contains(
-            field.type() == ValueType.STRING ? trace.strings().get(value) : Long.toString(value));
   }
 
   private Stream<String> names() {

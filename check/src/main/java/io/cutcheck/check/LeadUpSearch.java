@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Finds the events that lie on the way to a failure, each kind by a rule of its own. */
@@ -64,18 +63,15 @@ record LeadUpSearch(Trace trace, DecidingFacts facts) {
     return found;
   }
 
-  /** The events of the whole run that change a chosen map at one of the deciding keys. */
-  SortedSet<Integer> changesToKeys(Predicate<String> chosen) {
+  /** The events of the whole run that change any map at this key, unless that is very often. */
+  SortedSet<Integer> changesToKey(String text) {
     SortedSet<Integer> found = new TreeSet<>();
     for (MapVariable map : trace.maps().values()) {
-      for (String text : facts.keys) {
-        int key = map.keyOfCode(trace.strings().codeOf(text));
-        if (chosen.test(map.name())
-            && key != MapVariable.ABSENT
-            && map.firstOfKey(key + 1) - map.firstOfKey(key) <= MOST_KEY_CHANGES) {
-          for (int slot = map.firstOfKey(key); slot < map.firstOfKey(key + 1); slot++) {
-            add(map.process(map.changeAt(slot)), map.state(map.changeAt(slot)), found);
-          }
+      int key = map.keyOfCode(trace.strings().codeOf(text));
+      if (key != MapVariable.ABSENT
+          && map.firstOfKey(key + 1) - map.firstOfKey(key) <= MOST_KEY_CHANGES) {
+        for (int slot = map.firstOfKey(key); slot < map.firstOfKey(key + 1); slot++) {
+          add(map.process(map.changeAt(slot)), map.state(map.changeAt(slot)), found);
         }
       }
     }
