@@ -79,9 +79,14 @@ public final class BeforeNode extends IntervalNode {
   }
 
   private boolean isOrderedByMessages() {
-    hub = (earlier.name.slice != null ? earlier : later).name.slice.hub();
+    RowSlice slice = (earlier.name.slice != null ? earlier : later).name.slice;
+    hub = slice.hub();
     if (byHub.orders()) {
       return true;
+    }
+    if (slice.isWithinGroup()
+        && order.areGrouped(hub, (earlier.name.slice == null ? earlier : later).process)) {
+      return false;
     }
     if (byChain == null) {
       byChain = pair(order.sharedChains().getLast());

@@ -73,6 +73,13 @@ public abstract class IntervalNode {
     return false;
   }
 
+  /** Whether it only looks at which processes its names stand for, which costs next to nothing. */
+  public boolean readsOnlyProcesses() {
+    return !operands.isEmpty()
+        && readDirectly.isEmpty()
+        && operands.stream().allMatch(IntervalNode::readsOnlyProcesses);
+  }
+
   public final List<IntervalNode> operands() {
     return operands;
   }

@@ -37,6 +37,11 @@ public final class LeafNodes {
         int process = state.processOnly();
         setExactly(table == null ? process : table[process]);
       }
+
+      @Override
+      public boolean readsOnlyProcesses() {
+        return true;
+      }
     };
   }
 

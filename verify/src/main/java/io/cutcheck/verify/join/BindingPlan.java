@@ -1,9 +1,11 @@
 package io.cutcheck.verify.join;
 
+import io.cutcheck.query.Relation;
 import io.cutcheck.verify.interval.CaseContext;
 import io.cutcheck.verify.interval.InCutNode;
 import io.cutcheck.verify.interval.IntervalNode;
 import io.cutcheck.verify.interval.LogicNodes.AndOrNode;
+import io.cutcheck.verify.interval.LogicNodes.ComparisonNode;
 import io.cutcheck.verify.interval.QuantifiedName;
 import io.cutcheck.verify.interval.SeriesRead;
 import io.cutcheck.verify.term.CheckerLimitReached;
@@ -92,7 +94,15 @@ final class BindingPlan {
       rest.add(merged);
     }
     arranged.addAll(rest);
+    arranged.sort(Comparator.comparing(it -> !ordersProcesses(it)));
     return arranged.toArray(IntervalNode[]::new);
+  }
+
+  /** Such a conjunct closes half of all cases at next to no cost, so it goes first. */
+  private static boolean ordersProcesses(IntervalNode conjunct) {
+    return conjunct instanceof ComparisonNode it
+        && it.relation == Relation.LESS
+        && it.readsOnlyProcesses();
   }
 
   private boolean needsInCut(QuantifiedName name) {

@@ -126,7 +126,16 @@ final class BlockExpander {
   /** The blocks for "some member is selected, and its body has the form's value". */
   List<ExistentialBlock> some(AtLeast form, NameScope scope) {
     BoundClauses bound = domains.bind(form.aggregate(), scope);
-    return selected(bound, expand(form.aggregate().body(), form.body(), bound.scope()));
+    List<ExistentialBlock> blocks =
+        selected(bound, expand(form.aggregate().body(), form.body(), bound.scope()));
+    if (form.body()
+        && scope.names().isEmpty()
+        && RepeatedConditions.isSymmetric(form.aggregate())) {
+      List<QuantifiedName> pair = bound.block().names();
+      return product(
+          List.of(ExistentialBlock.of(() -> compiler.ascending(pair.get(0), pair.get(1)))), blocks);
+    }
+    return blocks;
   }
 
   private List<ExistentialBlock> selected(BoundClauses bound, List<ExistentialBlock> body) {

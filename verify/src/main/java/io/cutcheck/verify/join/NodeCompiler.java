@@ -315,7 +315,7 @@ final class NodeCompiler {
     }
     ExistentialBlock block = ExistentialBlock.TRUE;
     if (positive && condition instanceof Expr.Or or && !isLarge()) {
-      for (Expr factor : CommonFactors.of(or)) {
+      for (Expr factor : RepeatedConditions.commonFactors(or)) {
         block = block.and(flattened(factor, scope));
       }
     }

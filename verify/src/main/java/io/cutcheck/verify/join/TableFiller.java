@@ -10,6 +10,7 @@ import io.cutcheck.verify.interval.StateSeries;
 import io.cutcheck.verify.run.Run;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Fills a {@link CandidateTable} with all that a name can stand for in the starting box, except
@@ -28,6 +29,9 @@ final class TableFiller {
   private final IntervalNode inCut;
   private final IntervalNode[] keys;
 
+  /** Whether the starting box is the whole run, in which each message may be or not be. */
+  private final boolean startsWhole;
+
   /** The condition and the test of being in the cut may be null. All nodes read only the name. */
   TableFiller(
       CaseContext context,
@@ -40,6 +44,12 @@ final class TableFiller {
     this.condition = condition;
     this.inCut = inCut;
     this.keys = keys.toArray(IntervalNode[]::new);
+    this.startsWhole =
+        IntStream.range(0, context.processes())
+            .allMatch(
+                p ->
+                    context.box.startLower(p) == 0
+                        && context.box.startUpper(p) == context.run.length(p));
     this.table = new CandidateTable(name, keys.size());
   }
 
@@ -93,7 +103,8 @@ final class TableFiller {
   }
 
   private boolean mayBeInCut() {
-    if (inCut == null) {
+    if (inCut == null || startsWhole) {
+      allInCut = false;
       return true;
     }
     inCut.evaluate();

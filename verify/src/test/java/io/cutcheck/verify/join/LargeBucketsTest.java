@@ -92,6 +92,10 @@ class LargeBucketsTest {
       strings = {
         "any(p.x - q.x >= %d for p, q in pairs(procs))",
         "any(p.team == q.team and p.x + q.x >= %d and p.x != q.x for p, q in pairs(procs))",
+        "any(p.x >= %1$d and q.x >= %1$d and p.store[k] != q.store[k] for p, q in pairs(procs)"
+            + " for k in p.store if k in q.store)",
+        "any(p.x >= %1$d and q.x >= %1$d and p.store[k] != q.store[k] for p, q in pairs(procs)"
+            + " for k in p.store)",
         "any(m.v + n.v >= %d and m != n for m in inflight for n in inflight)",
         "any(m.key == n.key and m.v - n.v >= %d for m in inflight for n in received)",
         "any(m.v + p.x >= %d for p in procs for m in inflight)",
