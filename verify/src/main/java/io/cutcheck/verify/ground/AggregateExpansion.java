@@ -1,6 +1,7 @@
 package io.cutcheck.verify.ground;
 
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.verify.ground.AggregateTerms.Tuple;
 import io.cutcheck.verify.ground.Bindings.State;
@@ -23,6 +24,7 @@ final class AggregateExpansion {
   private final Expr.Aggregate aggregate;
   private final LoopPlan plan;
   private final boolean isRunningTotal;
+  private Boolean isRefutedByValues;
 
   /** Whether the body is neither among the conditions nor in the counts. */
   private final boolean hasValue;
@@ -51,10 +53,24 @@ final class AggregateExpansion {
     }
     List<Tuple> tuples = new ArrayList<>();
     GroundTerm selected = grounding.all(plan.first(), outer);
-    if (selected.max() != 0) {
+    if (selected.max() != 0 && !isRefutedByValues(outer)) {
       expand(0, outer, Constant.ONE, selected, tuples);
     }
     return AggregateTerms.of(aggregate.fold(), tuples, terms);
+  }
+
+  /** Worth a try only before a long loop over processes, that no lookup shortens. */
+  private boolean isRefutedByValues(Bindings outer) {
+    if (isRefutedByValues == null) {
+      Loop last = plan.loops().getLast();
+      isRefutedByValues =
+          (last.domain() instanceof Domain.Processes
+                  || last.domain() instanceof Domain.ProcessPairs)
+              && index(plan.loops().size() - 1, outer).isLongScan()
+              && last.joining().stream()
+                  .anyMatch(condition -> ValueCombinations.refute(condition, grounding));
+    }
+    return isRefutedByValues;
   }
 
   private void expand(

@@ -7,6 +7,7 @@ import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.StepFunctions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** The changes of one map, sorted by key, so that the work on a key follows its changes. */
 final class ChangesByKey {
@@ -17,6 +18,9 @@ final class ChangesByKey {
   private final int[] sorted;
 
   private final char[] processes;
+
+  /** The changes that are their process's first of their key. */
+  private final BitSet firstOnProcess = new BitSet();
 
   ChangesByKey(MapChanges changes, int processCount, Meter meter) {
     this.changes = changes;
@@ -34,7 +38,11 @@ final class ChangesByKey {
     processes = new char[count];
     for (int process = 0; process < processCount; process++) {
       for (int change = changes.first(process); change < changes.first(process + 1); change++) {
-        int place = next[changes.key(change)]++;
+        int key = changes.key(change);
+        int place = next[key]++;
+        if (place == firstOfKey[key] || processes[place - 1] != process) {
+          firstOnProcess.set(change);
+        }
         sorted[place] = change;
         processes[place] = (char) process;
       }
@@ -75,8 +83,10 @@ final class ChangesByKey {
   /** The keys that the process ever changes. */
   IntArrayList keys(int process) {
     IntArrayList keys = new IntArrayList();
-    for (int change = changes.first(process); change < changes.first(process + 1); change++) {
-      if (sorted[firstPlace(process, changes.key(change))] == change) {
+    for (int change = changes.first(process), end = changes.first(process + 1);
+        change < end;
+        change++) {
+      if (firstOnProcess.get(change)) {
         keys.add(changes.key(change));
       }
     }

@@ -23,7 +23,8 @@ import java.util.Optional;
  * @param least the bound that g and the rest must reach together
  */
 record InequalityJoin(GroundTerm anyMember, GroundTerm greatest, List<Summand> rest, long least) {
-  private static final int FEWEST_MEMBERS = 17;
+  /** With fewer, writing the loop out is cheap, and leaves terms about fewer processes. */
+  static final int FEWEST_MEMBERS = 17;
 
   record Summand(long sign, Expr expr) {}
 

@@ -70,6 +70,10 @@ final class MemberLookup {
     return members;
   }
 
+  boolean isLongScan() {
+    return lookups.isEmpty() && members.size() >= InequalityJoin.FEWEST_MEMBERS;
+  }
+
   /** The shortest list that has every member that can match. */
   List<Member> candidates(Bindings outer) {
     List<Member> fewest = members;

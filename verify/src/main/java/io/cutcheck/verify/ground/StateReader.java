@@ -93,6 +93,9 @@ final class StateReader {
   }
 
   GroundTerm isSame(State a, State b) {
+    if (a.equals(b)) {
+      return Constant.ONE;
+    }
     return a.process() != b.process() ? Constant.ZERO : terms.equal(number(a), number(b));
   }
 

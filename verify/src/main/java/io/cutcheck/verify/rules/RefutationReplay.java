@@ -9,6 +9,7 @@ import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.DirectWindows;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.WindowCache;
+import io.cutcheck.verify.order.Windows;
 import io.cutcheck.verify.rules.OpenCase.Stage;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.sums.LinearForms;
@@ -37,6 +38,8 @@ import java.util.stream.IntStream;
  * left to the {@link Refuter}, which does all of them in one way.
  */
 final class RefutationReplay {
+  private static final int MANY_CASES = 16;
+
   private final LinearForms forms;
   private final WindowCache windowCache;
   private final Refuter refuter;
@@ -166,7 +169,7 @@ final class RefutationReplay {
     TermBuilder terms = new TermBuilder(meter);
     List<OpenCase> left = new ArrayList<>();
     List<GroundTerm> rest = new ArrayList<>(List.of(Constant.ZERO));
-    for (GroundTerm disjunct : disjunction.disjuncts()) {
+    for (GroundTerm disjunct : worthNaming(disjunction, hinted)) {
       GroundTerm named = disjunction.disjuncts().size() > 1 ? disjunct : open.term();
       List<Derivation> candidates =
           hinted.isEmpty()
@@ -182,6 +185,18 @@ final class RefutationReplay {
     }
     left.addAll(replay(step.rest(), open.keeping(disjunction, rest, terms), facts));
     return left;
+  }
+
+  /** Where there are many cases to replay, the windows that the run shares often settle most. */
+  private List<GroundTerm> worthNaming(GroundTerm disjunction, List<Derivation.Case> hinted) {
+    if (hinted.size() < MANY_CASES) {
+      return disjunction.disjuncts();
+    }
+    Windows windows = windowCache.ofLongestChain(true, meter);
+    var bounds = new WindowBounds(windowCache.whole().run(), windows, meter);
+    return disjunction.disjuncts().stream()
+        .filter(it -> !bounds.possible(it, windows.occupied()).isEmpty())
+        .toList();
   }
 
   /** The refutations of the cases with just these processes, or else of those with more. */

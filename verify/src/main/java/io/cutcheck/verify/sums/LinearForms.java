@@ -8,6 +8,7 @@ import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Threshold;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,9 @@ public final class LinearForms {
   private final Run run;
   private final Meter meter;
   private final Map<GroundTerm, LinearForm> forms = new IdentityHashMap<>();
+
+  /** Equal weights are one object, so that comparing them later costs nothing. */
+  private final Map<EventWeights, EventWeights> distinct = new HashMap<>();
 
   public LinearForms(Run run, Meter meter) {
     this.run = run;
@@ -57,6 +61,8 @@ public final class LinearForms {
         high = Math.addExact(high, part.max());
       }
     }
-    return table.toForm(low, high);
+    LinearForm form = table.toForm(low, high);
+    return new LinearForm(
+        distinct.computeIfAbsent(form.weights(), it -> it), form.unit(), form.low(), form.high());
   }
 }

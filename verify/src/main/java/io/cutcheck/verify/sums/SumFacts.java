@@ -39,6 +39,10 @@ public record SumFacts(List<Fact> facts) {
       return new WeightRange(least == null ? limit : Math.max(least, limit), most);
     }
 
+    boolean isEmpty() {
+      return least != null && most != null && least > most;
+    }
+
     /** The least value of {@code factor} times the weight. */
     Long floor(long factor) {
       Long end = factor > 0 ? least : most;
@@ -66,6 +70,9 @@ public record SumFacts(List<Fact> facts) {
       }
     }
     GroundTerm tightened = new Tightening(ranges, forms, meter).rewrite(term);
+    if (ranges.values().stream().anyMatch(WeightRange::isEmpty)) {
+      return Constant.ZERO;
+    }
     if (tightened.max() == 0 || facts.stream().allMatch(fact -> fact.mix().size() == 1)) {
       return tightened;
     }

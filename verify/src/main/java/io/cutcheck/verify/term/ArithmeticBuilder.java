@@ -176,6 +176,13 @@ public class ArithmeticBuilder {
     if (given.size() == 1) {
       return given.getFirst();
     }
+    if (given.size() == 2
+        && given.getFirst() instanceof Local a
+        && given.getLast() instanceof Local b
+        && a.isBoolean()
+        && b.isBoolean()) {
+      return ofTwoConditions(greatest, a, b);
+    }
     List<GroundTerm> operands = new ArrayList<>(given.size() + 2);
     for (GroundTerm term : given) {
       if (term instanceof Extreme inner && inner.greatest() == greatest) {
@@ -218,6 +225,15 @@ public class ArithmeticBuilder {
     return new Extreme(greatest, merged, min, max);
   }
 
+  /** The commonest case by far, which needs no sorting out. */
+  private GroundTerm ofTwoConditions(boolean any, Local a, Local b) {
+    if (a.process() == b.process()) {
+      return combine(any ? Basic.MAX : Basic.MIN, a, b);
+    }
+    made(2);
+    return new Extreme(any, a.process() < b.process() ? List.of(a, b) : List.of(b, a), 0, 1);
+  }
+
   /** Keeps the operand with the best worst case, and those that could beat that. */
   private static List<GroundTerm> undominated(boolean greatest, List<GroundTerm> operands) {
     // Complementing a value reverses the order, and can't overflow.
@@ -256,7 +272,7 @@ public class ArithmeticBuilder {
     if (operation == Basic.MULTIPLY && (a instanceof Constant || b instanceof Constant)) {
       Part part = a instanceof Constant ? new Part(a.min(), b) : new Part(b.min(), a);
       // The operand may have tighter bounds than its parts show.
-      GroundTerm product = sum(0, List.of(part));
+      GroundTerm product = part.factor() == 1 ? part.term() : sum(0, List.of(part));
       return product instanceof Sum it
           ? new Sum(it.constant(), it.parts(), part.min(), part.max())
           : product;

@@ -87,9 +87,11 @@ public final class RelevantEvents {
   }
 
   private void addIfOpen(int event) {
-    if (event != Run.LOST && run.isIn(event, cuts.upper()) && !run.isIn(event, cuts.lower())) {
+    int process = event == Run.LOST ? 0 : run.processOf(event);
+    int state = event - run.first(process) + 1;
+    if (state > cuts.lower()[process] && state <= cuts.upper()[process]) {
       events.add(event);
-      mentions.addTo(run.processOf(event), 1);
+      mentions.addTo(process, 1);
     }
   }
 }
