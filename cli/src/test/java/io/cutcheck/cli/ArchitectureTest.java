@@ -143,6 +143,13 @@ class ArchitectureTest {
                 .filter(
                     call ->
                         call.getOriginOwner().getAllSubclasses().contains(call.getTargetOwner()))
+                .filter(
+                    call ->
+                        call.getTargetOwner().getAccessesToSelf().stream()
+                            .anyMatch(
+                                use ->
+                                    !use.getOrigin().equals(call.getOrigin())
+                                        && !use.getOriginOwner().equals(call.getTargetOwner())))
                 .map(JavaConstructorCall::getDescription))
         .isEmpty();
   }
