@@ -48,7 +48,7 @@ final class ReasonFinder {
     if (isVerdict) {
       conclude(query, skew, facts.currentProcesses(), sentences);
     }
-    var cause = new FailureCause(trace, facts, descriptions);
+    var cause = new FailureSignature(trace, facts, descriptions);
     return new Reason(
         cause.key(), sentences, facts.bindings(), facts.values(), facts.messages(), cause.leadUp());
   }

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * mostly a path that the code seldom takes, while the common events on the way differ from seed to
  * seed.
  */
-final class FailureCause {
+final class FailureSignature {
   private static final int MOST_NAMES = 4;
   private static final int MOST_SHOWN = 12;
 
@@ -34,7 +34,7 @@ final class FailureCause {
   private final Map<Integer, EventSort> candidates = new HashMap<>();
   private final Set<Integer> shown = new TreeSet<>();
 
-  FailureCause(Trace trace, DecidingFacts facts, EventDescriptions descriptions) {
+  FailureSignature(Trace trace, DecidingFacts facts, EventDescriptions descriptions) {
     this.trace = trace;
     this.facts = facts;
     this.descriptions = descriptions;
