@@ -26,12 +26,16 @@ record JoinOrdering(List<IntervalNode> conjuncts, int processes) {
     return best;
   }
 
-  /** A map's index is sorted by key, so to start with a key reads it from end to end. */
+  /**
+   * Starting with a key reads a map's index from end to end. Starting with a message fixes a time
+   * at once, where a process would have to be bisected against all its messages.
+   */
   private int cost(List<QuantifiedName> order) {
     MapChanges map = order.getFirst().map;
     boolean byKey =
         map != null && map.first(processes) <= (long) MOST_CHANGES_PER_KEY * map.keyCount();
-    return 2 * scans(order) + (byKey ? 0 : 1);
+    return 2 * scans(order)
+        + (byKey || order.getFirst().kind == QuantifiedName.NameKind.MESSAGE ? 0 : 1);
   }
 
   private List<QuantifiedName> greedy(QuantifiedName start, List<QuantifiedName> names) {
