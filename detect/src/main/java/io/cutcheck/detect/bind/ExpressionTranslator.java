@@ -1,5 +1,6 @@
 package io.cutcheck.detect.bind;
 
+import io.cutcheck.detect.causality.ClusterClocks;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.StepFunction;
@@ -36,7 +37,8 @@ final class ExpressionTranslator {
   private final ProductElimination products;
   private final AggregateTranslator aggregates = new AggregateTranslator(this);
 
-  ExpressionTranslator(Trace trace, FormulaFactory formulas, InFlightSums flights) {
+  ExpressionTranslator(
+      Trace trace, FormulaFactory formulas, InFlightSums flights, Supplier<ClusterClocks> clocks) {
     this.flights = flights;
     this.trace = trace;
     this.formulas = formulas;
@@ -44,7 +46,7 @@ final class ExpressionTranslator {
     this.scope = new BindingScope(formulas.memory());
     this.values = new RunValues(trace, formulas);
     this.schema = new RunSchema(trace, Map.of());
-    this.products = new ProductElimination(trace, formulas);
+    this.products = new ProductElimination(trace.events(), formulas, clocks);
     this.reads = new ReadTranslator(this);
   }
 

@@ -10,14 +10,13 @@ import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.formula.TermFactory;
-import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.trace.Events;
-import io.cutcheck.trace.Trace;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Makes a long sum linear, where each addend multiplies conditions on two processes. "Money that is
@@ -33,14 +32,14 @@ final class ProductElimination {
   private static final int WORK_PER_ADDEND = 200;
   private static final double LARGEST_TOTAL = 0x1p60;
 
-  private final Trace trace;
+  private final Supplier<ClusterClocks> clocks;
   private final Events events;
   private final FormulaFactory formulas;
   private Reachability reachability;
 
-  ProductElimination(Trace trace, FormulaFactory formulas) {
-    this.trace = trace;
-    this.events = trace.events();
+  ProductElimination(Events events, FormulaFactory formulas, Supplier<ClusterClocks> clocks) {
+    this.clocks = clocks;
+    this.events = events;
     this.formulas = formulas;
   }
 
@@ -122,8 +121,8 @@ final class ProductElimination {
 
   private boolean precedes(int earlier, int later) {
     if (reachability == null) {
-      EventOrder order = EventOrder.of(trace);
-      reachability = new Reachability(order, new ClusterClocks(order), formulas.meter());
+      ClusterClocks clusters = clocks.get();
+      reachability = new Reachability(clusters.order(), clusters, formulas.meter());
     }
     return reachability.isBefore(
         events.processOf(earlier),

@@ -79,4 +79,8 @@ public final class ClusterClocks {
   private boolean areClustered(int process, int other) {
     return clusterOf[process] != NONE && clusterOf[process] == clusterOf[other];
   }
+
+  public EventOrder order() {
+    return order;
+  }
 }

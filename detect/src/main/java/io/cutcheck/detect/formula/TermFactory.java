@@ -76,7 +76,10 @@ public final class TermFactory {
   private double reach(Term term) {
     return switch (term) {
       case Term.Choice(_, Term then, Term otherwise)
-          when !(then instanceof Constant && otherwise instanceof Constant) ->
+          when LocalArithmetic.processOf(then) != LocalArithmetic.SEVERAL
+              && LocalArithmetic.processOf(otherwise) != LocalArithmetic.SEVERAL ->
+          Math.max(rangeOf(then).magnitude(), rangeOf(otherwise).magnitude());
+      case Term.Choice(_, Term then, Term otherwise) ->
           greatestMagnitude(term, Stream.of(then, otherwise));
       case Term.Extreme extreme ->
           greatestMagnitude(term, extreme.options().stream().map(Option::value));

@@ -41,8 +41,13 @@ public final class JoinSolver {
 
   /** The order must be a whole run's, not a slice. */
   public JoinSolver(EventOrder order) {
-    this.order = order;
-    this.clusters = new ClusterClocks(order);
+    this(new ClusterClocks(order));
+  }
+
+  /** Works on the order of these clocks. */
+  public JoinSolver(ClusterClocks clusters) {
+    this.order = clusters.order();
+    this.clusters = clusters;
   }
 
   /** Looks at all consistent cuts. */

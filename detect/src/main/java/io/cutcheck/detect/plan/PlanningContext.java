@@ -1,5 +1,6 @@
 package io.cutcheck.detect.plan;
 
+import io.cutcheck.detect.causality.ClusterClocks;
 import io.cutcheck.detect.formula.Dependencies;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaEvaluator;
@@ -67,6 +68,10 @@ public final class PlanningContext {
       shared.putIfAbsent(type, create.get());
     }
     return type.cast(shared.get(type));
+  }
+
+  public ClusterClocks clusterClocks() {
+    return shared(ClusterClocks.class, () -> new ClusterClocks(whole));
   }
 
   public SumSolver sums() {

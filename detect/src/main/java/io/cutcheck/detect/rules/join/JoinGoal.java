@@ -11,7 +11,7 @@ import io.cutcheck.query.Modality;
 /** A predicate in the form that a join works on, on all cuts of the run. */
 public record JoinGoal(Modality modality, JoinQuery query, EventOrder order) implements Goal {
   JoinSolver solver(PlanningContext context) {
-    return context.shared(JoinSolver.class, () -> new JoinSolver(order));
+    return context.shared(JoinSolver.class, () -> new JoinSolver(context.clusterClocks()));
   }
 
   @Override

@@ -93,7 +93,7 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
     Deque<Binder> idle = context.shared(IdleBinders.class, IdleBinders::new).binders;
     Binder binder = Objects.requireNonNullElseGet(idle.poll(), () -> new Binder(context.trace()));
     try {
-      return binder.bind(goal.predicate(), context.formulas());
+      return binder.bind(goal.predicate(), context.formulas(), context::clusterClocks);
     } finally {
       idle.push(binder);
     }
