@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The members of one loop, indexed so that an inner loop skips those that can't match the names
@@ -58,12 +59,32 @@ final class MemberLookup {
         addKeyLookup(loop, it.map(), it.key(), _ -> true);
       }
     }
-    if (aggregate.fold() == Fold.SUM
-        && aggregate.clauses().size() == 1
-        && aggregate.body() instanceof Expr.MapEntry it
-        && loop.domain() instanceof Domain.Processes) {
-      addKeyLookup(loop, it.map(), it.key(), _ -> true);
+    if (aggregate.clauses().size() == 1
+        && loop.domain() instanceof Domain.Processes
+        && aggregate.body() instanceof Expr.MapEntry it) {
+      if (aggregate.fold() == Fold.SUM) {
+        addKeyLookup(loop, it.map(), it.key(), _ -> true);
+      } else if ((aggregate.fold() == Fold.MIN || aggregate.fold() == Fold.MAX)
+          && loop.joining().isEmpty()) {
+        addKeyLookup(loop, it.map(), it.key(), _ -> true);
+        lookups.replaceAll(holders -> holders.andThen(this::withOneZero));
+      }
     }
+  }
+
+  /**
+   * For a minimum or maximum, one process that is always selected stands for all that lack the key.
+   */
+  private List<Member> withOneZero(List<Member> holders) {
+
+    for (int i = 0; holders != members && i < Math.min(members.size(), holders.size() + 1); i++) {
+      Member member = members.get(i);
+      grounding.meter.charge(1 + holders.size() / 4);
+      if (member.selected.min() == 1 && !holders.contains(member)) {
+        return Stream.concat(holders.stream(), Stream.of(member)).toList();
+      }
+    }
+    return members;
   }
 
   List<Member> all() {

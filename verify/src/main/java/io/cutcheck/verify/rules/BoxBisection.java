@@ -1,7 +1,7 @@
 package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.verify.order.ChainWindows;
+import io.cutcheck.verify.order.Windows;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
@@ -24,6 +24,9 @@ final class BoxBisection {
   /** It gives up after this many boxes for each one given and each change of the condition. */
   private static final int PATIENCE = 16;
 
+  /** Scanning so many stretches counts as one box. */
+  private static final int STRETCHES_A_BOX = 16;
+
   private final int[] processes;
 
   /** By process, the states at which the condition may change. */
@@ -34,9 +37,10 @@ final class BoxBisection {
 
   private int[][] last;
   private int size;
+  private long scanned;
   private final Map<Local, long[]> byStretch = new IdentityHashMap<>(8);
 
-  private BoxBisection(SmallSupport support, ChainWindows windows, BitSet open) {
+  private BoxBisection(SmallSupport support, Windows windows, BitSet open) {
     processes = support.processes();
     size = open.cardinality();
     breakpoints = new int[processes.length][];
@@ -52,7 +56,7 @@ final class BoxBisection {
 
   /** The condition must not count messages. */
   static boolean refutes(
-      GroundTerm condition, SmallSupport support, ChainWindows windows, BitSet open, Meter meter) {
+      GroundTerm condition, SmallSupport support, Windows windows, BitSet open, Meter meter) {
     BoxBisection round = new BoxBisection(support, windows, open);
     long left =
         (long) PATIENCE
@@ -60,7 +64,7 @@ final class BoxBisection {
     BitSet possible = new BitSet();
     possible.set(0, round.size);
     while (!possible.isEmpty()) {
-      if (!round.halve(possible) || (left -= round.size) < 0) {
+      if (!round.halve(possible) || (left -= round.size) < round.scanned / STRETCHES_A_BOX) {
         return false;
       }
       meter.charge(4L * round.size * round.processes.length);
@@ -136,6 +140,7 @@ final class BoxBisection {
         bounds[box] += factor * extreme;
       }
       meter.charge(work);
+      scanned += work;
     }
   }
 

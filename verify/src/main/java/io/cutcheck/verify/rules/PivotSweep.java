@@ -3,6 +3,8 @@ package io.cutcheck.verify.rules;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.order.ChainWindows;
 import io.cutcheck.verify.order.CutInterval;
+import io.cutcheck.verify.order.MergedWindows;
+import io.cutcheck.verify.order.Windows;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
@@ -14,11 +16,8 @@ import io.cutcheck.verify.term.WindowBounds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -32,8 +31,10 @@ import java.util.stream.IntStream;
 final class PivotSweep {
   private static final int MOST_PROCESSES = 16;
 
-  /** What the sweeps under each of the two orders may cost, in passes over the interval. */
-  private static final int MOST_PASSES = 24;
+  /** What the sweeps may cost under each of the two orders, in passes over the interval. */
+  private static final int MOST_PASSES_IN_GROUPS = 24;
+
+  private static final int MOST_PASSES_IN_FULL = 64;
 
   private final CutInterval cuts;
   private final Run run;
@@ -62,9 +63,9 @@ final class PivotSweep {
     }
     Map<Integer, List<Disjunct>> byPivot = byPivot(small);
     BitSet[] groups = groups(small);
-    sweepAll(byPivot, pivot -> groups[pivot].stream().toArray());
+    sweepAll(byPivot, pivot -> groups[pivot].stream().toArray(), MOST_PASSES_IN_GROUPS);
     int[] all = IntStream.range(0, run.processes()).toArray();
-    sweepAll(byPivot, _ -> all);
+    sweepAll(byPivot, _ -> all, MOST_PASSES_IN_FULL);
     byPivot.values().forEach(disjuncts -> disjuncts.forEach(it -> left.add(it.term())));
     return left.size() > term.disjuncts().size()
         ? term
@@ -114,41 +115,56 @@ final class PivotSweep {
   }
 
   /** Removes the disjuncts that are refuted. Does nothing if that would cost too much. */
-  private void sweepAll(Map<Integer, List<Disjunct>> byPivot, IntFunction<int[]> members) {
+  private void sweepAll(
+      Map<Integer, List<Disjunct>> byPivot, IntFunction<int[]> members, int mostPasses) {
     long cost = 0;
     for (var entry : byPivot.entrySet()) {
       int[] processes = members.apply(entry.getKey());
       meter.charge(processes.length + entry.getValue().size());
       cost += IntStream.of(processes).mapToLong(cuts::width).sum();
       for (Disjunct disjunct : entry.getValue()) {
-        cost += cuts.width(entry.getKey()) / 4 + 4 * disjunct.support().messages();
+        cost += 4 * disjunct.support().messages();
+        for (Local local : disjunct.support().locals()) {
+          cost += local.pieces() / 2;
+        }
       }
     }
-    if (cost <= MOST_PASSES * cuts.width()) {
+    if (cost <= mostPasses * cuts.width()) {
       byPivot.forEach((pivot, disjuncts) -> sweep(pivot, disjuncts, members.apply(pivot)));
       byPivot.values().removeIf(List::isEmpty);
     }
   }
 
   private void sweep(int pivot, List<Disjunct> disjuncts, int[] members) {
-    Set<Local> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    List<Local> locals =
-        disjuncts.stream()
-            .flatMap(it -> it.support().locals().stream())
-            .filter(it -> it.process() == pivot && seen.add(it))
-            .toList();
-    int[] states = SmallSupport.breakpoints(locals, pivot);
-    meter.charge((long) states.length * locals.size());
+    BitSet changes = new BitSet();
+    for (Disjunct disjunct : disjuncts) {
+      for (int state : SmallSupport.breakpoints(disjunct.support().locals(), pivot)) {
+        changes.set(state);
+      }
+    }
+    int[] states = changes.stream().toArray();
     int[] events = new int[states.length - 1];
     Arrays.setAll(events, i -> run.first(pivot) + states[i + 1] - 1);
     ChainWindows windows = ChainWindows.projected(cuts, events, members, meter);
-    RangeBounds bounds = new WindowBounds(run, windows, meter);
+    RangeBounds shared = new WindowBounds(run, windows, meter);
     disjuncts.removeIf(
-        it -> {
-          BitSet possible = bounds.possible(it.term(), windows.occupied());
-          return possible.isEmpty()
-              || it.support().messages() == 0
-                  && BoxBisection.refutes(it.term(), it.support(), windows, possible, meter);
+        disjunct -> {
+          // A disjunct about one of many keys needs only the few windows in which that key changes.
+          int[] own = SmallSupport.breakpoints(disjunct.support().locals(), pivot);
+          meter.charge(4L * own.length);
+          if (4 * own.length > states.length) {
+            return isRefuted(disjunct, windows, shared);
+          }
+          Arrays.setAll(own, i -> Arrays.binarySearch(states, own[i]));
+          Windows merged = new MergedWindows(windows, own);
+          return isRefuted(disjunct, merged, new WindowBounds(run, merged, meter));
         });
+  }
+
+  private boolean isRefuted(Disjunct disjunct, Windows windows, RangeBounds bounds) {
+    BitSet possible = bounds.possible(disjunct.term(), windows.occupied());
+    return possible.isEmpty()
+        || disjunct.support().messages() == 0
+            && BoxBisection.refutes(disjunct.term(), disjunct.support(), windows, possible, meter);
   }
 }

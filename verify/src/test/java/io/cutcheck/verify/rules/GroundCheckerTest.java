@@ -50,6 +50,8 @@ class GroundCheckerTest {
           "any(i == \"1\" and p.log[i] != q.log[i] for p, q in pairs(procs) for i in q.log)",
           "any(p.a and q.up - q.x > p.up + 3 for p, q in pairs(procs) if q.b)",
           "all(p.up >= q.up - 1 for p, q in pairs(procs))",
+          "any(max(-q.x, min(p.log[i] for p in procs)) == 1 or max(p.log[i] for p in procs if p.b)"
+              + " == q.up for q in procs for i in q.log)",
           "all(p.x * prev(q).x != 6 or p.mode == q.mode for p, q in pairs(procs))",
           "any(sum(s.x - prev(s).log[s.x] for s in history(prev(p)) if s.a) > p.up for p in procs)",
           "count(any(seq(s) + s.x > p.x + seq(p) for s in history(p) if not s.a) for p in procs) =="
