@@ -23,7 +23,7 @@ public record TimeLimits(Duration shortPhase, Duration turn) {
   public static TimeLimits forQuestion(WorkClass workClass, long events, int turnsTaken) {
     Duration shortPhase =
         workClass == WorkClass.UPLOAD
-            ? Duration.ofSeconds(2).plusNanos(4000 * events)
+            ? Duration.ofSeconds(2).plusNanos(8000 * events)
             : Duration.ofSeconds(1).plusNanos(1000 * events);
     return new TimeLimits(
         shortPhase, FIRST_TURN.multipliedBy(1L << Math.min(turnsTaken, MOST_DOUBLINGS)));
