@@ -24,8 +24,8 @@ import io.cutcheck.cluster.http.SearchRoutes;
 import io.cutcheck.cluster.http.SourceRoutes;
 import io.cutcheck.cluster.http.SuiteRoutes;
 import io.cutcheck.cluster.http.UploadRoutes;
-import io.cutcheck.cluster.jobs.RunHousekeeping;
-import io.cutcheck.cluster.jobs.SuiteVersions;
+import io.cutcheck.cluster.jobs.PinAndDeleteService;
+import io.cutcheck.cluster.jobs.SuiteVersionTable;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.peer.Peers;
@@ -123,10 +123,10 @@ public final class Node implements AutoCloseable {
     var sources = new SourceBuckets(s3, settings.s3().sources(), store.scratch());
     var lookup =
         new ResourceLookup(
-            catalog, jobs.suites(), new SuiteVersions(catalog), settings.jobs().maxBudget());
+            catalog, jobs.suites(), new SuiteVersionTable(catalog), settings.jobs().maxBudget());
     new SuiteRoutes(catalog, lookup).addTo(routes);
     new SourceRoutes(sources).addTo(routes);
-    var housekeeping = new RunHousekeeping(catalog, store);
+    var housekeeping = new PinAndDeleteService(catalog, store);
     new RunRoutes(lookup, store, housekeeping).addTo(routes);
     new UploadRoutes(lookup, store, sources, jobs.uploads(), settings.jobs().limits().logBytes())
         .addTo(routes);

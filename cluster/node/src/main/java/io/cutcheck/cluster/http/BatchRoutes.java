@@ -4,7 +4,7 @@ import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.jobs.JobSubmitter;
-import io.cutcheck.cluster.jobs.RunHousekeeping;
+import io.cutcheck.cluster.jobs.PinAndDeleteService;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.reports.BatchSummary;
 import io.cutcheck.cluster.reports.NamedSuite;
@@ -21,7 +21,7 @@ public record BatchRoutes(
     ResourceLookup lookup,
     JobSubmitter submitter,
     JobCanceller canceller,
-    RunHousekeeping housekeeping) {
+    PinAndDeleteService housekeeping) {
   public void addTo(Routes routes) {
     routes.get("/v1/batches", this::list);
     routes.listing("/v1/batches/{batch}", this::describe);

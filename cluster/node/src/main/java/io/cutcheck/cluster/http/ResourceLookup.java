@@ -7,7 +7,7 @@ import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.SuiteCache;
 import io.cutcheck.cluster.jobs.SuiteVersion;
-import io.cutcheck.cluster.jobs.SuiteVersions;
+import io.cutcheck.cluster.jobs.SuiteVersionTable;
 import io.cutcheck.cluster.reports.NamedSuite;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * 404.
  */
 public record ResourceLookup(
-    Catalog catalog, SuiteCache questions, SuiteVersions versions, long maxBudget) {
+    Catalog catalog, SuiteCache questions, SuiteVersionTable versions, long maxBudget) {
   public RunEntry run(HttpCall call) throws Unavailable {
     String name = call.name("run");
     catalog.catchUp();

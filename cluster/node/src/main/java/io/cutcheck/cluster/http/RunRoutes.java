@@ -10,7 +10,7 @@ import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.jobs.RunHousekeeping;
+import io.cutcheck.cluster.jobs.PinAndDeleteService;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.trace.TarCompression;
@@ -23,7 +23,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** {@code /v1/runs}: listing, describing, fetching, pinning and deleting stored runs. */
-public record RunRoutes(ResourceLookup lookup, RunStore store, RunHousekeeping housekeeping) {
+public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteService housekeeping) {
   private static final String TAR = "application/x-tar";
   private static final int PAGE = 1000;
 

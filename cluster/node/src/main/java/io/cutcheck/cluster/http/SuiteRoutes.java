@@ -6,7 +6,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.SuiteTable;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.jobs.SuiteVersion;
-import io.cutcheck.cluster.jobs.SuiteVersions;
+import io.cutcheck.cluster.jobs.SuiteVersionTable;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
@@ -62,7 +62,7 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
     String text = call.text(SuiteTable.MAX_BYTES);
     Suite suite = parse(text);
     catalog.catchUp();
-    SuiteVersions.Stored stored = lookup.versions().add(name, text);
+    SuiteVersionTable.Stored stored = lookup.versions().add(name, text);
     reply(call, stored.version().exactName(), stored, suite);
   }
 
@@ -117,8 +117,8 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
     }
   }
 
-  private static void reply(HttpCall call, String name, SuiteVersions.Stored stored, Suite suite)
-      throws IOException {
+  private static void reply(
+      HttpCall call, String name, SuiteVersionTable.Stored stored, Suite suite) throws IOException {
     call.header("Location", "/v1/suites/" + name)
         .reply(
             stored.created() ? 201 : 200,

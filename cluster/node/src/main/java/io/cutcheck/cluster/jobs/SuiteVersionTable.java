@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
  * since reports refer to it. An edit adds a version, and a deletion adds an empty one. The caller
  * has caught up with the catalog.
  */
-public final class SuiteVersions {
+public final class SuiteVersionTable {
   /** A version, and whether the call that returns it has made it. */
   public record Stored(SuiteVersion version, boolean created) {}
 
@@ -26,7 +26,7 @@ public final class SuiteVersions {
   private final Catalog catalog;
   private volatile Index index = new Index(0, -1, new TreeMap<>());
 
-  public SuiteVersions(Catalog catalog) {
+  public SuiteVersionTable(Catalog catalog) {
     this.catalog = catalog;
   }
 

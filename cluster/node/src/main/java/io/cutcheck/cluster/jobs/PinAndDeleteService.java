@@ -13,7 +13,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Pins runs, and deletes whole batches. The caller has caught up with the catalog. */
-public record RunHousekeeping(Catalog catalog, RunStore store) {
+public record PinAndDeleteService(Catalog catalog, RunStore store) {
   private static final int RUNS_AT_ONCE = 16;
 
   /**
