@@ -42,3 +42,24 @@ the memory of two long searches, the first of them being readmitted before the s
 A cancelled verdict is a letter in the check's record, and the job leaves its queue in the same transaction. So cancelling survives
 crashes, and needs no word from the owner. The owner is told at once, and also looks every 2 s. Jetty does not read a connection while
 its request is being handled, so a read that computes looks for the end of the stream itself, five times a second.
+
+## Measured
+
+`bench/interference.py`: five nodes, each pinned to a core with the heap of a 4 GiB machine, their data in memory, on one full-size
+yardstick run. **Other work ran on the same cores**, at a load average of 20 to 50, so the uploads' real load was sometimes well above
+70% and sometimes below. Each version was run once.
+
+| | first version | now | bar |
+| --- | --- | --- | --- |
+| slowest 1% of waits, undisturbed | 2.1 s | 7.7 s | |
+| with 60 runs re-checked against three endless queries | 2.53 times that | 2.17 | 3 |
+| with 40 endless ad-hoc queries | **4.08** | 0.76 | 3 |
+| a search of 16 to 20 s, during each | **273 s, 187 s** | 105 s, 114 s | 180 s |
+| from `DELETE` to a free core, longest of 21 | 1.04 s | 0.49 s | 2 s |
+
+The first version gave long work a weight of 4 and the newest request four slices in five. It also kept the boost during a flood: the
+first query ran boosted for seconds, and later ones drew on the bucket as it refilled. A ratio under 1 shows how much of the second
+column is noise. It meets the bars, but should be repeated on a quiet machine.
+
+On real one-core machines, a cold node took over 10 s for single questions of an ordinary suite, which made them long and left their runs
+waiting a minute. An upload's question now has 18 s on a full-size run.
