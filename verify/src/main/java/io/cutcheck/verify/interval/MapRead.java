@@ -118,6 +118,15 @@ public final class MapRead extends IntervalNode {
     return lastKey;
   }
 
+  /** Whether it is the entry's own value, and no test of it. */
+  public boolean isValue() {
+    return test == null;
+  }
+
+  public boolean isNeverNegative() {
+    return Arrays.stream(index().values).allMatch(value -> value >= 0);
+  }
+
   /** How many changes that key has, on all processes. */
   public int changesOfKey() {
     return lastKey == MapChanges.NO_KEY

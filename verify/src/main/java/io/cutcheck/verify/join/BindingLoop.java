@@ -131,6 +131,23 @@ abstract class BindingLoop {
 
   private long bindNext(int level, long open) {
     BindingStep step = plan.steps[level];
+    if (step.byValue != null) {
+      IntervalNode value = step.byValue.probe();
+      value.evaluate();
+      if (value.hint != SplitHint.NONE && canSplit(value.hint)) {
+        return value.hint;
+      }
+      // An absent key reads as 0 too, so that value says nothing about the key.
+      if (value.min == value.max && value.min != 0) {
+        MapRead entry = step.byValue.entry();
+        entry.state.locate();
+        step.keysByValue.forEachKey(
+            entry.state.process,
+            value.min,
+            key -> bindKey(level, open | step.placed, entry.map, key));
+        return SplitHint.NONE;
+      }
+    }
     if (!step.probe()) {
       return candidatesVary(step.hint);
     }
@@ -166,7 +183,10 @@ abstract class BindingLoop {
     if (!name.isState()) {
       read.state.locate();
       index.forEachKey(
-          read.state.process, read.state.from, read.state.to, key -> bindKey(level, open, key));
+          read.state.process,
+          read.state.from,
+          read.state.to,
+          key -> bindKey(level, open, read.map, key));
       return;
     }
     int key = read.keyNumber();
@@ -185,9 +205,8 @@ abstract class BindingLoop {
   }
 
   /** Returns whether to go on. */
-  private boolean bindKey(int level, long open, int key) {
+  private boolean bindKey(int level, long open, MapChanges source, int key) {
     QuantifiedName name = plan.steps[level].name;
-    MapChanges source = plan.steps[level].byKey.map;
     name.member =
         name.map == source
             ? key

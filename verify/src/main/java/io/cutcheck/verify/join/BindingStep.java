@@ -5,6 +5,7 @@ import io.cutcheck.verify.interval.BeforeNode;
 import io.cutcheck.verify.interval.CaseContext;
 import io.cutcheck.verify.interval.InCutNode;
 import io.cutcheck.verify.interval.IntervalNode;
+import io.cutcheck.verify.interval.KeysByValue;
 import io.cutcheck.verify.interval.LogicNodes.ComparisonNode;
 import io.cutcheck.verify.interval.MapRead;
 import io.cutcheck.verify.interval.QuantifiedName;
@@ -12,6 +13,7 @@ import io.cutcheck.verify.interval.SeriesRead;
 import io.cutcheck.verify.interval.SplitHint;
 import io.cutcheck.verify.join.JoinLink.HashEquality;
 import io.cutcheck.verify.join.JoinLink.RequiredKey;
+import io.cutcheck.verify.join.JoinLink.ValueEquality;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.BitSet;
@@ -43,6 +45,11 @@ final class BindingStep {
 
   /** Failing that: an entry of this name's state, without which one conjunct may be false. */
   MapRead optionalKey;
+
+  /** For a key: an equality that leads to it from a value, and the index for that; or null. */
+  ValueEquality byValue;
+
+  KeysByValue keysByValue;
 
   /** Null until {@link #probe}, and after it if all candidates come through the map. */
   CandidateTable table;
@@ -83,6 +90,9 @@ final class BindingStep {
         equalities.put(equality, bit);
       } else if (link instanceof RequiredKey(MapRead read) && byKey == null) {
         byKey = read;
+      } else if (link instanceof ValueEquality equality) {
+        byValue = equality;
+        keysByValue = new KeysByValue(context, equality.entry().map);
       } else if (optionalKey == null) {
         optionalKey = JoinLink.soleEntry(conjunct, name, unbound);
         needingKey = conjunct;
@@ -92,6 +102,7 @@ final class BindingStep {
       IntStream.of(name.processes).forEach(processes::set);
     } else if (!equalities.isEmpty()) {
       byKey = null;
+      byValue = null;
     }
   }
 

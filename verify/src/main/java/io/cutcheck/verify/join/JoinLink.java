@@ -22,6 +22,9 @@ sealed interface JoinLink {
    */
   record RequiredKey(MapRead read) implements JoinLink {}
 
+  /** A bound state's entry at the name's key equals an expression of bound names. */
+  record ValueEquality(MapRead entry, IntervalNode probe) implements JoinLink {}
+
   /**
    * The link that the conjunct gives, or null.
    *
@@ -36,14 +39,19 @@ sealed interface JoinLink {
       if (it.right.owner() == name && isKnown(it.left, unbound)) {
         return new HashEquality(it.right, it.left);
       }
+      for (IntervalNode side : it.operands()) {
+        IntervalNode other = side == it.left ? it.right : it.left;
+        if (side instanceof MapRead read
+            && read.isValue()
+            && findsKeys(read, name, unbound)
+            && isKnown(other, unbound)) {
+          return new ValueEquality(read, other);
+        }
+      }
     }
     if (conjunct instanceof MapRead read && read.needsKey()) {
       boolean findsStates = name.isState() && read.state.name == name && isKnown(read.key, unbound);
-      boolean findsKeys =
-          read.key instanceof KeyRead
-              && read.key.owner() == name
-              && !unbound.contains(read.state.name);
-      return findsStates || findsKeys ? new RequiredKey(read) : null;
+      return findsStates || findsKeys(read, name, unbound) ? new RequiredKey(read) : null;
     }
     return null;
   }
@@ -63,6 +71,13 @@ sealed interface JoinLink {
     return name.isState() && node instanceof MapRead read && isKnown(read.key, unbound)
         ? read
         : null;
+  }
+
+  private static boolean findsKeys(
+      MapRead read, QuantifiedName name, Collection<QuantifiedName> unbound) {
+    return read.key instanceof KeyRead
+        && read.key.owner() == name
+        && !unbound.contains(read.state.name);
   }
 
   private static boolean isKnown(IntervalNode node, Collection<QuantifiedName> unbound) {

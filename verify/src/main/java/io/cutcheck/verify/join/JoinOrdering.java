@@ -34,8 +34,31 @@ record JoinOrdering(List<IntervalNode> conjuncts, int processes) {
     MapChanges map = order.getFirst().map;
     boolean byKey =
         map != null && map.first(processes) <= (long) MOST_CHANGES_PER_KEY * map.keyCount();
-    return 2 * scans(order)
+    return 4 * scans(order)
+        + (comparesEarly(order) ? 2 : 0)
         + (byKey || order.getFirst().kind == QuantifiedName.NameKind.MESSAGE ? 0 : 1);
+  }
+
+  /**
+   * Whether messages or events are compared with earlier names, otherwise than for equality, before
+   * the last step. That hints at a large bucket, and only the last step has all there is to skip
+   * by.
+   */
+  private boolean comparesEarly(List<QuantifiedName> order) {
+    for (int level = 1; level < order.size() - 1; level++) {
+      QuantifiedName name = order.get(level);
+      List<QuantifiedName> unbound = order.subList(level, order.size());
+      boolean many = name.kind == QuantifiedName.NameKind.MESSAGE || name.firstState > 0;
+      for (IntervalNode conjunct : conjuncts) {
+        if (many
+            && conjunct.names().size() > 1
+            && conjunct.names().stream().filter(unbound::contains).toList().equals(List.of(name))
+            && JoinLink.of(conjunct, name, unbound) == null) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private List<QuantifiedName> greedy(QuantifiedName start, List<QuantifiedName> names) {

@@ -283,11 +283,19 @@ final class NodeCompiler {
       conditions = flattened(condition, bound.scope());
       body = then;
     }
-    return new AggregateNode(
-        context,
-        plan(bound, conditions),
-        aggregate.fold(),
-        tabulated(compile(body, bound.scope())));
+    IntervalNode value = tabulated(compile(body, bound.scope()));
+    // A member without the key adds nothing, so only the key's holders need be visited.
+    if (body instanceof Expr.MapEntry entry
+        && value instanceof MapRead read
+        && !read.key.readsCut()
+        && !(entry.key() instanceof Expr.KeyName
+            && bound.block().names().contains(read.key.owner()))
+        && (aggregate.fold() == Fold.SUM
+            || aggregate.fold() == Fold.MAX && read.isNeverNegative())) {
+      Expr present = new Expr.HasKey(entry.map(), entry.key(), false, entry.span());
+      conditions = conditions.and(flattened(present, bound.scope()));
+    }
+    return new AggregateNode(context, plan(bound, conditions), aggregate.fold(), value);
   }
 
   /** The plan that visits each selected member which also meets the conditions, once. */

@@ -96,6 +96,9 @@ class LargeBucketsTest {
             + " for k in p.store if k in q.store)",
         "any(p.x >= %1$d and q.x >= %1$d and p.store[k] != q.store[k] for p, q in pairs(procs)"
             + " for k in p.store)",
+        "any(j != k and p.store[j] // 2 == q.store[k] and p.x + q.x >= %d for p, q in pairs(procs)"
+            + " for j in p.store for k in keys(\"store\"))",
+        "any(p.x - max(q.store[m.key] for q in procs) >= %d for m in inflight for p in procs)",
         "any(m.v + n.v >= %d and m != n for m in inflight for n in inflight)",
         "any(m.key == n.key and m.v - n.v >= %d for m in inflight for n in received)",
         "any(m.v + p.x >= %d for p in procs for m in inflight)",
