@@ -14,7 +14,7 @@ import io.cutcheck.verify.rules.OpenCase.Stage;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.sums.NonLinearRelaxation;
-import io.cutcheck.verify.sums.PairCountFactoring;
+import io.cutcheck.verify.sums.PairProductRewriter;
 import io.cutcheck.verify.sums.SumBoundCheck;
 import io.cutcheck.verify.sums.SumFacts;
 import io.cutcheck.verify.term.GroundTerm;
@@ -106,7 +106,7 @@ final class RefutationReplay {
       case Derivation.DirectMessages it ->
           isFalseThroughout(open.term(), it.process()) ? List.of() : List.of(open);
       case Derivation.Factoring it ->
-          replay(it.rest(), open.with(new PairCountFactoring(meter).rewrite(open.term())), facts);
+          replay(it.rest(), open.with(new PairProductRewriter(meter).rewrite(open.term())), facts);
       case Derivation.TimeSplit it -> timeSplit(it, open, facts);
       case Derivation.SumSplit it -> sumSplit(it, open, facts);
       case Derivation.SumBounds it -> {

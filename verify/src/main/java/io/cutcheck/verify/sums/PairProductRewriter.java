@@ -26,8 +26,8 @@ import java.util.function.ToLongBiFunction;
  * conditions are the nodes of a graph and the products its edges. A connected part with one weight
  * is factored if it has every edge, or every edge between two sides, that joins two processes.
  */
-public final class PairCountFactoring extends TermRewriter {
-  public PairCountFactoring(Meter meter) {
+public final class PairProductRewriter extends TermRewriter {
+  public PairProductRewriter(Meter meter) {
     super(meter);
   }
 
@@ -55,7 +55,7 @@ public final class PairCountFactoring extends TermRewriter {
   @Override
   protected GroundTerm replace(GroundTerm term) {
     if (!(term instanceof Sum sum)
-        || sum.parts().stream().noneMatch(PairCountFactoring::isProduct)) {
+        || sum.parts().stream().noneMatch(PairProductRewriter::isProduct)) {
       return withRewrittenOperands(term);
     }
     Map<Content, Node> nodes = new LinkedHashMap<>();
