@@ -27,6 +27,7 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [search](search.md) | the bounded search, for what no fast method decides |
 | | [spreading-a-search](spreading-a-search.md) | units that divide themselves, and a ledger that keeps it exact |
 | trusting | [proofs](proofs.md) | what a proof holds, and whether to check every one |
+| | [checking-joins](checking-joins.md) | the checker joins again, and a witness is a box of one cut |
 | | [planted-truth](planted-truth.md) | knowing a generated run's verdicts without checking it |
 | | [wrong-verdicts](wrong-verdicts.md) | what an adversary got out of the detectors, and what held up |
 | | [real-systems](real-systems.md) | what Apache Ratis and our own cluster showed, and what could not be asked |
@@ -48,3 +49,4 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [hot-node](hot-node.md) | when most uploads go to one node; what else a node spends, warm and cold |
 | | [scale](scale.md) | the climb from 12 machines to 1,000 |
 | showing | [page](page.md) | a picture that survives two million events |
+| | [failure-keys](failure-keys.md) | group failures by the rarest event on the way |
