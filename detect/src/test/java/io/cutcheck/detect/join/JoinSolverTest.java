@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The join against brute force, on every kind of predicate, whether or not it suits a join. */
@@ -43,6 +44,26 @@ class JoinSolverTest {
         RUNS / 10,
         seed -> RandomRuns.withHistory(seed, 2 + (int) (seed % 2), 60),
         seed -> new RandomHistoryQueries(seed)::next);
+  }
+
+  @Test
+  void agreesWithBruteForceOnEqualValuesAtDifferentKeys() {
+    List<String> queries =
+        List.of(
+            "possibly any(i != j and p.log[i] == p.log[j] for p in procs for i in p.log for j in"
+                + " p.log)",
+            "possibly any(i < j and p.log[i] == q.log[j] + 1 for p, q in pairs(procs) for i in"
+                + " p.log for j in prev(q).log)",
+            "possibly any(count(q.log[j] == p.x for q in procs for j in q.log) == 2 for p in"
+                + " procs)",
+            "possibly any(p.log[i] == m.credits and i > 1 for m in inflight for p in procs for i in"
+                + " p.log)",
+            "possibly any(p.x > max(q.log[i] for q in procs if q.a) + 2 for p in procs for i in"
+                + " p.log)");
+    compare(
+        RUNS / 4,
+        RandomRuns::withHistory,
+        _ -> Stream.generate(() -> queries).flatMap(List::stream).iterator()::next);
   }
 
   private static void compare(

@@ -34,7 +34,7 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
       List<Scalar> options = Scalars.operandsOf(ScalarOperator.OR, condition);
       if (options.size() > 1
           && options.size() <= mostAlternatives
-          && options.stream().anyMatch(ConjunctiveQuery::helpsJoin)) {
+          && options.stream().anyMatch(option -> helpsJoin(option, flat.names()))) {
         for (Scalar option : options) {
           List<Scalar> chosen =
               flat.conditions().stream().map(it -> it.equals(condition) ? option : it).toList();
@@ -46,10 +46,17 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
     found.add(new ConjunctiveQuery(flat.names(), flat.conditions()));
   }
 
-  /** Whether one side of an {@code or} binds more names or links two, and so is better alone. */
-  private static boolean helpsJoin(Scalar option) {
+  /**
+   * Whether one side of an {@code or} links two names, or binds more that have to do with those
+   * bound, and so is better alone.
+   */
+  private static boolean helpsJoin(Scalar option, List<BoundName> names) {
     return Scalars.operandsOf(ScalarOperator.AND, option).stream()
-        .anyMatch(part -> isLink(part) || part instanceof Scalar.Reduce);
+        .anyMatch(
+            part ->
+                isLink(part)
+                    || part instanceof Scalar.Reduce
+                        && (names.isEmpty() || !Scalars.freeNames(part).isEmpty()));
   }
 
   /** Whether this is an equality between the values of different names. */

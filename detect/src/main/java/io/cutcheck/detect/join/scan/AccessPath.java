@@ -38,6 +38,9 @@ sealed interface AccessPath {
   /** The one key that equals a known value. */
   record EqualKey(BoundName name, Scalar value, boolean isText) implements AccessPath {}
 
+  /** The keys at which the process of a known state ever has a known value. */
+  record KeysWithValue(BoundName name, StateTerm state, Scalar value) implements AccessPath {}
+
   /** The keys that the process of a known state ever has. */
   record KeysOfState(BoundName name, StateTerm state) implements AccessPath {}
 

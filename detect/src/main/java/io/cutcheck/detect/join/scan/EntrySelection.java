@@ -2,6 +2,7 @@ package io.cutcheck.detect.join.scan;
 
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.detect.join.interval.KeyHistory;
 import io.cutcheck.detect.join.interval.OperatorNodes;
 import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.trace.MapVariable;
@@ -17,6 +18,7 @@ final class EntrySelection {
   private final Scalar.OfEntry entry;
   private final BitSet slots = new BitSet();
   private final boolean valueMatters;
+  private final int[] processesWithKey;
 
   EntrySelection(Scalar.OfEntry entry, List<Scalar> conditions, StepAccount steps) {
     this.entry = entry;
@@ -33,15 +35,28 @@ final class EntrySelection {
     ScalarNode value = ScalarNode.fixed(0, 0);
     ScalarNode test = compile(Scalars.and(own), value);
     MapVariable map = entry.map();
+    this.processesWithKey = new int[map.keyCount()];
     for (int slot = 0; slot < map.changeCount(); slot++) {
       int change = map.changeAt(slot);
-      if (!map.isRemoval(change)) {
-        value.set(map.value(change));
-        test.evaluate();
-        slots.set(slot, test.isTrue());
-      }
+      value.set(map.value(change));
+      test.evaluate();
+      slots.set(slot, !map.isRemoval(change) && test.isTrue());
       steps.charge(2L + own.size());
     }
+  }
+
+  /** How many processes ever have the key. It is counted when first asked for. */
+  int processesWith(int key) {
+    MapVariable map = entry.map();
+    int end = map.firstOfKey(key + 1);
+    if (processesWithKey[key] == 0) {
+      for (int slot = map.firstOfKey(key); slot < end; processesWithKey[key]++) {
+        slot =
+            KeyHistory.firstSlotFrom(
+                map, slot + 1, end, map.first(map.process(map.changeAt(slot)) + 1), slot + 1);
+      }
+    }
+    return processesWithKey[key];
   }
 
   Scalar.OfEntry entry() {

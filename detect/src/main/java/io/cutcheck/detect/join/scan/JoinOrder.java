@@ -3,7 +3,9 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.algebra.ScalarOperator;
 import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.trace.MapVariable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,7 +19,8 @@ import java.util.stream.Stream;
 /**
  * Chooses the order in which to bind names, and each one's {@link AccessPath}. From each possible
  * first name it goes on greedily to the name that is best reached from those bound. It keeps the
- * order with the fewest cross products, and of those the one that starts with the fewest rows.
+ * order with the fewest cross products, and of those the one that is expected to make the fewest
+ * tuples.
  */
 final class JoinOrder {
   private static final int UNCONNECTED = 3;
@@ -75,7 +78,7 @@ final class JoinOrder {
         .min(
             Comparator.<List<AccessPath>>comparingLong(
                     paths -> paths.stream().filter(path -> difficulty(path) >= UNCONNECTED).count())
-                .thenComparingLong(paths -> sizeOf(paths.getFirst())))
+                .thenComparingDouble(this::expectedTuples))
         .orElse(List.of());
   }
 
@@ -87,9 +90,7 @@ final class JoinOrder {
       AccessPath best =
           unbound.stream()
               .map(name -> pathTo(name, unbound))
-              .min(
-                  Comparator.comparingInt(JoinOrder::difficulty)
-                      .thenComparingLong(JoinOrder::sizeOf))
+              .min(Comparator.comparingInt(JoinOrder::difficulty).thenComparingDouble(this::fanOut))
               .orElseThrow();
       paths.add(best);
       unbound.remove(best.name());
@@ -100,7 +101,7 @@ final class JoinOrder {
   /** A process's keys come straight after it, before other names multiply the times it is met. */
   private static int difficulty(AccessPath path) {
     return switch (path) {
-      case AccessPath.EqualKey _ -> 0;
+      case AccessPath.EqualKey _, AccessPath.KeysWithValue _ -> 0;
       case AccessPath.KeysOfState _ -> 1;
       case AccessPath.Rows rows ->
           rows.links().isEmpty() && rows.neededEntry().isEmpty() ? UNCONNECTED : 2;
@@ -108,10 +109,31 @@ final class JoinOrder {
     };
   }
 
-  private static long sizeOf(AccessPath path) {
-    return path instanceof AccessPath.Rows rows
-        ? rows.table().size()
-        : path.name().map().changeCount();
+  private double expectedTuples(List<AccessPath> paths) {
+    double tuples = 1;
+    double total = 0;
+    for (AccessPath path : paths) {
+      tuples *= fanOut(path);
+      total += tuples;
+    }
+    return total;
+  }
+
+  /** About how many members the path gives each time. */
+  private double fanOut(AccessPath path) {
+    MapVariable map = path.name().map();
+    return switch (path) {
+      case AccessPath.EqualKey _, AccessPath.KeysWithValue _ -> 1;
+      case AccessPath.EveryKey _ -> map.keyCount();
+      case AccessPath.KeysOfState it ->
+          (double) map.changeCount() / it.state().name().processes().length;
+      case AccessPath.Rows rows ->
+          Math.min(
+              rows.table().expectedBucket(rows.links().stream().map(AccessPath.Link::own).toList()),
+              rows.neededEntry()
+                  .map(it -> (double) it.entry().map().changeCount() / it.entry().map().keyCount())
+                  .orElse(Double.MAX_VALUE));
+    };
   }
 
   private AccessPath pathTo(BoundName name, List<BoundName> unbound) {
@@ -159,15 +181,43 @@ final class JoinOrder {
       AccessPath.Link link = usable.getFirst();
       return new AccessPath.EqualKey(name, link.probe(), ((Scalar.OfKey) link.own()).asText());
     }
-    return neededEntries.stream()
-        .filter(
+    List<Scalar.OfEntry> present =
+        neededEntries.stream()
+            .filter(
+                entry ->
+                    entry.map() == name.map()
+                        && isKey(entry.key(), name)
+                        && isBound.test(entry.state().name()))
+            .toList();
+    return present.stream()
+        .flatMap(
             entry ->
-                entry.map() == name.map()
-                    && isKey(entry.key(), name)
-                    && isBound.test(entry.state().name()))
-        .<AccessPath>map(entry -> new AccessPath.KeysOfState(name, entry.state()))
+                knownValues(entry, isKnown)
+                    .<AccessPath>map(
+                        value -> new AccessPath.KeysWithValue(name, entry.state(), value)))
         .findFirst()
+        .or(
+            () ->
+                present.stream()
+                    .findFirst()
+                    .map(entry -> new AccessPath.KeysOfState(name, entry.state())))
         .orElse(new AccessPath.EveryKey(name));
+  }
+
+  /** What the conditions equate the entry's value with, among the values of other names. */
+  private Stream<Scalar> knownValues(Scalar.OfEntry entry, Predicate<Scalar> isKnown) {
+    return conditions.stream()
+        .filter(it -> it instanceof Scalar.Apply apply && apply.operator() == ScalarOperator.EQUAL)
+        .filter(
+            it ->
+                it.operands().stream()
+                    .anyMatch(
+                        side ->
+                            side instanceof Scalar.OfEntry read
+                                && !read.presence()
+                                && read.isSameEntry(entry)))
+        .flatMap(it -> it.operands().stream())
+        .filter(side -> isKnown.test(side) && !Scalars.freeNames(side).isEmpty());
   }
 
   private static boolean isKey(Scalar scalar, BoundName name) {

@@ -157,6 +157,10 @@ final class PipelineBuilder {
         ScalarNode value = scope.compile(path.value());
         yield resolving(List.of(value), position - 1, KeyScans.equalKey(scope, path, value, next));
       }
+      case AccessPath.KeysWithValue path -> {
+        ScalarNode value = scope.compile(path.value());
+        yield resolving(List.of(value), position - 1, new KeyByValueScan(scope, path, value, next));
+      }
       case AccessPath.Rows path -> tableScan(path, position, next);
     };
   }

@@ -95,13 +95,10 @@ final class TableScan implements Stage {
     return false;
   }
 
-  /** Whether the key has few changes, or few processes between its first and last, for the rows. */
-  private static boolean isRare(MapVariable map, int key, int rows) {
-    int first = map.firstOfKey(key);
-    int last = map.firstOfKey(key + 1) - 1;
-    return last - first < 2 * rows
-        || rows > LARGE_BUCKET
-            && map.process(map.changeAt(last)) - map.process(map.changeAt(first)) < rows;
+  /** Whether the key has few changes for so many rows, or else few processes. */
+  private boolean isRare(MapVariable map, int key, int rows) {
+    return map.firstOfKey(key + 1) - map.firstOfKey(key) < 2 * rows
+        || rows > LARGE_BUCKET && neededKey.selection().processesWith(key) < rows / 2;
   }
 
   private boolean scanProcessesWith(MapVariable map, int key, int bucket) {
