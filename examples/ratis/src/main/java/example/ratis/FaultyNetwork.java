@@ -12,7 +12,9 @@ import java.util.function.Function;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.function.CheckedFunction;
 
-/** Carries calls between the servers of one JVM. It loses some messages, and can isolate a server. */
+/**
+ * Carries calls between the servers of one JVM. It loses some messages, and can isolate a server.
+ */
 final class FaultyNetwork {
   private static final double LOSS = 0.02;
 
@@ -20,7 +22,9 @@ final class FaultyNetwork {
   private final Random random;
   private volatile String isolated = "";
 
-  /** A caller may be interrupted, and that must not close the files of the server that it called. */
+  /**
+   * A caller may be interrupted, and that must not close the files of the server that it called.
+   */
   private final ExecutorService handlers = Executors.newCachedThreadPool();
 
   FaultyNetwork(Random random) {

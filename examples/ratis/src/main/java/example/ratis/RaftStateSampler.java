@@ -30,7 +30,9 @@ final class RaftStateSampler {
       Map<String, Object> state = new HashMap<>(Map.of("term", term, "leader", leader));
       // Before the entries, so that it never counts one that was replaced in between.
       state.put("commit", server.getRaftLog().getLastCommittedIndex());
-      if (addEntries(state) && leader == server.getInfo().isLeader() && term == server.getInfo().getCurrentTerm()) {
+      if (addEntries(state)
+          && leader == server.getInfo().isLeader()
+          && term == server.getInfo().getCurrentTerm()) {
         return state;
       }
     }

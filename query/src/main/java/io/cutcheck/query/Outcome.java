@@ -14,7 +14,7 @@ public sealed interface Outcome {
       case Incomplete _ -> Status.INCOMPLETE;
       case Invalid _ -> Status.INVALID;
       case Running _ -> Status.RUNNING;
-case Cancelled _ -> Status.CANCELLED;
+      case Cancelled _ -> Status.CANCELLED;
     };
   }
 
@@ -38,7 +38,7 @@ case Cancelled _ -> Status.CANCELLED;
   /** {@code progress} is in words: "queued", or how far a search has come. */
   record Running(String progress) implements Outcome {}
 
-record Cancelled() implements Outcome {}
+  record Cancelled() implements Outcome {}
 
   /** A cut: for each of the processes, how many of its events are done. */
   record Witness(List<String> processes, List<Integer> states) {

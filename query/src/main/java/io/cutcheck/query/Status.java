@@ -10,8 +10,8 @@ public enum Status {
   INCOMPLETE,
   INVALID,
   RUNNING,
- /** Stopped on request, in a cluster. Asking again resumes it. */
- CANCELLED;
+  /** Stopped on request, in a cluster. Asking again resumes it. */
+  CANCELLED;
 
   /** The spelling in suites and reports. */
   public String word() {
@@ -33,9 +33,11 @@ public enum Status {
   }
 
   /** Whether a verdict with this status will never change. */
-public boolean isFinal() { return this != RUNNING && this != CANCELLED; }
+  public boolean isFinal() {
+    return this != RUNNING && this != CANCELLED;
+  }
 
-/** Whether the question has its answer. */
+  /** Whether the question has its answer. */
   public boolean isDecided() {
     return this == HELD || this == NEVER_HELD || this == AVOIDABLE;
   }

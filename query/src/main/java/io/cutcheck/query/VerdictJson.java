@@ -84,7 +84,7 @@ final class VerdictJson {
         json.writeEndObject();
       }
       case Outcome.Running running -> json.writeStringField("progress", running.progress());
-case Outcome.Cancelled _ -> {}
+      case Outcome.Cancelled _ -> {}
     }
   }
 
@@ -126,7 +126,7 @@ case Outcome.Cancelled _ -> {}
               new Outcome.Incomplete(keys.method, keys.coverage, keys.suggestedBudget);
           case INVALID -> json.required(keys.error, "error");
           case RUNNING -> new Outcome.Running(keys.progress);
-case CANCELLED -> new Outcome.Cancelled();
+          case CANCELLED -> new Outcome.Cancelled();
         };
     String query = json.required(keys.query, "query");
     Status usual = query.strip().startsWith("definitely") ? Status.HELD : Status.NEVER_HELD;

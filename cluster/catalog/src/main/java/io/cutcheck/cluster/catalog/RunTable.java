@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.catalog;
 
-import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -82,7 +82,8 @@ public final class ProtocolLog {
 
   /** An upload is about to be acknowledged. */
   public static void acknowledged(String run, Blob trace) {
-    write(event -> event.put(ACKNOWLEDGED, key(run, trace), true).put(NEEDED, key(run, trace), run));
+    write(
+        event -> event.put(ACKNOWLEDGED, key(run, trace), true).put(NEEDED, key(run, trace), run));
   }
 
   /** The catalog names the file as a final report. */

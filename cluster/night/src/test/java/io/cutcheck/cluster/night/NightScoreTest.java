@@ -41,7 +41,9 @@ class NightScoreTest {
   void sharesSplitANightOfDistinctUnevenRuns() {
     List<Recipe> recipes =
         IntStream.rangeClosed(1, 7)
-            .mapToObj(share -> new NightPlan("n", 1, 200, 512, 2_000_000, Shape.PAYMENTS, false, share, 7))
+            .mapToObj(
+                share ->
+                    new NightPlan("n", 1, 200, 512, 2_000_000, Shape.PAYMENTS, false, share, 7))
             .flatMap(plan -> plan.myRuns().stream().map(plan::recipe))
             .toList();
     assertThat(recipes).hasSize(200).extracting(Recipe::seed).doesNotHaveDuplicates();

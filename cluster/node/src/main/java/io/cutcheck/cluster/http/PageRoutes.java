@@ -11,9 +11,9 @@ import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Verdict;
-import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.PageAssets;
 import io.cutcheck.view.diagram.DiagramWindow;
+import io.cutcheck.view.digest.BatchDigest;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -33,15 +33,19 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
     routes.get(
         "/v1/runs/{run}/queries/{query}/diagram",
         call -> diagram(call, CheckId.adHoc(call.name("run"), call.name("query"))));
-    routes.get("/v1/runs/{run}/checks/{suite}/diagnosis", call -> diagnosis(call, lookup.check(call)));
- routes.get("/v1/runs/{run}/queries/{query}/diagnosis", call -> diagnosis(call, CheckId.adHoc(call.name("run"), call.name("query"))));
- routes.add("POST", "/v1/runs/{run}/plans", Role.READ, this::plan);
+    routes.get(
+        "/v1/runs/{run}/checks/{suite}/diagnosis", call -> diagnosis(call, lookup.check(call)));
+    routes.get(
+        "/v1/runs/{run}/queries/{query}/diagnosis",
+        call -> diagnosis(call, CheckId.adHoc(call.name("run"), call.name("query"))));
+    routes.add("POST", "/v1/runs/{run}/plans", Role.READ, this::plan);
     routes.get("/v1/batches/{batch}/checks/{suite}/digest", call -> call.reply(200, digest(call)));
     routes.get("/v1/batches/{batch}/checks/{suite}/digest.md", this::markdown);
   }
 
   private static void file(HttpCall call, String name) throws IOException {
-    PageAssets.File file = PageAssets.file(name).orElseThrow(() -> HttpProblem.notFound("such file"));
+    PageAssets.File file =
+        PageAssets.file(name).orElseThrow(() -> HttpProblem.notFound("such file"));
     call.header("Content-Security-Policy", PageAssets.POLICY)
         .header("Referrer-Policy", "no-referrer")
         .header("Cache-Control", "no-cache")
@@ -51,25 +55,34 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
   private void diagram(HttpCall call, CheckId id) throws IOException, InterruptedException {
     DiagramWindow.Request request = request(call);
     RunEntry run = lookup.run(call);
- AnsweredQuestion asked = answeredQuestion(call, id);
- try {
-   call.reply(200, jobs.views().window(run, asked.question(), asked.verdict(), request, call::clientHasGone));
- } catch (IllegalArgumentException lanes) {
-   throw new HttpProblem(400, lanes.getMessage());
- } }
+    AnsweredQuestion asked = answeredQuestion(call, id);
+    try {
+      call.reply(
+          200,
+          jobs.views()
+              .window(run, asked.question(), asked.verdict(), request, call::clientHasGone));
+    } catch (IllegalArgumentException lanes) {
+      throw new HttpProblem(400, lanes.getMessage());
+    }
+  }
 
- private void diagnosis(HttpCall call, CheckId id) throws IOException, InterruptedException {
-   boolean withMargin = call.flag("margin");
-   RunEntry run = lookup.run(call);
-   AnsweredQuestion asked = answeredQuestion(call, id);
-   call.reply(200, jobs.views().diagnosis(run, asked.question(), asked.verdict().status(), withMargin, call::clientHasGone));
- }
+  private void diagnosis(HttpCall call, CheckId id) throws IOException, InterruptedException {
+    boolean withMargin = call.flag("margin");
+    RunEntry run = lookup.run(call);
+    AnsweredQuestion asked = answeredQuestion(call, id);
+    call.reply(
+        200,
+        jobs.views()
+            .diagnosis(
+                run, asked.question(), asked.verdict().status(), withMargin, call::clientHasGone));
+  }
 
- private record AnsweredQuestion(Question question, Verdict verdict) {}
+  private record AnsweredQuestion(Question question, Verdict verdict) {}
 
- /** The query that the call names, or else the check's first. */
- private AnsweredQuestion answeredQuestion(HttpCall call, CheckId id) throws IOException, InterruptedException {
- HttpProblem missing = HttpProblem.notFound("such check of " + id.run());
+  /** The query that the call names, or else the check's first. */
+  private AnsweredQuestion answeredQuestion(HttpCall call, CheckId id)
+      throws IOException, InterruptedException {
+    HttpProblem missing = HttpProblem.notFound("such check of " + id.run());
     CheckEntry check = lookup.catalog().checks().read(id).orElseThrow(() -> missing);
     List<Question> questions = lookup.questions().of(check).questions();
     List<String> names = questions.stream().map(Question::name).toList();
@@ -79,7 +92,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
     }
     Verdict verdict =
         jobs.reports().await(id, Duration.ZERO).orElseThrow(() -> missing).verdicts().get(index);
- return new AnsweredQuestion(questions.get(index), verdict);
+    return new AnsweredQuestion(questions.get(index), verdict);
   }
 
   private static DiagramWindow.Request request(HttpCall call) {

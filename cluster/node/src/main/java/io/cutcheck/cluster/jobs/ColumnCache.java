@@ -49,7 +49,7 @@ public final class ColumnCache {
 
   /** A capacity of 0 turns the cache off. */
   public ColumnCache(ScratchFolder scratch, long capacityBytes, Catalog catalog) {
- this.catalog = catalog;
+    this.catalog = catalog;
     this.scratch = scratch;
     this.capacityBytes = capacityBytes;
   }
@@ -101,8 +101,8 @@ public final class ColumnCache {
   }
 
   /**
-   * Keeps a stored run if there is surely room. If it displaced another, a batch that is larger than
-   * the cache would displace each run just before its turn.
+   * Keeps a stored run if there is surely room. If it displaced another, a batch that is larger
+   * than the cache would displace each run just before its turn.
    */
   void addStored(RunEntry run, Trace trace) {
     if (bytes() + trace.memoryBytes() <= capacityBytes) {
@@ -137,7 +137,8 @@ public final class ColumnCache {
   }
 
   void dropDeleted() throws Unavailable {
-    for (List<CacheKey> keys : keys().stream().gather(Gatherers.windowFixed(RUNS_AT_ONCE)).toList()) {
+    for (List<CacheKey> keys :
+        keys().stream().gather(Gatherers.windowFixed(RUNS_AT_ONCE)).toList()) {
       List<RunEntry> runs = catalog.runs().readAll(keys.stream().map(CacheKey::run).toList());
       for (int i = 0; i < keys.size(); i++) {
         if (!runs.get(i).exists() || !CacheKey.of(runs.get(i)).equals(keys.get(i))) {

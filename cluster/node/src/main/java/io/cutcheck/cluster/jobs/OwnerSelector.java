@@ -19,7 +19,11 @@ import java.util.random.RandomGenerator;
  * @param cachesColumns whether nodes have a {@link ColumnCache}; the first of a run's nodes is the
  *     likeliest to have the run in it
  */
-public record OwnerSelector(Peers peers, Function<RunEntry, List<String>> nodesFor, RandomGenerator random, boolean cachesColumns) {
+public record OwnerSelector(
+    Peers peers,
+    Function<RunEntry, List<String>> nodesFor,
+    RandomGenerator random,
+    boolean cachesColumns) {
   /** A job on cached columns is several times cheaper, so their node may take more jobs. */
   private static final int CACHED_JOBS_PER_JOB = 4;
 

@@ -38,7 +38,7 @@ public final class TraceLoader {
   private final Cache<Blob, Trace> cache;
 
   public TraceLoader(RunStore store, ColumnCache columns, long cacheBytes) {
- this.columns = columns;
+    this.columns = columns;
 
     this.store = store;
     this.cache =

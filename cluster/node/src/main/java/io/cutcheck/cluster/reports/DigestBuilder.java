@@ -33,8 +33,9 @@ import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a batch's {@link BatchDigest}. Its counts come from the catalog alone. Only the grouping needs
- * reports, so those of troubled runs are opened while there is time, and remembered for next time.
+ * Makes a batch's {@link BatchDigest}. Its counts come from the catalog alone. Only the grouping
+ * needs reports, so those of troubled runs are opened while there is time, and remembered for next
+ * time.
  */
 public final class DigestBuilder {
   private static final int MOST_AT_ONCE = 2;
@@ -92,7 +93,8 @@ public final class DigestBuilder {
           .forEachOrdered(run -> count(run, suite, accumulator));
       IntStream.range(0, runs.size())
           .filter(at -> checks.get(at).isEmpty())
-          .forEach(at -> accumulator.addWithout(Kind.UNCHECKED, "not asked this suite", runs.get(at)));
+          .forEach(
+              at -> accumulator.addWithout(Kind.UNCHECKED, "not asked this suite", runs.get(at)));
       for (Rejected rejected : catalog.batches().rejected(batch, runs)) {
         accumulator.addWithout(Kind.REJECTED, inWords(rejected), rejected.run());
       }
@@ -138,7 +140,8 @@ public final class DigestBuilder {
     boolean troubled =
         record.warned()
             || IntStream.range(0, notes.size())
-                .anyMatch(at -> notes.get(at).problemKind(suite.questions().get(at).expect()) != null);
+                .anyMatch(
+                    at -> notes.get(at).problemKind(suite.questions().get(at).expect()) != null);
     Keys keys = troubled && record.file() != null ? cache.getIfPresent(record.file()) : Keys.UNREAD;
     if (keys == null) {
       keys = deadline - clock.nanoTime() > 0 ? open(check) : Keys.UNREAD;

@@ -1,12 +1,11 @@
 package io.cutcheck.cluster.reports;
 
-import io.cutcheck.check.diagnosis.Diagnoser;
-import io.cutcheck.check.diagnosis.Diagnosis;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
+import io.cutcheck.check.diagnosis.Diagnoser;
+import io.cutcheck.check.diagnosis.Diagnosis;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.jobs.TraceLoader;
@@ -14,8 +13,8 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.view.diagram.SpaceTimeDiagram;
 import io.cutcheck.view.diagram.DiagramWindow;
+import io.cutcheck.view.diagram.SpaceTimeDiagram;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -77,11 +76,22 @@ public final class OnDemandViews {
   }
 
   /** See {@link Diagnoser#diagnose}. */
- public Diagnosis diagnosis(RunEntry run, Question question, Status status, boolean withMargin, BooleanSupplier clientGone) throws IOException, InterruptedException {
-   return work.call(run, clientGone, trace -> new Diagnoser(trace, new Checker(trace), work.options()).diagnose(question, status, withMargin));
- }
+  public Diagnosis diagnosis(
+      RunEntry run,
+      Question question,
+      Status status,
+      boolean withMargin,
+      BooleanSupplier clientGone)
+      throws IOException, InterruptedException {
+    return work.call(
+        run,
+        clientGone,
+        trace ->
+            new Diagnoser(trace, new Checker(trace), work.options())
+                .diagnose(question, status, withMargin));
+  }
 
- /** See {@link Checker#explain}. */
+  /** See {@link Checker#explain}. */
   public Checker.Explanation plan(RunEntry run, Question question, BooleanSupplier clientGone)
       throws IOException, InterruptedException {
     return work.call(

@@ -89,7 +89,7 @@ public record NodeServices(
     var digests = new DigestBuilder(catalog, publisher, clock);
     return new NodeServices(
         scheduler,
- columns,
+        columns,
         suites,
         new UploadRouter(catalog, peers, store, scheduler, pipeline, metrics, tasks),
         submitter,

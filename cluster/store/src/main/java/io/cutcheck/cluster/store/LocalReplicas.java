@@ -3,11 +3,11 @@ package io.cutcheck.cluster.store;
 import static io.cutcheck.cluster.store.DurableFiles.list;
 import static io.cutcheck.cluster.store.DurableFiles.sync;
 
-import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Sha256;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -132,9 +132,9 @@ public final class LocalReplicas {
     if (!thorough) {
       boolean found = Files.exists(file) && Files.size(file) == blob.bytes();
       if (found) {
- ProtocolLog.found(run, blob);
- }
- return found;
+        ProtocolLog.found(run, blob);
+      }
+      return found;
     }
     if (sound(run, blob).isEmpty()) {
       return false;
@@ -213,7 +213,9 @@ public final class LocalReplicas {
           if (entry.stamp() != stamp) {
             return entry;
           }
-          entry.files().stream().filter(blob -> !needed.contains(blob)).forEach(blob -> ProtocolLog.removed(run, blob));
+          entry.files().stream()
+              .filter(blob -> !needed.contains(blob))
+              .forEach(blob -> ProtocolLog.removed(run, blob));
           Path folder = runs.resolve(run);
           try {
             List<Path> spared = needed.stream().map(blob -> path(run, blob)).toList();

@@ -1,10 +1,10 @@
 package io.cutcheck.cluster.store;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
@@ -33,7 +33,8 @@ public final class ReplicaFetcher {
    * @param replyTo the caller's name in the {@link ProtocolLog}, if it writes one
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  public record Hold(String run, List<Blob> files, List<String> nodes, boolean thorough, String replyTo) {
+  public record Hold(
+      String run, List<Blob> files, List<String> nodes, boolean thorough, String replyTo) {
     public Hold {
       NameRule.require(run);
     }

@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.store;
 
-import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.peer.Transport;

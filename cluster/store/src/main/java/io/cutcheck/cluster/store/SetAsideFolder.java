@@ -2,10 +2,10 @@ package io.cutcheck.cluster.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Sha256;
 import java.io.IOException;
 import java.io.InputStream;
