@@ -64,5 +64,26 @@ Using only each process's own messages refuted all, in 34 million. The ceiling w
 - The corpus, `bench/awkward.toml`, caught two losses that no unit test did. `40 <= count < 45` was no longer unavoidable, because 1.0's blend had
   happened to see that two bounds on one sum contradict each other. And a query with 128 cases ran out of steps, because cutting planes weighed
   eight sums in each case before they found a ninth.
-- Answering questions side by side exposed a shared list, and a deadlock in class initialisation that a node could have met too. Each showed once
-  in 300 mid-size runs. Both have a test now.
+- Answering questions side by side exposed a shared list, and a deadlock in class initialisation that a node could have met too. Each showed at least twice
+  in 420 mid-size runs, with no wrong verdict. Both have a test now.
+
+## What it costs
+
+Six new yardstick runs in one call, on one core of an idle machine, three times in turn (5b4108f). All gave the same statuses, and all 192
+verdicts were confirmed in full.
+
+| | seconds | ratio |
+| --- | --- | --- |
+| 1.0 | 10.2, 10.5, 11.4 | |
+| `--no-certify` | 12.6, 13.7, 14.1 | 1.23 to 1.30 times 1.0; the bar was 1 |
+| certified | 20.1, 21.5, 21.8 | 1.55 to 1.60 times that; the bar was 1.6, and the far goal 1.25 |
+
+So a check without certifying is slower than 1.0, and I did not find all of the cause. On a busy machine, reading seemed slower, the first run paid for
+more code to compile, and two lease queries that the join now takes were slower than with the chain.
+
+A payments run with all 49 questions took 25.1, 27.2 and 27.7 s on one core, and 6.6, 6.4 and 6.5 s on eight (`bench/threads.py`), with the same verdicts:
+3.8 to 4.3 times as fast. Lowering the compiler's thresholds for all our code, as the reader does for its own, gave 5.5, 6.0 and 6.1 s, and the launcher
+now does that. The longest question then takes 3.4 s, and nothing divides one question but a search.
+
+Of the corpus's 90 queries, on a yardstick run, 1.0 decides 87 and this version those and one more, all 88 confirmed in full. Left are a threshold
+between what a bottleneck and a schedule can show, and "everyone has work or mail".

@@ -37,3 +37,19 @@ own. Finding those once for the whole run, as soon as windows prove hard, took i
 
 Splitting "three of four" into its conjunctions was cheaper, at 383, but the checker writes that formula with other cases and could not follow. So a
 formula that repeats its sums is taken whole.
+
+## What it costs
+
+Each query alone, on one core of an idle machine, with start-up, reading and certifying, once (`bench/each-query.py`, 5b4108f). All ten are right and
+confirmed in full. The figures are multiples of `zstd -t`, which took 0.2 s; the bar was 15, and nine of the ten miss it.
+
+| | two sums | four sums | three of four | product | count over pairs |
+| --- | --- | --- | --- | --- | --- |
+| `held`, at the maximum | 16 | 17 | 27 | 15 | 35 |
+| `never_held`, one above | 27 | 21 | 43 | 26 | 48 |
+
+The product's witness is in an early window, so its 15 is nearly all start-up, reading and compiling. Beyond that, each flow contracts its window
+afresh, where the trial did so once for all mixes, and the checker reads every window again.
+
+On a ring and a pipeline (`bench/topologies.py`, 500,000 events) news travels badly, so windows are large. Two sums at six
+thresholds each, from 80% to 103% of one sum's maximum, were all decided and confirmed in full, in 1 to 6 s on a busy machine. Those thresholds were not at the exact edge.
