@@ -33,6 +33,10 @@ import java.util.function.Consumer;
  * no verdict depends on what was asked before it. Safe to share between threads.
  */
 public final class Checker {
+  private static final String TRUE_AT_EMPTY_CUT =
+      "this is true at the empty cut, before anything has happened, so it holds whatever the run"
+          + " does; to ask about the end, write \"definitely ended and ...\"";
+
   private final Trace trace;
   private final Fitter fitter;
   private final SkewAwareDetector detector;
@@ -97,9 +101,7 @@ public final class Checker {
     if (fit.query().modality() == Modality.DEFINITELY
         && decision instanceof Decision.Held held
         && Arrays.stream(held.witness()).allMatch(state -> state == 0)) {
-      warnings.add(
-          "this is true at the empty cut, before anything has happened, so it holds whatever the"
-              + " run does; to ask about the end, write \"definitely ended and ...\"");
+      warnings.add(TRUE_AT_EMPTY_CUT);
     }
     return warnings;
   }
@@ -118,8 +120,21 @@ public final class Checker {
     if (fit.error().isPresent()) {
       throw fit.error().get();
     }
-    return new Explanation(
-        detector.explain(fit.query(), question.skew(), safePoint), fit.warnings());
+    List<String> warnings = new ArrayList<>(fit.warnings());
+    if (fit.query().modality() == Modality.DEFINITELY && isTrueAtEmptyCut(question, safePoint)) {
+      warnings.add(TRUE_AT_EMPTY_CUT);
+    }
+    return new Explanation(detector.explain(fit.query(), question.skew(), safePoint), warnings);
+  }
+
+  /** False also where finding out would take more than the work that is always allowed. */
+  private boolean isTrueAtEmptyCut(Question question, SafePoint safePoint) {
+    int[] empty = new int[trace.processNames().size()];
+    try {
+      return verifier.witnessFault(question, empty, certifier.meter(0, safePoint)).isEmpty();
+    } catch (OutOfSteps | CheckerLimitReached _) {
+      return false;
+    }
   }
 
   /** The values and messages that make a query's predicate true at a consistent cut. */

@@ -12,6 +12,7 @@ import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
@@ -81,6 +82,8 @@ class CheckerTest {
                   .contains("empty cut"))
           .as(question.query().text())
           .isEqualTo(atStart);
+      assertThat(checker.explain(question, SafePoint.ON_INTERRUPT).warnings())
+          .isEqualTo(checker.check(question, CheckOptions.DEFAULT).warnings());
     }
   }
 
