@@ -164,6 +164,20 @@ class VerifyCommandTest {
     assertThat(verify(run, report, "--suite=" + suite).exit()).isOne();
   }
 
+  @Test
+  void aVerdictThatRestsOnTheTypeOfAnUnsetKeyIsNotRefusedWithoutTheSuite() throws IOException {
+    Path run = runOfOneEvent();
+    Files.writeString(run.resolve("n1.jsonl"), "{\"set\":{\"m\":{\"0\":true}}}");
+    String question = "[q]\nquery = 'possibly any(p.m[p.key] for p in procs)'\n";
+    Path suite = Files.writeString(run.resolve("suite.toml"), question + "unset = { key = '' }");
+    String report = report(run);
+    assertThat(verify(run, report).out()).contains("not confirmed", "give --suite");
+    assertThat(verify(run, report, "--strict").exit()).isNotZero();
+    assertThat(verify(run, report, "--strict", "--suite=" + suite).exit()).isZero();
+    Files.writeString(suite, question + "unset = { key = 0 }");
+    assertThat(verify(run, report, "--suite=" + suite).out()).contains("REFUSED");
+  }
+
   private Path runOfOneEvent() throws IOException {
     Path run = Files.createDirectory(scratch.resolve("run"));
     Files.writeString(run.resolve("n1.jsonl"), "{\"set\":{\"x\":1}}");

@@ -1,5 +1,6 @@
 package io.cutcheck.verify;
 
+import io.cutcheck.query.Queries;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.Report;
@@ -88,6 +89,12 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
           objection
               .filter(Finding::isRefused)
               .orElseGet(() -> verifier.verify(verdict, report.proofs(), unsetOf(verdict)));
+      if (finding.isRefused() && restsOnUnknownType(verdict, objection, run)) {
+        finding =
+            Finding.unconfirmed(
+                "a name that the run lacks is used as a key, and only its type says which key that"
+                    + " is (give --suite)");
+      }
       findings.accept(
           verdict.name(),
           finding.level() == Finding.Level.IN_FULL ? objection.orElse(finding) : finding);
@@ -101,6 +108,12 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
     if (answered.isEmpty()) {
       findings.accept(REPORT, Finding.unconfirmed("it has no verdicts"));
     }
+  }
+
+  /** An objection that is no refusal says that the run lacks a name, and no suite was given. */
+  private static boolean restsOnUnknownType(Verdict verdict, Optional<Finding> objection, Run run) {
+    return objection.filter(it -> !it.isRefused()).isPresent()
+        && UnsetKeys.matterTo(Queries.parse(verdict.query()).predicate(), run);
   }
 
   private Map<String, UnsetType> unsetOf(Verdict verdict) {

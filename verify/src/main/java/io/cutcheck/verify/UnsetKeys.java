@@ -7,16 +7,25 @@ import io.cutcheck.query.UnsetType;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.verify.run.Run;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The checker reads whatever the run lacks as 0. That is right for every type except where the
  * value meets a key: there a string is the key "", and an integer the key "0". This writes the
  * empty string in those places, where the question's {@code unset} declares one.
  */
-record UnsetKeys(Run run, Map<String, UnsetType> unset) {
+record UnsetKeys(Run run, Predicate<String> isString) {
+  /** Whether the predicate's meaning depends on the type of a name that the run lacks. */
+  static boolean matterTo(Expr predicate, Run run) {
+    return !new UnsetKeys(run, _ -> true).resolved(predicate, false).equals(predicate);
+  }
+
   static Question resolved(Question question, Run run) {
     Query query = question.query();
-    Expr predicate = new UnsetKeys(run, question.unset()).resolved(query.predicate(), false);
+    Map<String, UnsetType> unset = question.unset();
+    Predicate<String> isString =
+        name -> unset.containsKey(name) && unset.get(name).value() == ValueType.STRING;
+    Expr predicate = new UnsetKeys(run, isString).resolved(query.predicate(), false);
     return new Question(
         question.name(),
         new Query(query.text(), query.modality(), predicate),
@@ -44,14 +53,10 @@ record UnsetKeys(Run run, Map<String, UnsetType> unset) {
   private boolean isAbsentString(Expr expr) {
     return switch (expr) {
       case Expr.VariableOf it ->
-          isString(it.variable()) && run.variableType(it.variable()).isEmpty();
-      case Expr.FieldOf it -> isString(it.field()) && run.fieldType(it.field()).isEmpty();
-      case Expr.MapEntry it -> isString(it.map().map()) && run.map(it.map().map()).isEmpty();
+          isString.test(it.variable()) && run.variableType(it.variable()).isEmpty();
+      case Expr.FieldOf it -> isString.test(it.field()) && run.fieldType(it.field()).isEmpty();
+      case Expr.MapEntry it -> isString.test(it.map().map()) && run.map(it.map().map()).isEmpty();
       default -> false;
     };
-  }
-
-  private boolean isString(String name) {
-    return unset.containsKey(name) && unset.get(name).value() == ValueType.STRING;
   }
 }
