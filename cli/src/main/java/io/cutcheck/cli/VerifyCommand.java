@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -45,6 +46,8 @@ final class VerifyCommand implements Callable<Integer> {
       description = "The suite that the report must answer in full. Its \"unset\" is then known.")
   private Path suite;
 
+  @Mixin private SkewOption skew;
+
   @Option(names = "--strict", description = "Exit 3 unless every verdict is confirmed in full.")
   private boolean strict;
 
@@ -63,9 +66,14 @@ final class VerifyCommand implements Callable<Integer> {
     if (!Files.exists(report) || Files.isDirectory(report)) {
       throw new UsageError(report + ": no such report");
     }
+    if (suite == null && skew.skew().isPresent()) {
+      throw new UsageError(
+          "cutcheck: --skew needs --suite; without one, each verdict's own skew is used");
+    }
     PrintWriter out = spec.commandLine().getOut();
     Map<Level, Integer> counts = new EnumMap<>(Level.class);
-    Optional<Suite> asked = suite == null ? Optional.empty() : Optional.of(InputFiles.suite(suite));
+    Optional<Suite> asked =
+        suite == null ? Optional.empty() : Optional.of(InputFiles.suite(suite, skew.skew()));
     new ReportVerifier(run, asked, budget)
         .verify(
             Files.readAllBytes(report),

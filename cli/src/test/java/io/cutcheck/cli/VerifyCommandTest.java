@@ -178,6 +178,16 @@ class VerifyCommandTest {
     assertThat(verify(run, report, "--suite=" + suite).out()).contains("REFUSED");
   }
 
+  @Test
+  void aVerdictForAnotherSkewDoesNotAnswerTheSuite() throws IOException {
+    Path run = runOfOneEvent();
+    Path suite = Files.writeString(run.resolve("suite.toml"), "[q]\nquery = 'possibly false'");
+    String report = report(run, "--skew=3");
+    assertThat(verify(run, report, "--strict").exit()).isZero();
+    assertThat(verify(run, report, "--suite=" + suite).out()).contains("REFUSED: it is for skew");
+    assertThat(verify(run, report, "--strict", "--suite=" + suite, "--skew=3.0").exit()).isZero();
+  }
+
   private Path runOfOneEvent() throws IOException {
     Path run = Files.createDirectory(scratch.resolve("run"));
     Files.writeString(run.resolve("n1.jsonl"), "{\"set\":{\"x\":1}}");

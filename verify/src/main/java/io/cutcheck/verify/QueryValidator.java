@@ -46,6 +46,12 @@ final class QueryValidator {
     if (suite.isPresent() && asked.filter(it -> it.query().text().equals(query.text())).isEmpty()) {
       return Optional.of(Finding.refused("the suite does not ask this question"));
     }
+    if (asked.isPresent() && !asked.get().skew().equals(verdict.skew())) {
+      return Optional.of(
+          Finding.refused(
+              "it is for skew = %s, but the suite asks with %s (if check was given --skew, repeat it)"
+                  .formatted(verdict.skew(), asked.get().skew())));
+    }
     Question question = asked.orElse(Question.of(verdict.name(), query)).withSkew(verdict.skew());
     return fitter.fit(question).error().map(error -> excuse(query, error).orElse(invalid(error)));
   }
