@@ -15,14 +15,13 @@ import expiry
 import faults
 import figures
 import lab
-import more_faults
 import protocol
 import record
-from api import Api, Door
+from api import Api, Transport
+from decks import DECKS, AllFaults
 from history import History
 
 CUTCHECK = Path(__file__).resolve().parent.parent / "cutcheck"
-DECKS = {"first": faults.KINDS, "second": more_faults.KINDS, "both": faults.KINDS + more_faults.KINDS + more_faults.ONLY_WITH_BOTH}
 EVERY_KIND = sorted({*DECKS["both"], *ceph.KINDS})
 
 
@@ -30,8 +29,8 @@ def _history(folder):
     return History(record.read(sorted(folder.glob("*.jsonl"))), corpus.Corpus(folder / "corpus").samples)
 
 
-def _api(folder, door, log):
-    return Api(door, corpus.Corpus(folder / "corpus"), log)
+def _api(folder, transport, log):
+    return Api(transport, corpus.Corpus(folder / "corpus"), log)
 
 
 def run(options):
@@ -44,11 +43,11 @@ def run(options):
     corpus.prepare(options.cutcheck, folder / "corpus", options.seed, options.short, flags)
     log = record.Record(folder / "record.jsonl")
     kinds = options.kinds or (ceph.KINDS if options.ceph else faults.SHORT if options.short else DECKS[options.deck])
-    make_lab, make_faults = (ceph.CephLab, ceph.CephFaults) if options.ceph else (lab.Lab, more_faults.MoreFaults)
+    make_lab, make_faults = (ceph.CephLab, ceph.CephFaults) if options.ceph else (lab.Lab, AllFaults)
     nodes = options.nodes or (3 if options.short else 5)
     logging = protocol.flags(folder / "protocol") if protocol.is_logged_by(options.cutcheck) and not options.ceph else []
     with make_lab(options.cutcheck, folder, log, nodes, options.keepers, options.zones, flags + logging) as hosts:
-        api = _api(folder, hosts.door, log)
+        api = _api(folder, hosts.transport, log)
         load = clients.Clients(api, hosts.urls, options.seed, options.cutcheck, options.pace)
         injector = make_faults(hosts, load, options.seed)
         with contextlib.suppress(lab.Stuck):
@@ -88,7 +87,7 @@ def prepare(options):
 
 def load(options):
     """Runs the clients against any cluster, while something else injects the faults."""
-    api = _api(options.dir, Door(options.credentials), record.Record(options.dir / f"load-{options.seed}.jsonl"))
+    api = _api(options.dir, Transport(options.credentials), record.Record(options.dir / f"load-{options.seed}.jsonl"))
     with clients.Clients(api, options.server, options.seed, options.cutcheck, options.pace):
         time.sleep(options.seconds)
     return True
@@ -96,7 +95,7 @@ def load(options):
 
 def close(options):
     """Once the faults have healed, reads back all that the records say was acknowledged."""
-    api = _api(options.dir, Door(options.credentials), record.Record(options.dir / "close.jsonl"))
+    api = _api(options.dir, Transport(options.credentials), record.Record(options.dir / "close.jsonl"))
     clients.close(api, options.server, _history(options.dir), options.patience)
     return True
 
@@ -130,7 +129,7 @@ OPTIONS = {
     "--short": dict(action="store_true", help="three nodes and five faults; times are reported but not judged"),
     "--faults": dict(type=int, help="how many (default: as many as there are kinds)"),
     "--kinds": dict(nargs="+", choices=EVERY_KIND, metavar="KIND", help="only these: " + " ".join(EVERY_KIND)),
-    "--deck": dict(choices=DECKS, default="first", help="the kinds of faults.py (default), of more_faults.py, or of both"),
+    "--deck": dict(choices=DECKS, default="first", help="which list of faults, from decks.py (default: first)"),
     "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the first deck"),
     "--nodes": dict(type=int, help="default: 5"),
     "--keepers": dict(type=int, choices=(3, 5), default=3),

@@ -14,8 +14,8 @@ from record import now, without_stats
 TIMEOUT_SECONDS = 20
 
 
-class Door:
-    """How to get in: the cluster's certificate and a token, where it has them."""
+class Transport:
+    """Sends HTTP requests, with the cluster's certificate and a token where it has them."""
 
     def __init__(self, credentials=None, role="write"):
         self.credentials, self.headers, self.tls = credentials, {}, None
@@ -60,12 +60,12 @@ def _vanish(body, sent_bytes):
 
 
 class Api:
-    def __init__(self, door, corpus, record):
-        self.door, self.corpus, self.record = door, corpus, record
+    def __init__(self, transport, corpus, record):
+        self.transport, self.corpus, self.record = transport, corpus, record
 
     def _call(self, op, url, method, path, body=None, headers=None, **facts):
         start = now()
-        status, headers, content = self.door.send(url, method, path, body, headers)
+        status, headers, content = self.transport.send(url, method, path, body, headers)
         entry = dict(op=op, url=url, start=start, end=now(), status=status, **facts)
         entry.update((key, headers[key]) for key in ("Content-Type", "Retry-After", "Location") if key in headers)
         try:
@@ -132,7 +132,7 @@ class Api:
 
     def submit(self, cutcheck, urls, run, sample, suite):
         """The command line's client, which repeats its calls by itself. `status` is its exit code."""
-        start, secrets = now(), self.door.credentials
+        start, secrets = now(), self.transport.credentials
         with tempfile.TemporaryDirectory() as scratch:
             tar, toml = Path(scratch, run), Path(scratch, suite + ".toml")
             tar.write_bytes(self.corpus.tar(sample, run))

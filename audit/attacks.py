@@ -13,7 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from api import Door
+from api import Transport
 from corpus import member
 from machine import HTTP_PORT
 from record import now
@@ -46,14 +46,14 @@ def attack(lab, api, short):
 
 class Target:
     def __init__(self, lab, api):
-        self.lab, self.api, self.machine = lab, api, lab.keepers()[0]
+        self.lab, self.api, self.machine = lab, api, lab.zookeeper_servers()[0]
         self.process = self.machine.process
         self.send("PUT", "/v1/runs/target", member("a.jsonl", LOG) + END)
 
     def send(self, method, path, body=None):
         """An attack that is put off with 503 has not been tried yet. A refusal may be lost when the node hangs up on the body."""
         for _ in range(30):
-            status, _, content = self.lab.door.send(self.machine.url, method, path, body, timeout=120)
+            status, _, content = self.lab.transport.send(self.machine.url, method, path, body, timeout=120)
             if status != 503 and not (status == 0 and b"Timeout" not in content):
                 break
             time.sleep(1)
@@ -88,7 +88,7 @@ def strangers(target, _):
 
 
 def tokens(target, _):
-    url, door = target.machine.url, target.lab.door
+    url, transport = target.machine.url, target.lab.transport
     described = json.loads(target.send("GET", "/openapi.json")[1])["paths"]
     calls = [(method.upper(), re.sub(r"{.*?}", "target", path)) for path, methods in described.items() for method in methods]
     # The peers' calls are described nowhere, but the metrics name those that have been made.
@@ -97,15 +97,15 @@ def tokens(target, _):
     yield "the peers' calls are known", peers, peers
     sly = [("GET", path) for path in ("/healthz/../v1/runs", "/readyz/%2e%2e/v1/runs", "//v1/runs", "/healthz;/../v1/runs")]
     sly += [("GET", path) for path in ("/page/../v1/runs", "/page/..%2fMETA-INF%2fMANIFEST.MF", "/page/%2e%2e")]
-    right = door.headers["Authorization"]
+    right = transport.headers["Authorization"]
     wrong = {"no token": "", "an empty token": "Bearer ", "a cut token": right[:-1], "a longer token": right + "A"}
     tries = [(who, token, call) for who, token in wrong.items() for call in calls + peers + sly]
-    reader = Door(target.lab.credentials, "read").headers["Authorization"]
+    reader = Transport(target.lab.credentials, "read").headers["Authorization"]
     tries += [("a reader's token", reader, call) for call in calls if call[0] in ("PUT", "DELETE")]
     tries += [("a client's token", token, call) for token in (reader, right) for call in peers]
     for who, token, (method, path) in tries:
         if path not in OPEN_TO_ALL:
-            status, _, body = door.send(url, method, path, headers={"Authorization": token})
+            status, _, body = transport.send(url, method, path, headers={"Authorization": token})
             yield f"{method} {path} with {who}", status in ((400, 401, 404) if (method, path) in sly else (401, 403)), (status, body)
 
 
@@ -196,13 +196,13 @@ def queries(target, _):
 
 def slow_clients(target, smaller):
     """Strangers who say nothing, and clients who never finish their headers or their uploads."""
-    door, address = target.lab.door, (target.machine.address, HTTP_PORT)
-    head = f"PUT /v1/runs/slow HTTP/1.1\r\nHost: {address[0]}\r\nAuthorization: {door.headers['Authorization']}\r\n"
+    transport, address = target.lab.transport, (target.machine.address, HTTP_PORT)
+    head = f"PUT /v1/runs/slow HTTP/1.1\r\nHost: {address[0]}\r\nAuthorization: {transport.headers['Authorization']}\r\n"
     with contextlib.ExitStack() as held:
         for _ in range(400 // smaller):
             held.enter_context(socket.create_connection(address))
         for start in [head, head + "Content-Length: 1000000\r\n\r\nabc"] * (200 // smaller):
-            held.enter_context(door.tls.wrap_socket(socket.create_connection(address))).sendall(start.encode())
+            held.enter_context(transport.tls.wrap_socket(socket.create_connection(address))).sendall(start.encode())
         status, body = target.send("PUT", "/v1/runs/slow", member("a.jsonl", LOG) + END)
         yield "an upload among slow clients", status in (200, 201), (status, body)
         status, body = target.send("POST", "/v1/runs/slow/queries?wait=60", '{"query":"possibly any(p.x == 1 for p in procs)"}')

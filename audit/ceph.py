@@ -11,7 +11,7 @@ import uuid
 import faults
 from lab import Lab
 from machine import NETWORK
-from more_faults import MoreFaults
+from decks import AllFaults
 
 ENDPOINT, BUCKET, KEY, SECRET = f"http://{NETWORK}.254:7480", "runs", "audit", "audit-secret"
 OSDS = ["osd.0", "osd.1", "osd.2"]
@@ -114,7 +114,7 @@ class CephLab(Lab):
         super().census(uploads, 1, when, **patience)
 
 
-class CephFaults(MoreFaults):
+class CephFaults(AllFaults):
     def _await_store(self):
         self.restore("after a fault of the object store")
 
@@ -129,26 +129,26 @@ class CephFaults(MoreFaults):
 
     def _pause_daemon(self, name):
         self.lab.ceph.daemons[name].send_signal(signal.SIGSTOP)
-        self._last(5, 25)
+        self._wait(5, 25)
         self.lab.ceph.daemons[name].send_signal(signal.SIGCONT)
         self._await_store()
         return name
 
     def _outage_of(self, names):
         self._kill_daemons(names)
-        with self._noting("outage", why="the object store was down"):
-            self._last(3, 15)
+        with self._recording("outage", why="the object store was down"):
+            self._wait(3, 15)
         self._start_daemons(names)
 
     def kill_osd(self, _):
-        osd = self.dice.choice(OSDS)
+        osd = self.rng.choice(OSDS)
         self._kill_daemons([osd])
-        self._last()
+        self._wait()
         self._start_daemons([osd])
         return osd
 
     def pause_osd(self, _):
-        return self._pause_daemon(self.dice.choice(OSDS))
+        return self._pause_daemon(self.rng.choice(OSDS))
 
     def kill_gateway(self, _):
         self._outage_of(["client.rgw"])
@@ -161,12 +161,12 @@ class CephFaults(MoreFaults):
 
     def most_nodes_destroyed(self, _):
         """All lose their disks at once, but for the ZooKeeper servers. On replicated disks that could lose runs."""
-        doomed = self.lab.others(*self.lab.keepers())
+        doomed = self.lab.others(*self.lab.zookeeper_servers())
         for machine in doomed:
             machine.pause()
         for machine in doomed:
             machine.stop()
             machine.replace_disk(with_old_copy=False)
-        time.sleep(faults.LEASE_SECONDS + 2)
+        time.sleep(faults.SESSION_SECONDS + 2)
         for machine in doomed:
             machine.start()

@@ -271,12 +271,12 @@ def no_majority_means_503(history):
         for upload in history.calls("upload"):
             within = freeze["start"] < upload["start"] and upload["end"] < freeze["end"]
             if within and upload["url"] in freeze["awake"] and upload["whole"] and "Timeout" in upload.get("failure", ""):
-                yield "an upload got no answer while most keepers were frozen", upload
+                yield "an upload got no answer while most ZooKeeper servers were frozen", upload
 
 
 @promise
-def bearable_faults_stop_nothing(history):
-    for spell in history.calls("bearable"):
+def tolerable_faults_stop_nothing(history):
+    for spell in history.calls("tolerable"):
         calls = [call for call in history.calls("upload", "report") if spell["start"] < call["start"] and call["end"] < spell["end"]]
         new = {call["run"] for call in calls if call["status"] == 201}
         if not any(call["op"] == "report" and call["run"] in new and is_final(call) for call in calls):
@@ -284,12 +284,12 @@ def bearable_faults_stop_nothing(history):
 
 
 @promise
-def sound_holders_keep_their_runs(history):
-    for survey in history.calls("holders"):
+def healthy_replicas_keep_their_runs(history):
+    for survey in history.calls("replicas"):
         if survey["moved"]:
-            yield "runs left a holder that was never gone, and that at most one node could not call", survey
+            yield "runs left a replica that was never gone, and that at most one node could not call", survey
         if not 0 < survey["runs"] == survey["compared"]:
-            yield "the holders could not be learned", survey
+            yield "the replicas could not be learned", survey
 
 
 @promise

@@ -21,46 +21,46 @@ class Clients:
         self._tars = collections.defaultdict(dict)
         self._numbers = itertools.count()
         self._stopping = threading.Event()
-        self._habits = []
+        self._workloads = []
 
     def __enter__(self):
         for suite, text in self.corpus.suites.items():
-            self._insist(lambda url: self.api.put_suite(url, suite, text), random.Random(self.seed), tries=200)
+            self._retry(lambda url: self.api.put_suite(url, suite, text), random.Random(self.seed), tries=200)
         # A client for each node shows for how long that node acknowledged nothing.
-        habits = [(1, lambda dice, at=at: self.upload_to(self.urls[at], dice)) for at in range(len(self.urls))]
-        habits += [(0.3, self.read), (0.3, self.read), (1, self.ask), (1, self.summarise), (1, self.upload_again), (2, self.race)]
-        habits += [(2, self.upload_broken), (2, self.upload_badly), (6, self.upload_large), (12, self.search)]
-        habits += [(4, self.check_again), (4, self.delete), (3, self.look_around)]
-        habits += [(4, self.prove), (2, self.ask_plainly), (1, self.describe), (2, self.reuse_a_name), (4, self.read_deleted)]
-        habits += [(30, self.search_further), (20, self.submit), (20, lambda dice: self.search(dice, kind="wall"))]
-        pool = ThreadPoolExecutor(len(habits))
-        self._habits = [pool.submit(self._keep, *habit, random.Random(f"{self.seed} {n}")) for n, habit in enumerate(habits)]
+        workloads = [(1, lambda rng, at=at: self.upload_to(self.urls[at], rng)) for at in range(len(self.urls))]
+        workloads += [(0.3, self.read), (0.3, self.read), (1, self.ask), (1, self.summarise), (1, self.upload_again), (2, self.race)]
+        workloads += [(2, self.upload_broken), (2, self.upload_badly), (6, self.upload_large), (12, self.search)]
+        workloads += [(4, self.check_again), (4, self.delete), (3, self.inspect_cluster)]
+        workloads += [(4, self.prove), (2, self.ask_plainly), (1, self.describe), (2, self.reuse_a_name), (4, self.read_deleted)]
+        workloads += [(30, self.search_further), (20, self.submit), (20, lambda rng: self.search(rng, kind="wall"))]
+        pool = ThreadPoolExecutor(len(workloads))
+        self._workloads = [pool.submit(self._repeat, *workload, random.Random(f"{self.seed} {n}")) for n, workload in enumerate(workloads)]
 
     def __exit__(self, *failure):
         self._stopping.set()
-        for habit in self._habits:
-            habit.result()
+        for workload in self._workloads:
+            workload.result()
 
     def tars(self):
         """For each acknowledged run, the SHA-256 and size of each tar that was sent under its name."""
         return {upload["run"]: dict(self._tars[upload["run"]]) for upload in list(self.acknowledged)}
 
-    def _keep(self, pause_seconds, habit, dice):
-        while not self._stopping.wait(dice.uniform(0.5, 1.5) * pause_seconds * self.pace):
-            habit(dice)
+    def _repeat(self, pause_seconds, workload, rng):
+        while not self._stopping.wait(rng.uniform(0.5, 1.5) * pause_seconds * self.pace):
+            workload(rng)
 
-    def _any(self, dice):
-        return dice.choice(self.urls)
+    def _any(self, rng):
+        return rng.choice(self.urls)
 
-    def _insist(self, call, dice, tries=3):
+    def _retry(self, call, rng, tries=3):
         for _ in range(tries):
-            entry = call(self._any(dice))
+            entry = call(self._any(rng))
             if entry["status"] not in (0, 503) or self._stopping.wait(0.3):
                 break
         return entry
 
-    def _fresh(self, dice, kind, prefix="run"):
-        number, sample = next(self._numbers), self.corpus.pick(dice, kind)
+    def _fresh(self, rng, kind, prefix="run"):
+        number, sample = next(self._numbers), self.corpus.pick(rng, kind)
         batch = f"{kind}-{self.seed}-{number // RUNS_A_BATCH}" if kind == "small" else None
         return dict(run=f"{prefix}-{self.seed}-{number}", sample=sample, suite=self._suites(sample)[0], batch=batch)
 
@@ -75,152 +75,152 @@ class Clients:
             self.acknowledged.append(entry)
         return entry
 
-    def _stored(self, dice):
+    def _stored(self, rng):
         """Mostly one of the last few, which a lagging node would miss."""
-        return dice.choice(self.acknowledged[-8:] if dice.random() < 0.6 else self.acknowledged) if self.acknowledged else None
+        return rng.choice(self.acknowledged[-8:] if rng.random() < 0.6 else self.acknowledged) if self.acknowledged else None
 
-    def upload_to(self, url, dice):
-        upload = self._fresh(dice, "small")
-        if self._upload(url, **upload)["status"] not in ACKNOWLEDGED and dice.random() < 0.3:
+    def upload_to(self, url, rng):
+        upload = self._fresh(rng, "small")
+        if self._upload(url, **upload)["status"] not in ACKNOWLEDGED and rng.random() < 0.3:
             self._upload(url, **upload)
 
-    def upload_large(self, dice):
-        upload = self._fresh(dice, "large")
-        self._insist(lambda url: self._upload(url, **upload), dice)
+    def upload_large(self, rng):
+        upload = self._fresh(rng, "large")
+        self._retry(lambda url: self._upload(url, **upload), rng)
 
-    def search(self, dice, url=None, kind="hot"):
+    def search(self, rng, url=None, kind="hot"):
         """Starts a long search, and watches it from every node for a while."""
-        upload = self._fresh(dice, kind)
-        if self._upload(url or self._any(dice), **upload)["status"] in ACKNOWLEDGED:
+        upload = self._fresh(rng, kind)
+        if self._upload(url or self._any(rng), **upload)["status"] in ACKNOWLEDGED:
             for _ in range(20):
-                if self._stopping.wait(0.5) or is_final(self.api.report(self._any(dice), upload["run"], upload["suite"], wait=1)):
+                if self._stopping.wait(0.5) or is_final(self.api.report(self._any(rng), upload["run"], upload["suite"], wait=1)):
                     break
 
-    def upload_again(self, dice):
+    def upload_again(self, rng):
         """The same logs, packed the same way or another; or other logs under that name."""
-        if old := self._stored(dice):
-            sample = old["sample"] if dice.random() < 0.6 else self.corpus.pick(dice, "small")
-            self.api.upload(self._any(dice), old["run"], sample, dice.choice(self._suites(sample)), way=dice.randrange(2))
+        if old := self._stored(rng):
+            sample = old["sample"] if rng.random() < 0.6 else self.corpus.pick(rng, "small")
+            self.api.upload(self._any(rng), old["run"], sample, rng.choice(self._suites(sample)), way=rng.randrange(2))
 
-    def race(self, dice):
+    def race(self, rng):
         """Two uploads under one name at once, of the same logs or not."""
-        first = self._fresh(dice, "small")
-        second = {**first, "sample": self.corpus.pick(dice, "small"), "way": 1}
+        first = self._fresh(rng, "small")
+        second = {**first, "sample": self.corpus.pick(rng, "small"), "way": 1}
         with ThreadPoolExecutor(2) as pool:
-            for racer in [pool.submit(self._upload, self._any(dice), **upload) for upload in (first, second)]:
+            for racer in [pool.submit(self._upload, self._any(rng), **upload) for upload in (first, second)]:
                 racer.result()
 
-    def upload_broken(self, dice):
-        upload = self._fresh(dice, "broken", "broken")
-        self.api.upload(self._any(dice), **upload)
-        self.api.logs(self._any(dice), upload["run"])
+    def upload_broken(self, rng):
+        upload = self._fresh(rng, "broken", "broken")
+        self.api.upload(self._any(rng), **upload)
+        self.api.logs(self._any(rng), upload["run"])
 
-    def upload_badly(self, dice):
-        upload = self._fresh(dice, "small")
-        if dice.random() < 0.4:
-            self._upload(self._any(dice), **upload, crawl_seconds=dice.uniform(1, 8))
+    def upload_badly(self, rng):
+        upload = self._fresh(rng, "small")
+        if rng.random() < 0.4:
+            self._upload(self._any(rng), **upload, crawl_seconds=rng.uniform(1, 8))
             return
-        self._upload(self._any(dice), **upload, vanish_after=dice.uniform(0, 0.9))
-        self.api.logs(self._any(dice), upload["run"])
-        if dice.random() < 0.5:
-            self._upload(self._any(dice), **upload)
+        self._upload(self._any(rng), **upload, vanish_after=rng.uniform(0, 0.9))
+        self.api.logs(self._any(rng), upload["run"])
+        if rng.random() < 0.5:
+            self._upload(self._any(rng), **upload)
 
-    def read(self, dice):
-        if old := self._stored(dice):
-            if dice.random() < 0.3:
-                self.api.logs(self._any(dice), old["run"])
+    def read(self, rng):
+        if old := self._stored(rng):
+            if rng.random() < 0.3:
+                self.api.logs(self._any(rng), old["run"])
             for _ in range(2):
-                self.api.report(self._any(dice), old["run"], old["suite"], wait=dice.choice([0, 0, 1]))
+                self.api.report(self._any(rng), old["run"], old["suite"], wait=rng.choice([0, 0, 1]))
 
-    def ask(self, dice):
-        if (old := self._stored(dice)) and self.corpus.samples[old["sample"]]["kind"] not in ("hot", "wall"):
-            local = dice.choice(self.corpus.samples[old["sample"]]["reports"][old["suite"]]["verdicts"])
-            asked = self.api.ask(self._any(dice), old["run"], local["query"], local["expect"], wait=dice.choice([0, 2]))
+    def ask(self, rng):
+        if (old := self._stored(rng)) and self.corpus.samples[old["sample"]]["kind"] not in ("hot", "wall"):
+            local = rng.choice(self.corpus.samples[old["sample"]]["reports"][old["suite"]]["verdicts"])
+            asked = self.api.ask(self._any(rng), old["run"], local["query"], local["expect"], wait=rng.choice([0, 2]))
             if "Location" in asked:
-                self.api.ask_again(self._any(dice), old["run"], local["query"], asked["Location"])
+                self.api.ask_again(self._any(rng), old["run"], local["query"], asked["Location"])
 
-    def check_again(self, dice):
-        if (old := self._stored(dice)) and old["batch"]:
+    def check_again(self, rng):
+        if (old := self._stored(rng)) and old["batch"]:
             suite = self._suites(old["sample"])[-1]
-            if dice.random() < 0.2:
-                self.api.check_batch(self._any(dice), old["batch"], suite)
-                self.api.summary(self._any(dice), old["batch"], suite)
+            if rng.random() < 0.2:
+                self.api.check_batch(self._any(rng), old["batch"], suite)
+                self.api.summary(self._any(rng), old["batch"], suite)
             else:
-                self.api.check(self._any(dice), old["run"], suite)
-            self.api.report(self._any(dice), old["run"], suite)
+                self.api.check(self._any(rng), old["run"], suite)
+            self.api.report(self._any(rng), old["run"], suite)
 
-    def summarise(self, dice):
-        if (old := self._stored(dice)) and old["batch"]:
-            self.api.summary(self._any(dice), old["batch"], old["suite"])
+    def summarise(self, rng):
+        if (old := self._stored(rng)) and old["batch"]:
+            self.api.summary(self._any(rng), old["batch"], old["suite"])
 
-    def delete(self, dice):
-        upload = {**self._fresh(dice, "small", "doomed"), "batch": None}
-        if self.api.upload(self._any(dice), **upload)["status"] in ACKNOWLEDGED:
-            self._insist(lambda url: self.api.delete(url, upload["run"]), dice)
-            self.api.logs(self._any(dice), upload["run"])
+    def delete(self, rng):
+        upload = {**self._fresh(rng, "small", "doomed"), "batch": None}
+        if self.api.upload(self._any(rng), **upload)["status"] in ACKNOWLEDGED:
+            self._retry(lambda url: self.api.delete(url, upload["run"]), rng)
+            self.api.logs(self._any(rng), upload["run"])
             self._deleted.append(upload)
 
-    def read_deleted(self, dice):
+    def read_deleted(self, rng):
         """However long ago that was: an old disk may have brought its files back."""
         if self._deleted:
-            old = dice.choice(self._deleted)
-            self.api.logs(self._any(dice), old["run"])
-            self.api.report(self._any(dice), old["run"], old["suite"])
+            old = rng.choice(self._deleted)
+            self.api.logs(self._any(rng), old["run"])
+            self.api.report(self._any(rng), old["run"], old["suite"])
 
-    def reuse_a_name(self, dice):
+    def reuse_a_name(self, rng):
         """Races the clean-up and the job of a deleted run with a new one of its name, which has the same bytes or other logs."""
-        former = {**self._fresh(dice, "small"), "batch": None}
-        if self.api.upload(self._any(dice), **former, op="former_upload")["status"] == 201:
-            self._stopping.wait(dice.choice([0, 0, 1]))
-            if self.api.delete(self._any(dice), former["run"], op="former_delete")["status"] == 204:
-                self._stopping.wait(dice.choice([0, 0, dice.uniform(0, 3)]))
-                self._upload(self._any(dice), **{**former, "sample": dice.choice([former["sample"], self.corpus.pick(dice, "small")])})
+        former = {**self._fresh(rng, "small"), "batch": None}
+        if self.api.upload(self._any(rng), **former, op="former_upload")["status"] == 201:
+            self._stopping.wait(rng.choice([0, 0, 1]))
+            if self.api.delete(self._any(rng), former["run"], op="former_delete")["status"] == 204:
+                self._stopping.wait(rng.choice([0, 0, rng.uniform(0, 3)]))
+                self._upload(self._any(rng), **{**former, "sample": rng.choice([former["sample"], self.corpus.pick(rng, "small")])})
 
-    def prove(self, dice):
-        if (old := self._stored(dice)) and old["suite"] in self.corpus.samples[old["sample"]]["proofs"]:
-            self.api.proofs(self._any(dice), old["run"], old["suite"])
+    def prove(self, rng):
+        if (old := self._stored(rng)) and old["suite"] in self.corpus.samples[old["sample"]]["proofs"]:
+            self.api.proofs(self._any(rng), old["run"], old["suite"])
 
-    def ask_plainly(self, dice):
+    def ask_plainly(self, rng):
         """Without `expect`, where the default is the suite's."""
-        if (old := self._stored(dice)) and old["batch"]:
-            local = dice.choice(self.corpus.samples[old["sample"]]["reports"][old["suite"]]["verdicts"])
+        if (old := self._stored(rng)) and old["batch"]:
+            local = rng.choice(self.corpus.samples[old["sample"]]["reports"][old["suite"]]["verdicts"])
             if local["expect"] == ("never_held" if local["query"].startswith("possibly") else "held"):
-                self.api.ask(self._any(dice), old["run"], local["query"], None, wait=1)
+                self.api.ask(self._any(rng), old["run"], local["query"], None, wait=1)
 
-    def describe(self, dice):
-        if old := self._stored(dice):
-            self.api.describe(self._any(dice), old["run"])
+    def describe(self, rng):
+        if old := self._stored(rng):
+            self.api.describe(self._any(rng), old["run"])
 
-    def search_further(self, dice):
+    def search_further(self, rng):
         """A search runs out of budget, and is then asked for with a larger one."""
-        upload = self._fresh(dice, "hot")
+        upload = self._fresh(rng, "hot")
         enough, too_little = self._suites(upload["sample"])
-        if self._upload(self._any(dice), **{**upload, "suite": too_little})["status"] in ACKNOWLEDGED:
-            self.api.report(self._any(dice), upload["run"], too_little, wait=dice.choice([0, 10]))
-            self.api.check(self._any(dice), upload["run"], enough)
+        if self._upload(self._any(rng), **{**upload, "suite": too_little})["status"] in ACKNOWLEDGED:
+            self.api.report(self._any(rng), upload["run"], too_little, wait=rng.choice([0, 10]))
+            self.api.check(self._any(rng), upload["run"], enough)
 
-    def submit(self, dice):
-        upload = self._fresh(dice, dice.choice(["small", "small", "large", "broken"]), "submitted")
-        self.api.submit(self.cutcheck, dice.sample(self.urls, 3), upload["run"], upload["sample"], upload["suite"])
-        self.api.describe(self._any(dice), upload["run"])
+    def submit(self, rng):
+        upload = self._fresh(rng, rng.choice(["small", "small", "large", "broken"]), "submitted")
+        self.api.submit(self.cutcheck, rng.sample(self.urls, 3), upload["run"], upload["sample"], upload["suite"])
+        self.api.describe(self._any(rng), upload["run"])
 
-    def see_through(self, url, dice):
-        upload = self._fresh(dice, "small")
+    def upload_and_wait(self, url, rng):
+        upload = self._fresh(rng, "small")
         if self._upload(url, **upload)["status"] in ACKNOWLEDGED:
             self.api.report(url, upload["run"], upload["suite"], wait=3)
 
-    def crowd(self, url, dice):
+    def crowd(self, url, rng):
         """One of the many uploads that flood a node: sound, broken, or in conflict with a stored run."""
-        upload = self._fresh(dice, dice.choice(["large", "large", "small", "small", "broken"]))
-        if (old := self._stored(dice)) and dice.random() < 0.15:
+        upload = self._fresh(rng, rng.choice(["large", "large", "small", "small", "broken"]))
+        if (old := self._stored(rng)) and rng.random() < 0.15:
             self.api.upload(url, **{**upload, "run": old["run"], "batch": None})
         else:
             self._upload(url, **upload)
 
-    def look_around(self, dice):
-        self.api.cluster(self._any(dice))
-        suite, text = dice.choice(list(self.corpus.suites.items()))
-        self.api.put_suite(self._any(dice), suite, dice.choice([text, SUITE_OF_ANOTHER]))
+    def inspect_cluster(self, rng):
+        self.api.cluster(self._any(rng))
+        suite, text = rng.choice(list(self.corpus.suites.items()))
+        self.api.put_suite(self._any(rng), suite, rng.choice([text, SUITE_OF_ANOTHER]))
 
 
 SUITE_OF_ANOTHER = "[other]\nquery = 'possibly true'\n"

@@ -38,22 +38,22 @@ SMALL_BUDGET = "budget = 20_000_000\nexpect"
 
 def recipes(seed, short):
     """Each sample's kind, and its options for `cutcheck generate` or for `wall`."""
-    dice = random.Random(seed)
+    rng = random.Random(seed)
     shapes = ["payments"] * 2 if short else ["payments"] * 5 + ["lopsided", "chain", "silent"]
-    plan = [("small", f"--shape {s} --processes {dice.randint(6, 16)} --events {dice.randint(1500, 4000)}") for s in shapes]
+    plan = [("small", f"--shape {s} --processes {rng.randint(6, 16)} --events {rng.randint(1500, 4000)}") for s in shapes]
     plan.append(("large", f"--processes 64 --events {20_000 if short else 200_000}"))
     for needle in ["--needle"] if short else ["", "--needle", ""]:
         plan.append(("hot", f"--shape hot --processes 8 --events 2000 --cuts {10**7 if short else 5 * 10**7} {needle}"))
-    for code in dice.sample(BROKEN, 2) if short else BROKEN:
+    for code in rng.sample(BROKEN, 2) if short else BROKEN:
         plan.append(("broken", f"--broken {code} --processes 6 --events 1500"))
-    generated = [(kind, f"--seed {dice.randrange(10**6)} --no-zstd {options}".split()) for kind, options in plan]
-    return generated + [("wall", [dice.randrange(10**6), 4 if short else 6])]
+    generated = [(kind, f"--seed {rng.randrange(10**6)} --no-zstd {options}".split()) for kind, options in plan]
+    return generated + [("wall", [rng.randrange(10**6), 4 if short else 6])]
 
 
 def wall(seed, steps):
     """A run whose `definitely` needs a search. Its sum climbs by 1 or 2, so it can't jump two values in a row, but for a hole."""
-    dice = random.Random(seed)
-    climbs = {f"n{n}": list(itertools.accumulate(dice.choice([1, 2]) for _ in range(steps))) for n in range(8)}
+    rng = random.Random(seed)
+    climbs = {f"n{n}": list(itertools.accumulate(rng.choice([1, 2]) for _ in range(steps))) for n in range(8)}
     hole = {name: climb[steps // 2 - 1] for name, climb in climbs.items()}
     climbs["n0"][steps // 2 :] = [hole["n0"] + 2 * n for n in range(1, steps - steps // 2 + 1)]  # The way out of the hole.
     in_wall = f"(sum(p.x for p in procs) + {1000 - sum(hole.values())}) // 2 % 100 == 0"
@@ -151,8 +151,8 @@ class Corpus:
         self.suites = {name: text for sample in self.samples.values() for name, text in sample["suites"].items()}
         self._tars = {(name, way): (folder / f"{name}.{way}.tar").read_bytes() for name in self.samples for way in (0, 1)}
 
-    def pick(self, dice, kind):
-        return dice.choice([name for name, sample in self.samples.items() if sample["kind"] == kind])
+    def pick(self, rng, kind):
+        return rng.choice([name for name, sample in self.samples.items() if sample["kind"] == kind])
 
     def tar(self, sample, run, way=0):
         """The same logs packed in one of two ways. A note makes the bytes this run's own, to be known again on a disk."""

@@ -15,7 +15,7 @@ KINDS = "clock_jump clock_jump kill_leader kill_all pause power_loss".split()
 class _Untimed(Faults):
     def _down(self, machine, how):
         """These uploads are too few to time a silence by."""
-        return self._noting("away", url=machine.url, how=how)
+        return self._recording("away", url=machine.url, how=how)
 
 
 class Expiry:
@@ -29,33 +29,33 @@ class Expiry:
         self.lab.record.write(op="retention", end=now(), seconds=RETENTION_SECONDS)
         injector.rolling_restart(None)
         with ThreadPoolExecutor(2) as pool:
-            habits = [pool.submit(habit, random.Random(self.seed)) for habit in (self._upload, self._read)]
+            workloads = [pool.submit(workload, random.Random(self.seed)) for workload in (self._upload, self._read)]
             try:
                 injector.run(KINDS, len(KINDS), overlay=False)
                 time.sleep(RETENTION_SECONDS)
             finally:
                 self._stopping.set()
-            for habit in habits:
-                habit.result()
+            for workload in workloads:
+                workload.result()
         self._sweep(self.api.corpus.fingerprints(self.uploads + history.calls("upload", "former_upload", "submit")))
 
-    def _upload(self, dice):
+    def _upload(self, rng):
         """New runs; and again those that are about to expire, or just have."""
         while not self._stopping.wait(0.3):
             ripe = [upload for upload in self.uploads if 0.7 < (now() - upload["start"]) / RETENTION_SECONDS < 1.5]
-            new = dict(run=f"mortal-{len(self.uploads)}", sample=self.api.corpus.pick(dice, "small"))
-            old = dice.choice(ripe) if ripe and dice.random() < 0.5 else new
-            self.uploads.append(self.api.upload(dice.choice(self.lab.urls), old["run"], old["sample"], op="mortal_upload"))
+            new = dict(run=f"mortal-{len(self.uploads)}", sample=self.api.corpus.pick(rng, "small"))
+            old = rng.choice(ripe) if ripe and rng.random() < 0.5 else new
+            self.uploads.append(self.api.upload(rng.choice(self.lab.urls), old["run"], old["sample"], op="mortal_upload"))
 
-    def _read(self, dice):
+    def _read(self, rng):
         while not self._stopping.wait(0.05):
             if young := [upload for upload in self.uploads if now() - upload["start"] < 1.2 * RETENTION_SECONDS]:
-                self.api.describe(dice.choice(self.lab.urls), dice.choice(young)["run"], op="mortal_read")
+                self.api.describe(rng.choice(self.lab.urls), rng.choice(young)["run"], op="mortal_read")
 
     def _sweep(self, tars):
         start = now()
         while True:
-            status, _, body = self.lab.door.send(self.lab.urls[0], "GET", "/v1/runs")
+            status, _, body = self.lab.transport.send(self.lab.urls[0], "GET", "/v1/runs")
             listed = json.loads(body)["count"] if status == 200 else None
             on_disk = [run for run, names in self.lab.copies(tars).items() if names]
             if (listed == 0 and not on_disk) or now() > start + PATIENCE_SECONDS:

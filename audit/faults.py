@@ -1,4 +1,4 @@
-"""The faults. Each method injects one, lets it last, and heals it.
+"""The basic faults, and what all faults share. Each public method injects one, lets it last, and heals it.
 
 The fault model: any machines may stop, pause or be cut off, but only one disk at a time is lost, stale or damaged,
 until every run has three good copies again. So only faults that spare the disks are laid over others.
@@ -7,6 +7,7 @@ import contextlib
 import os
 import random
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -23,7 +24,8 @@ old_disk failing_fsync_of_most rolling_restart power_loss_in_recovery bad_disk_a
 KINDS = ON_ONE_MACHINE + ON_THE_CLUSTER + ["crash_point"] * 4
 HARM_A_DISK = "empty_disk old_disk flipped_bits truncated_files bad_disk_after_outage interrupted_catch_up".split()
 
-LEASE_SECONDS = 6
+SESSION_SECONDS = 6
+REPAIR_SECONDS = SESSION_SECONDS + 10
 DAY = 86400
 
 
@@ -39,8 +41,8 @@ class Faults:
 
     def __init__(self, lab, clients, seed):
         self.lab, self.clients, self.seed = lab, clients, seed
-        self.dice, self.count = random.Random(seed), 0
-        self._points = self.dice.sample(CRASH_POINTS, len(CRASH_POINTS))
+        self.rng, self.count = random.Random(seed), 0
+        self._points = self.rng.sample(CRASH_POINTS, len(CRASH_POINTS))
         self._overlaid = False
 
     def run(self, kinds, count, overlay):
@@ -71,30 +73,63 @@ class Faults:
     def restore(self, when, machines=None):
         self.lab.census(self.clients.tars(), 3, when, machines)
 
-    def _last(self, least_seconds=LEASE_SECONDS + 1, most_seconds=LEASE_SECONDS + 6):
-        time.sleep(self.dice.uniform(least_seconds, most_seconds))
+    def _wait(self, least_seconds=SESSION_SECONDS + 1, most_seconds=SESSION_SECONDS + 6):
+        time.sleep(self.rng.uniform(least_seconds, most_seconds))
 
     @contextlib.contextmanager
-    def _noting(self, op, **facts):
+    def _recording(self, op, **facts):
         start = now()
         yield
         self.lab.record.write(op=op, start=start, end=now(), **facts)
 
     def _down(self, machine, how):
         """Marks a time in which this machine alone is out of service."""
-        return contextlib.nullcontext() if self._overlaid else self._noting("down", url=machine.url, how=how)
+        return contextlib.nullcontext() if self._overlaid else self._recording("down", url=machine.url, how=how)
+
+    def _outlast_repair(self):
+        self._wait(REPAIR_SECONDS + 8, REPAIR_SECONDS + 16)
+
+    @contextlib.contextmanager
+    def _tolerating(self, stricken, why):
+        """Adds a client that keeps away from the stricken machines, since the others may all be waiting for those."""
+        over, rng = threading.Event(), random.Random(self.rng.random())
+
+        def persist():
+            while not over.wait(1):
+                self.clients.upload_and_wait(rng.choice(self.lab.others(*stricken)).url, rng)
+
+        with ThreadPoolExecutor(1) as pool, self._recording("tolerable", why=why):
+            client = pool.submit(persist)
+            try:
+                yield
+            finally:
+                over.set()
+        client.result()
+
+    @contextlib.contextmanager
+    def _without_power(self, machines):
+        for machine in machines:
+            machine.pause()
+        for machine in machines:
+            machine.lose_power()
+        try:
+            yield
+        finally:
+            for machine in machines:
+                machine.plug(True)
+                machine.start()
 
     def kill(self, machine):
         with self._down(machine, "killed"):
             machine.stop()
-            self._last(0, 12)
+            self._wait(0, 12)
         machine.start()
 
     def kill_leader(self, _):
         self.kill(self.lab.leader())
 
     def _majority(self):
-        return self.dice.sample(self.lab.keepers(), len(self.lab.keepers()) // 2 + 1)
+        return self.rng.sample(self.lab.zookeeper_servers(), len(self.lab.zookeeper_servers()) // 2 + 1)
 
     def kill_most(self, _):
         self._kill_together(self._majority())
@@ -104,15 +139,15 @@ class Faults:
 
     def _kill_together(self, machines):
         _stop_at_once(machines)
-        with self._noting("outage", why="most keepers were dead"):
-            self._last(1, 8)
+        with self._recording("outage", why="most ZooKeeper servers were dead"):
+            self._wait(1, 8)
         for machine in machines:
             machine.start()
 
     def pause(self, machine):
         with self._down(machine, "paused"):
             machine.pause()
-            self._last()
+            self._wait()
         machine.resume()
 
     def pause_leader(self, _):
@@ -120,45 +155,45 @@ class Faults:
 
     def _cut(self, deaf, unheard, how="deaf"):
         for machine in deaf:
-            machine.deafen([other.address for other in unheard], how)
+            machine.block([other.address for other in unheard], how)
 
     def _isolate(self, *machines):
         self._cut(machines, self.lab.others(*machines))
         self._cut(self.lab.others(*machines), machines)
 
-    def _mend(self):
+    def _heal_network(self):
         for machine in self.lab.machines:
-            machine.hear_all()
+            machine.unblock_all()
 
     def partition(self, machine):
         """Clients still reach both sides."""
         with self._down(machine, "cut off"):
             self._isolate(machine)
-            self._last()
-        self._mend()
+            self._wait()
+        self._heal_network()
 
     def one_way_partition(self, machine):
-        self._cut(*self.dice.sample([[machine], self.lab.others(machine)], 2))
-        self._last()
-        self._mend()
+        self._cut(*self.rng.sample([[machine], self.lab.others(machine)], 2))
+        self._wait()
+        self._heal_network()
 
     def partition_leader(self, _):
-        """The leader keeps the nodes that are no keepers, and so most of the machines, on its side."""
-        self._isolate(*set(self.lab.keepers()) - {self.lab.leader()})
-        self._last()
-        self._mend()
+        """The leader keeps the nodes that are no ZooKeeper servers, and so most of the machines, on its side."""
+        self._isolate(*set(self.lab.zookeeper_servers()) - {self.lab.leader()})
+        self._wait()
+        self._heal_network()
 
     def bridged_leader(self, _):
         """The leader and one follower can't reach each other, and everybody else reaches both."""
         leader = self.lab.leader()
-        self._cut([leader], [self.dice.choice([keeper for keeper in self.lab.keepers() if keeper is not leader])])
-        self._last()
-        self._mend()
+        self._cut([leader], [self.rng.choice([server for server in self.lab.zookeeper_servers() if server is not leader])])
+        self._wait()
+        self._heal_network()
 
     def power_loss(self, machine):
         with self._down(machine, "without power"):
             machine.lose_power()
-            self._last(0, 12)
+            self._wait(0, 12)
         machine.plug(True)
         machine.start()
 
@@ -179,7 +214,7 @@ class Faults:
         """What a node finds on its disk after a kill may not have been synced yet."""
         self.kill_all(None)
         for _ in range(2):
-            self._last(1, 6)
+            self._wait(1, 6)
             self.power_loss_of_all(None)
 
     def machine_gone(self, machine):
@@ -190,7 +225,7 @@ class Faults:
             if len(self.lab.machines) > 3:
                 self.restore("after a machine was lost", self.lab.others(machine))
             else:
-                self._last()
+                self._wait()
         machine.scrap()
         self.lab.replace(machine)
         self.restore("after a new machine was ready")
@@ -201,65 +236,65 @@ class Faults:
         machine.start()
 
     def old_disk(self, _):
-        """The worst case: the stale keeper meets only those that lag, while those that know better are silent."""
-        stale, *rest = self.dice.sample(self.lab.keepers(), len(self.lab.keepers()))
+        """The worst case: the stale ZooKeeper server meets only those that lag, while those that know better are silent."""
+        stale, *rest = self.rng.sample(self.lab.zookeeper_servers(), len(self.lab.zookeeper_servers()))
         lagging, current = rest[: len(rest) // 2], rest[len(rest) // 2 :]
-        if not (stale.home / "old").exists() or self.dice.random() < 0.5:
+        if not (stale.home / "old").exists() or self.rng.random() < 0.5:
             stale.copy_disk()
         self._isolate(*lagging)
-        self._last()
+        self._wait()
         for machine in current:
             machine.pause()
         stale.stop()
         stale.replace_disk(with_old_copy=True)
-        self._mend()
+        self._heal_network()
         stale.start()
-        self._last()
+        self._wait()
         for machine in current:
             machine.resume()
 
     def bad_disk_after_outage(self, _):
-        """All stop while a minority of keepers lags, and another comes back with less than it had: no running node can tell."""
+        """All stop while a minority of ZooKeeper servers lags, and another comes back with less than it had: no running node can tell."""
         bad, *lagging = self._majority()
         bad.copy_disk()
         self._isolate(*lagging)
-        self._last()
+        self._wait()
         _stop_at_once(self.lab.machines)
-        old = self.dice.random() < 0.5
+        old = self.rng.random() < 0.5
         bad.replace_disk(with_old_copy=old)
-        self._mend()
+        self._heal_network()
         for machine in [bad, *lagging, *self.lab.others(bad, *lagging)]:
             machine.start()
-            self._last(0, 3)
+            self._wait(0, 3)
         return f"{bad.name} is {'old' if old else 'empty'}"
 
     def interrupted_catch_up(self, machine):
         self.empty_disk(machine)
         for _ in range(3):
-            self._last(1, 5)
+            self._wait(1, 5)
             machine.lose_power()
             machine.plug(True)
             machine.start()
 
     def flipped_bits(self, machine):
         def flip(file, size):
-            at = self.dice.randrange(min(size, self.dice.choice([size, 1 << 16])))  # A log may be mostly padding.
-            os.pwrite(file, bytes([(os.pread(file, 1, at) or b"0")[0] ^ 1 << self.dice.randrange(8)]), at)
+            at = self.rng.randrange(min(size, self.rng.choice([size, 1 << 16])))  # A log may be mostly padding.
+            os.pwrite(file, bytes([(os.pread(file, 1, at) or b"0")[0] ^ 1 << self.rng.randrange(8)]), at)
 
         return self._damage(machine, flip)
 
     def truncated_files(self, machine):
-        return self._damage(machine, lambda file, size: os.ftruncate(file, self.dice.randrange(min(size, 1 << 16))))
+        return self._damage(machine, lambda file, size: os.ftruncate(file, self.rng.randrange(min(size, 1 << 16))))
 
     def _damage(self, machine, harm):
         """Harms some files in each of the node's folders, running or not, restarts it, and reads the harmed runs through it."""
-        stopped, harmed = self.dice.random() < 0.5, []
+        stopped, harmed = self.rng.random() < 0.5, []
         if stopped:
             machine.stop()
         files = machine.files()
         for top in sorted(machine.data.iterdir()):
             inside = sorted(path for path in files if top in path.parents)
-            for path in self.dice.sample(inside, min(len(inside), max(2, min(30, len(inside) // 4)))):
+            for path in self.rng.sample(inside, min(len(inside), max(2, min(30, len(inside) // 4)))):
                 with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
                     if size := os.fstat(file.fileno()).st_size:
                         harm(file.fileno(), size)
@@ -283,7 +318,7 @@ class Faults:
     def full_disk(self, machine):
         """Takes the reserve too, and whatever the node frees meanwhile."""
         with open(machine.disk / "filler", "wb") as filler:
-            for _ in range(self.dice.randint(12, 24)):
+            for _ in range(self.rng.randint(12, 24)):
                 step = 1 << 28
                 while step >= 4096:
                     try:
@@ -294,35 +329,35 @@ class Faults:
         (machine.disk / "filler").unlink()
 
     def slow_disk(self, machine):
-        millis = self.dice.choice([100, 500, 2000, 60000])
-        machine.turn(sync_millis=millis)
-        self._last()
-        machine.turn(sync_millis=0)
+        millis = self.rng.choice([100, 500, 2000, 60000])
+        machine.set_shim(sync_millis=millis)
+        self._wait()
+        machine.set_shim(sync_millis=0)
         return millis
 
     def failing_fsync(self, machine):
         """What could not be synced is then really lost."""
-        machine.turn(sync_fails=1)
-        self._last(3, 8)
+        machine.set_shim(sync_fails=1)
+        self._wait(3, 8)
         machine.lose_power()
-        machine.turn(sync_fails=0)
+        machine.set_shim(sync_fails=0)
         machine.plug(True)
         machine.start()
 
     def failing_fsync_of_most(self, spared):
         for machine in self.lab.others(spared):
-            machine.turn(sync_fails=1)
-        with self._noting("outage", why="only one machine could sync"):
-            self._last(3, 6)
+            machine.set_shim(sync_fails=1)
+        with self._recording("outage", why="only one machine could sync"):
+            self._wait(3, 6)
         for machine in self.lab.machines:
-            machine.turn(sync_fails=0)
+            machine.set_shim(sync_fails=0)
 
     def clock_jump(self, machine):
         """Thirty days is more than runs are kept."""
-        seconds = self.dice.choice([-30 * DAY, -3600, -20, 20, 3600, 30 * DAY])
-        machine.turn(clock_seconds=seconds)
-        self._last()
-        machine.turn(clock_seconds=0)
+        seconds = self.rng.choice([-30 * DAY, -3600, -20, 20, 3600, 30 * DAY])
+        machine.set_shim(clock_seconds=seconds)
+        self._wait()
+        machine.set_shim(clock_seconds=0)
         return seconds
 
     def rolling_restart(self, _):
@@ -336,12 +371,12 @@ class Faults:
         point = self._points.pop(0)
         self._points.append(point)
         machine.stop(signal.SIGTERM)
-        machine.environment = {"CUTCHECK_CRASH_AT": f"{point}:{1 if 'checkpoint' in point else self.dice.randint(1, 3)}"}
+        machine.environment = {"CUTCHECK_CRASH_AT": f"{point}:{1 if 'checkpoint' in point else self.rng.randint(1, 3)}"}
         machine.start()
         armed, deadline = machine.process, now() + 60
         while armed.poll() is None and now() < deadline:
             if "checkpoint" in point:
-                self.clients.search(self.dice, machine.url)
+                self.clients.search(self.rng, machine.url)
             time.sleep(0.5)
         if armed.poll() is None:
             self.kill(machine)

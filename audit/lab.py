@@ -8,8 +8,8 @@ import threading
 import time
 from pathlib import Path
 
-from api import Door
-from machine import HTTP_PORT, KEEPER_PORT, NETWORK, Machine, sh
+from api import Transport
+from machine import HTTP_PORT, NETWORK, ZOOKEEPER_PORT, Machine, sh
 from record import now
 
 PATIENCE_SECONDS = 120
@@ -40,7 +40,7 @@ class Lab:
         self.environment = {"CUTCHECK_JAVA_OPTS": "-Xmx1g -XX:ActiveProcessorCount=2 -XX:+UseSerialGC -XX:TieredStopAtLevel=1"}
         sh("cc -O2 -shared -fPIC -o", self.shim, Path(__file__).with_name("shim.c"), "-ldl")
         subprocess.run([cutcheck, "cluster", "credentials", "--dir", self.credentials], check=True, capture_output=True)
-        self.door = Door(self.credentials)
+        self.transport = Transport(self.credentials)
         self._numbers = itertools.count(size)
         self.machines = [Machine(self, number, number < keepers, zones and f"z{number % zones}") for number in range(size)]
         self.urls = [machine.url for machine in self.machines]
@@ -49,7 +49,7 @@ class Lab:
         self._supervisor = threading.Thread(target=self._supervise, daemon=True)
 
     def __enter__(self):
-        self.record.write(op="lab", end=now(), machines=len(self.machines), keepers=len(self.keepers()))
+        self.record.write(op="lab", end=now(), machines=len(self.machines), keepers=len(self.zookeeper_servers()))
         for machine in self.machines:
             machine.start()
         self._supervisor.start()
@@ -62,8 +62,8 @@ class Lab:
             machine.stop()
 
     def command(self, machine):
-        keepers = ",".join(f"{keeper.address}:{KEEPER_PORT}" for keeper in self.keepers())
-        options = f"--id {machine.name} --host {machine.address} --port {HTTP_PORT} --keepers {keepers} --keeper-port {KEEPER_PORT}"
+        keepers = ",".join(f"{server.address}:{ZOOKEEPER_PORT}" for server in self.zookeeper_servers())
+        options = f"--id {machine.name} --host {machine.address} --port {HTTP_PORT} --keepers {keepers} --keeper-port {ZOOKEEPER_PORT}"
         options += " --cores 1 --checkpoint-every 1s" + (f" --zone {machine.zone}" if machine.zone else "")
         return [self.cutcheck, "node", "--data", machine.data, "--credentials", self.credentials, *options.split(), *self.flags]
 
@@ -73,27 +73,27 @@ class Lab:
                 if (code := machine.revive()) is not None:
                     self.record.write(op="exit", end=now(), machine=machine.name, code=code)
 
-    def keepers(self):
-        return [machine for machine in self.machines if machine.keeper]
+    def zookeeper_servers(self):
+        return [machine for machine in self.machines if machine.runs_zookeeper]
 
     def others(self, *these):
         return [machine for machine in self.machines if machine not in these]
 
     def leader(self):
-        """The keeper that leads ZooKeeper, or any keeper during an election."""
-        for keeper in self.keepers():
-            status, _, body = self.door.send(keeper.url, "GET", "/v1/cluster", timeout=5)
+        """The ZooKeeper leader, or any of the servers during an election."""
+        for server in self.zookeeper_servers():
+            status, _, body = self.transport.send(server.url, "GET", "/v1/cluster", timeout=5)
             leaders = [node["id"] for node in json.loads(body)["nodes"] if node.get("leader")] if status == 200 else []
-            for machine in self.keepers():
+            for machine in self.zookeeper_servers():
                 if machine.name in leaders:
                     return machine
-        return self.keepers()[0]
+        return self.zookeeper_servers()[0]
 
     def replace(self, gone):
         """A new machine, with another name and address, takes the place of one that is gone for good."""
-        new, place = Machine(self, next(self._numbers), gone.keeper, gone.zone), self.machines.index(gone)
+        new, place = Machine(self, next(self._numbers), gone.runs_zookeeper, gone.zone), self.machines.index(gone)
         self.machines[place], self.urls[place] = new, new.url
-        new.flags = [f"--replace-keeper={gone.address}:{KEEPER_PORT}"] if gone.keeper else []
+        new.flags = [f"--replace-keeper={gone.address}:{ZOOKEEPER_PORT}"] if gone.runs_zookeeper else []
         new.start()
         self.await_ready([new])
         new.flags = []
@@ -101,7 +101,7 @@ class Lab:
     def await_ready(self, machines=None):
         start = now()
         for machine in machines or self.machines:
-            while (answer := self.door.send(machine.url, "GET", "/readyz", timeout=3))[0] != 200:
+            while (answer := self.transport.send(machine.url, "GET", "/readyz", timeout=3))[0] != 200:
                 if now() > start + PATIENCE_SECONDS:
                     self.record.write(op="stuck", start=start, end=now(), machine=machine.name, answer=answer[2].decode())
                     raise Stuck

@@ -12,7 +12,7 @@ import threading
 import time
 from pathlib import Path
 
-HTTP_PORT, KEEPER_PORT = 7700, 7800
+HTTP_PORT, ZOOKEEPER_PORT = 7700, 7800
 NETWORK = "10.213.0"
 DISK_BYTES = 3 << 30
 
@@ -25,8 +25,8 @@ def sh(command, *arguments, stdin=None):
 
 
 class Machine:
-    def __init__(self, lab, number, keeper, zone):
-        self.lab, self.keeper, self.zone = lab, keeper, zone
+    def __init__(self, lab, number, runs_zookeeper, zone):
+        self.lab, self.runs_zookeeper, self.zone = lab, runs_zookeeper, zone
         self.name, self.address = f"m{number}", f"{NETWORK}.{number + 1}"
         self.url = f"https://{self.address}:{HTTP_PORT}"
         self.home = lab.folder / self.name
@@ -39,7 +39,7 @@ class Machine:
         self._inside = f"nsenter --net=/run/netns/{self.name}"
         self.disk.mkdir(parents=True)
         (self.home / "knobs").touch()
-        self.turn()
+        self.set_shim()
         sh(f"truncate -s {DISK_BYTES}", self.home / "disk.img")
         sh("mkfs.ext4 -q -m 0 -b 4096 -E lazy_itable_init=1,lazy_journal_init=1", self.home / "disk.img")
         self._mount()
@@ -91,17 +91,17 @@ class Machine:
     def resume(self):
         self.process.send_signal(signal.SIGCONT)
 
-    def turn(self, **knobs):
+    def set_shim(self, **knobs):
         """Sets what shim.c reads."""
         self._knobs.update(knobs)
         with open(self.home / "knobs", "r+b") as file:
             file.write(struct.pack("3q", *self._knobs.values()))
 
-    def deafen(self, addresses, how="deaf"):
+    def block(self, addresses, how="deaf"):
         """Drops what arrives from these addresses. `how` names a set of the filter below."""
         sh(f"{self._inside} nft add element ip faults {how}", "{" + ",".join(addresses) + "}")
 
-    def hear_all(self):
+    def unblock_all(self):
         sh(f"{self._inside} nft -f -", stdin="".join(f"flush set ip faults {how}\n" for how in _WAYS_TO_DROP))
 
     def plug(self, state):
@@ -119,10 +119,10 @@ class Machine:
         self._unmount()
         self._mount()
         self._hashes.clear()
-        # A keeper leaves a note in memory. Every other time that survives, as if only the disk had lost power.
+        # A ZooKeeper server leaves a restart marker in memory. Every other time that survives, as if only the disk had lost power.
         if next(self._reboots):
-            for note in Path("/dev/shm").glob(f"*-{self.address}%*"):
-                note.unlink()
+            for marker in Path("/dev/shm").glob(f"*-{self.address}%*"):
+                marker.unlink()
 
     def copy_disk(self):
         self.pause()

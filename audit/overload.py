@@ -27,7 +27,7 @@ def exceed_limits(lab, corpus, machine, run):
 
     def ask(number):
         body = json.dumps({"query": ENDLESS, "budget": 10**14 + number})
-        return lab.door.send(machine.url, "POST", f"/v1/runs/{run}/queries", body, timeout=60)
+        return lab.transport.send(machine.url, "POST", f"/v1/runs/{run}/queries", body, timeout=60)
 
     uploads = [(f"PUT /v1/runs/{run}-{n} HTTP/1.1\r\nContent-Length: 2000", "a" * 1000) for n in range(OPEN_UPLOADS + BEYOND)]
     heard = _hold_open(lab, machine, uploads, rest=b"a" * 1000)
@@ -35,8 +35,8 @@ def exceed_limits(lab, corpus, machine, run):
     note("open uploads", OPEN_UPLOADS, len(heard) - len(refusals), refusals)
     tar = corpus.tar(next(name for name, sample in corpus.samples.items() if sample["kind"] == "large"), run)
     try:
-        _insist(lambda: lab.door.send(machine.url, "PUT", f"/v1/runs/{run}", tar))
-        location = _insist(lambda: ask(0))[1].get("Location")
+        _retry(lambda: lab.transport.send(machine.url, "PUT", f"/v1/runs/{run}", tar))
+        location = _retry(lambda: ask(0))[1].get("Location")
         waits = [(f"GET {location}?wait=300 HTTP/1.1", "")] * (WAITING_CALLS + BEYOND)
         heard = _hold_open(lab, machine, waits)
         note("waiting calls", WAITING_CALLS, heard.count(None), [answer for answer in heard if answer is not None])
@@ -45,10 +45,10 @@ def exceed_limits(lab, corpus, machine, run):
         refusals = [f"HTTP/1.1 {status} {dict(headers)} {body}" for status, headers, body in answers if status != 200]
         note("ad-hoc queries", AD_HOC_QUERIES, len(answers) - len(refusals), refusals)
     finally:
-        _insist(lambda: lab.door.send(machine.url, "DELETE", f"/v1/runs/{run}"))
+        _retry(lambda: lab.transport.send(machine.url, "DELETE", f"/v1/runs/{run}"))
 
 
-def _insist(call):
+def _retry(call):
     for _ in range(60):
         if (answer := call())[0] not in (0, 503):
             break
@@ -61,9 +61,9 @@ def _hold_open(lab, machine, calls, rest=b""):
 
     def begin(call):
         head, body = call
-        headers = f"Host: {machine.address}\r\nAuthorization: {lab.door.headers['Authorization']}"
+        headers = f"Host: {machine.address}\r\nAuthorization: {lab.transport.headers['Authorization']}"
         try:
-            connection = held.enter_context(lab.door.tls.wrap_socket(socket.create_connection((machine.address, HTTP_PORT), 30)))
+            connection = held.enter_context(lab.transport.tls.wrap_socket(socket.create_connection((machine.address, HTTP_PORT), 30)))
             connection.sendall(f"{head}\r\n{headers}\r\n\r\n{body}".encode())
             return connection
         except OSError as failure:

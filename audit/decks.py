@@ -1,0 +1,19 @@
+"""The decks: lists of faults that an audit shuffles and goes through.
+
+New kinds go into a new deck, so that a seed of an older one injects the faults that it always has.
+"""
+from faults import KINDS as FIRST
+from faults import ON_ONE_MACHINE
+from load_faults import LoadFaults
+from network_faults import NetworkFaults
+from quorum_faults import QuorumFaults
+from storage_faults import StorageFaults
+
+SECOND = """broken_links broken_links loss_with_broken_links severed_links lossy_network flapping zookeeper_minority_down
+restarts_with_one_down zookeeper_majority_frozen zone_outage more_zookeeper_servers unread_damage lost_reports flood flood overload""".split()
+BOTH = FIRST + SECOND + ["flood_and_loss"] * 2
+DECKS = {"first": FIRST, "second": SECOND, "both": BOTH}
+
+
+class AllFaults(NetworkFaults, QuorumFaults, StorageFaults, LoadFaults):
+    may_be_overlaid = ON_ONE_MACHINE + ["lossy_network", "flood"]

@@ -1,0 +1,42 @@
+"""Damage to stored files that no restart or failed call points to."""
+import contextlib
+import os
+
+from faults import Faults
+from lab import PATIENCE_SECONDS
+
+# By docs/promises.md, damage is found within one of the scrubber's rounds and a rest.
+SCRUBBED_BYTES_A_SECOND, SCRUBBERS_REST_SECONDS, READING_AND_REPAIR_SECONDS = 8 << 20, 15, 30
+
+
+class StorageFaults(Faults):
+    def _files_of_runs(self, machine, runs):
+        return sorted(path for path in machine.files() if not runs.isdisjoint(path.parts))
+
+    def unread_damage(self, machine):
+        """Nobody restarts the node or reads the harmed copies, so it is for the scrubber to find them."""
+        self.restore("before quiet damage")
+        files = self._files_of_runs(machine, set(self.clients.tars()))
+        for path in self.rng.sample(files, min(len(files), 20)):
+            with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
+                os.pwrite(file.fileno(), bytes([(os.pread(file.fileno(), 1, 100) or b"0")[0] ^ 1]), 100)
+                os.fsync(file)
+        round_seconds = machine.bytes_in(files) / SCRUBBED_BYTES_A_SECOND + len({path.parent for path in files}) / 1000
+        bare_seconds = round_seconds + READING_AND_REPAIR_SECONDS
+        patience_seconds = max(min(PATIENCE_SECONDS, bare_seconds + SCRUBBERS_REST_SECONDS), bare_seconds)
+        self.lab.census(self.clients.tars(), 3, "after damage that nobody read", patience_seconds=patience_seconds)
+        return f"{patience_seconds:.0f} s allowed"
+
+    def lost_reports(self, _):
+        """Every disk loses all that it has of some runs, but for the logs."""
+        small = [upload for upload in list(self.clients.acknowledged) if upload["batch"]]
+        chosen, tars = self.rng.sample(small, min(len(small), 10)), self.clients.tars()
+        sizes = {size for upload in chosen for size in tars[upload["run"]].values()}
+        for machine in self.lab.machines:
+            for path in self._files_of_runs(machine, {upload["run"] for upload in chosen}):
+                with contextlib.suppress(FileNotFoundError):
+                    if path.stat().st_size not in sizes:
+                        path.unlink()
+        for upload in chosen * 3:
+            self.clients.api.report(self.rng.choice(self.lab.urls), upload["run"], upload["suite"], wait=1)
+        return [upload["run"] for upload in chosen]
