@@ -11,18 +11,18 @@ import attacks
 import ceph
 import clients
 import corpus
+import decks
 import expiry
-import faults
 import figures
 import lab
 import protocol
 import record
+import unwanted_work
 from api import Api, Transport
-from decks import DECKS, AllFaults
 from history import History
 
 CUTCHECK = Path(__file__).resolve().parent.parent / "cutcheck"
-EVERY_KIND = sorted({*DECKS["both"], *ceph.KINDS})
+EVERY_KIND = sorted({*decks.BOTH, *decks.RECOVERY, *ceph.KINDS})
 
 
 def _history(folder):
@@ -39,15 +39,15 @@ def run(options):
     folder = options.dir or Path(tempfile.mkdtemp(prefix="audit-"))
     print("The record and the nodes' logs go to", folder, "\nTo repeat:", "python3", *sys.argv, flush=True)
     folder.mkdir(parents=True, exist_ok=not options.dir)
-    flags = ["--certify"] * options.certify
-    corpus.prepare(options.cutcheck, folder / "corpus", options.seed, options.short, flags)
+    corpus.prepare(options.cutcheck, folder / "corpus", options.seed, options.short)
     log = record.Record(folder / "record.jsonl")
-    kinds = options.kinds or (ceph.KINDS if options.ceph else faults.SHORT if options.short else DECKS[options.deck])
-    make_lab, make_faults = (ceph.CephLab, ceph.CephFaults) if options.ceph else (lab.Lab, AllFaults)
+    dealt = [kind for deck in options.deck for kind in decks.DECKS[deck]]
+    kinds = options.kinds or (dealt + ceph.KINDS if options.ceph else decks.SHORT if options.short else dealt)
+    make_lab, make_faults = (ceph.CephLab, ceph.CephFaults) if options.ceph else (lab.Lab, decks.AllFaults)
     nodes = options.nodes or (3 if options.short else 5)
-    logging = protocol.flags(folder / "protocol") if protocol.is_logged_by(options.cutcheck) and not options.ceph else []
-    with make_lab(options.cutcheck, folder, log, nodes, options.keepers, options.zones, flags + logging) as hosts:
-        api = _api(folder, hosts.transport, log)
+    logging = [] if options.ceph else protocol.flags(folder / "protocol")
+    with make_lab(options.cutcheck, folder, log, nodes, options.keepers, options.zones, logging) as hosts:
+        api = _api(folder, Transport(hosts.credentials), log)
         load = clients.Clients(api, hosts.urls, options.seed, options.cutcheck, options.pace)
         injector = make_faults(hosts, load, options.seed)
         with contextlib.suppress(lab.Stuck):
@@ -57,6 +57,9 @@ def run(options):
                 if options.zones:
                     injector.survey_zones()
                 injector.run(kinds, len(kinds) if options.faults is None else options.faults, overlay=not options.short)
+                if options.short and not options.kinds:
+                    injector.run(decks.SHORT_RECOVERY, injector.count + len(decks.SHORT_RECOVERY), overlay=False)
+                unwanted_work.provoke(hosts, load, options.seed)
                 attacks.attack(hosts, api, options.short)
             injector.restore("after the last fault")
         clients.close(api, hosts.urls, _history(folder), options.patience)
@@ -106,6 +109,7 @@ def census(options):
     at, disks = min(float(lines[0]) for lines in listings), [{line.split()[0] for line in lines[1:]} for lines in listings]
     history = _history(options.dir)
     uploads = [upload for run, upload in history.stored.items() if upload["end"] < at and run not in history.doomed]
+    uploads = [upload for upload in uploads if history.samples[upload["sample"]]["kind"] != "large_plain"]  # Stored with another hash.
     tars = corpus.Corpus(options.dir / "corpus").fingerprints(uploads)
     short = [run for run in tars if sum(not disk.isdisjoint(tars[run]) for disk in disks) < options.copies]
     facts = dict(when="in listings of the disks", wanted=options.copies, runs=len(tars), short=short[:50])
@@ -126,15 +130,14 @@ OPTIONS = {
     "--dir": dict(type=lambda name: Path(name).resolve(), help="the audit's folder"),
     "--seed": dict(type=int, default=1),
     "--cutcheck": dict(type=lambda name: Path(name).resolve(), default=CUTCHECK, help="the launcher"),
-    "--short": dict(action="store_true", help="three nodes and five faults; times are reported but not judged"),
+    "--short": dict(action="store_true", help="three nodes and seven faults; times are reported but not judged"),
     "--faults": dict(type=int, help="how many (default: as many as there are kinds)"),
     "--kinds": dict(nargs="+", choices=EVERY_KIND, metavar="KIND", help="only these: " + " ".join(EVERY_KIND)),
-    "--deck": dict(choices=DECKS, default="first", help="which list of faults, from decks.py (default: first)"),
-    "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the first deck"),
+    "--deck": dict(nargs="+", choices=decks.DECKS, default=["first"], help="which lists of faults, from decks.py (default: first)"),
+    "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the first or the recovery deck"),
     "--nodes": dict(type=int, help="default: 5"),
     "--keepers": dict(type=int, choices=(3, 5), default=3),
     "--zones": dict(type=int, default=0, help="three or more"),
-    "--certify": dict(action="store_true", help="the nodes certify every verdict"),
     "--expiry": dict(action="store_true", help="at the end, shorten the retention and see every run out"),
     "--pace": dict(type=float, default=1, help="stretches the clients' pauses"),
     "--patience": dict(type=float, default=180, help="seconds for all jobs to finish after the last fault"),
@@ -145,7 +148,7 @@ OPTIONS = {
 }
 
 COMMANDS = {
-    run: "--seed --short --faults --kinds --deck --ceph --nodes --keepers --zones --certify --expiry --pace --patience --dir --cutcheck",
+    run: "--seed --short --faults --kinds --deck --ceph --nodes --keepers --zones --expiry --pace --patience --dir --cutcheck",
     planted: "--port --cutcheck",
     prepare: "--dir --seed --cutcheck",
     load: "--dir --server --credentials --seed --seconds --pace --cutcheck",

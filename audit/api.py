@@ -1,4 +1,5 @@
 """The contract's HTTP calls. Each is made once, never retried here, and recorded with whatever came back."""
+import hashlib
 import http.client
 import json
 import ssl
@@ -8,7 +9,7 @@ import time
 import urllib.parse
 from pathlib import Path
 
-from corpus import digest_of_logs, digest_of_verdicts
+from corpus import ad_hoc_key, digest_of_verdicts
 from record import now, without_stats
 
 TIMEOUT_SECONDS = 20
@@ -17,7 +18,8 @@ TIMEOUT_SECONDS = 20
 class Transport:
     """Sends HTTP requests, with the cluster's certificate and a token where it has them."""
 
-    def __init__(self, credentials=None, role="write"):
+    def __init__(self, credentials=None, role="write", source_address=None):
+        self._source = source_address and (source_address, 0)
         self.credentials, self.headers, self.tls = credentials, {}, None
         if credentials:
             self.headers = {"Authorization": "Bearer " + (credentials / f"{role}.token").read_text().strip()}
@@ -27,8 +29,8 @@ class Transport:
     def connect(self, url, timeout=TIMEOUT_SECONDS):
         address = urllib.parse.urlsplit(url)
         if address.scheme == "https":
-            return http.client.HTTPSConnection(address.hostname, address.port, timeout=timeout, context=self.tls)
-        return http.client.HTTPConnection(address.hostname, address.port, timeout=timeout)
+            return http.client.HTTPSConnection(address.hostname, address.port, timeout=timeout, source_address=self._source, context=self.tls)
+        return http.client.HTTPConnection(address.hostname, address.port, timeout=timeout, source_address=self._source)
 
     def send(self, url, method, path, body=None, headers=None, timeout=TIMEOUT_SECONDS):
         """The status, headers and body; the status is 0, and the body the reason, if no whole reply came."""
@@ -45,6 +47,10 @@ class Transport:
             return 0, {}, repr(failure).encode()
         finally:
             connection.close()
+
+
+def _digest(content):
+    return hashlib.sha256(content).hexdigest()[:16]
 
 
 def _crawl(body, seconds):
@@ -70,7 +76,9 @@ class Api:
         entry.update((key, headers[key]) for key in ("Content-Type", "Retry-After", "Location") if key in headers)
         try:
             if op == "logs" and status == 200:
-                entry["logs"] = digest_of_logs(content)
+                entry["tar"] = _digest(content)
+            elif op == "get_suite" and status == 200:
+                entry["text"] = content.decode()
             elif op == "proofs" and status == 200:
                 report = json.loads(content)
                 entry.update(proofs=digest_of_verdicts(report), running=any(v["status"] == "running" for v in report["verdicts"]))
@@ -78,7 +86,7 @@ class Api:
                 entry["reply"] = without_stats(json.loads(content))
             elif content:
                 entry["failure"] = content.decode()
-        except Exception as failure:  # Whatever a damaged body makes the readers of tar, gzip or JSON raise.
+        except Exception as failure:  # Whatever a damaged body makes the JSON reader raise.
             entry["unreadable"] = f"{failure!r}: {content[:200]!r}"
         return self.record.write(**entry)
 
@@ -93,7 +101,7 @@ class Api:
         elif crawl_seconds:
             body = _crawl(tar, crawl_seconds)
         parameters = urllib.parse.urlencode({key: value for key, value in (("suite", suite), ("batch", batch)) if value})
-        facts = dict(run=run, sample=sample, suite=suite, batch=batch, whole=vanish_after is None)
+        facts = dict(run=run, sample=sample, suite=suite, batch=batch, whole=vanish_after is None, tar=_digest(tar))
         return self._call(op, url, "PUT", f"/v1/runs/{run}?{parameters}", body, {"Content-Length": len(tar)}, **facts)
 
     def check(self, url, run, suite):
@@ -105,9 +113,14 @@ class Api:
     def proofs(self, url, run, suite):
         return self._call("proofs", url, "GET", f"/v1/runs/{run}/checks/{suite}?wait=2&proofs=true", run=run, suite=suite)
 
-    def ask(self, url, run, query, expect, wait=0):
-        body = json.dumps({"query": query, **({"expect": expect} if expect else {})}).encode()
-        return self._call("ask", url, "POST", f"/v1/runs/{run}/queries?wait={wait}", body, run=run, query=query)
+    def ask(self, url, run, question, wait=0):
+        """`question` has the `query`, and may have `expect`, `skew` and `budget`."""
+        body, path = json.dumps(question).encode(), f"/v1/runs/{run}/queries?wait={wait}"
+        return self._call("ask", url, "POST", path, body, run=run, query=ad_hoc_key(question), question=question)
+
+    def cancel(self, url, path, run, job):
+        """`job` is the suite or the ad-hoc query of the run that a DELETE on `path` stops."""
+        return self._call("cancel", url, "DELETE", path, run=run, job=job)
 
     def ask_again(self, url, run, query, location, wait=0, closing=False):
         return self._call("ask_again", url, "GET", f"{location}?wait={wait}", run=run, query=query, closing=closing)
@@ -126,6 +139,9 @@ class Api:
 
     def summary(self, url, batch, suite):
         return self._call("summary", url, "GET", f"/v1/batches/{batch}/checks/{suite}", batch=batch, suite=suite)
+
+    def get_suite(self, url, suite):
+        return self._call("get_suite", url, "GET", f"/v1/suites/{suite}", suite=suite)
 
     def cluster(self, url):
         return self._call("cluster", url, "GET", "/v1/cluster")

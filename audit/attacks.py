@@ -3,6 +3,7 @@ import contextlib
 import functools
 import gzip
 import json
+import os
 import re
 import socket
 import ssl
@@ -23,6 +24,7 @@ END = bytes(1024)
 
 # From docs/promises.md, and not from the API's description: a call that opened up by mistake would describe itself as open.
 OPEN_TO_ALL = ("/healthz", "/readyz", "/openapi.json", "/", "/page/target")
+READERS_MAY_POST = ("/queries", "/plans")
 
 # What each kind of ZooKeeper port would answer if it let anybody in: a new session, a command, a vote, a follower.
 GREETINGS = [
@@ -36,7 +38,7 @@ GREETINGS = [
 
 def attack(lab, api, short):
     target = Target(lab, api)
-    for family in (strangers, tokens, archives, bombs, queries, slow_clients, secrets):
+    for family in (strangers, foreign_hosts, tokens, archives, bombs, queries, slow_clients, secrets):
         print(f"{time.strftime('%T')} attack: {family.__name__}", flush=True)
         for name, repelled, saw in family(target, 8 if short else 1):
             lab.record.write(op="attack", end=now(), name=name, repelled=bool(repelled), saw=str(saw)[:300])
@@ -87,10 +89,39 @@ def strangers(target, _):
                 yield f"a stranger {who} on port {port}", refused, heard
 
 
+def foreign_hosts(target, _):
+    """DNS rebinding: a web page reaches a port on loopback under its own domain's name. There no token stands in its way."""
+    folder, cutcheck, plain = target.lab.folder, target.lab.cutcheck, Transport()
+    (folder / "viewed").mkdir()
+    (folder / "viewed/a.jsonl").write_bytes(LOG)
+    servers = {"a node": ["node", "--data", folder / "tokenless", "--port", "7700"], "view": ["view", folder / "viewed", "--port", "7701"]}
+    foreign = [{"Host": host} for host in ("evil.example", "evil.example:7700", "localhost.evil.example", "127.0.0.1.evil.example")]
+    foreign += [{"Host": "evil.example", "X-Forwarded-Host": "localhost"}, {"Origin": "http://evil.example"}, {"Origin": "null"}]
+    calls = _described_calls(target)
+    for name, arguments in servers.items():
+        url, environment = f"http://127.0.0.1:{arguments[-1]}", {**os.environ, **target.lab.environment}
+        with subprocess.Popen([cutcheck, *arguments], env=environment, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as server:
+            try:
+                deadline = now() + 120
+                while (status := plain.send(url, "GET", "/v1/runs", headers={"Host": "localhost"})[0]) != 200 and now() < deadline:
+                    time.sleep(0.25)
+                yield f"{name} without tokens answers to its own name", status == 200, status
+                for headers in foreign:
+                    answers = {call: plain.send(url, *call, headers=headers)[0] for call in calls}
+                    let_in = {call: status for call, status in answers.items() if status != 403}
+                    yield f"every call to {name} without tokens, with {headers}", not let_in, let_in
+            finally:
+                server.kill()
+
+
+def _described_calls(target):
+    described = json.loads(target.send("GET", "/openapi.json")[1])["paths"]
+    return [(method.upper(), re.sub(r"{.*?}", "target", path)) for path, methods in described.items() for method in methods]
+
+
 def tokens(target, _):
     url, transport = target.machine.url, target.lab.transport
-    described = json.loads(target.send("GET", "/openapi.json")[1])["paths"]
-    calls = [(method.upper(), re.sub(r"{.*?}", "target", path)) for path, methods in described.items() for method in methods]
+    calls = _described_calls(target)
     # The peers' calls are described nowhere, but the metrics name those that have been made.
     metrics = target.send("GET", "/metrics")[1].decode()
     peers = sorted({(method, re.sub(r"{.*?}", "0" * 64, path)) for method, path in re.findall(r'"([A-Z]+) (/peer/[^"]*)"', metrics)})
@@ -101,7 +132,7 @@ def tokens(target, _):
     wrong = {"no token": "", "an empty token": "Bearer ", "a cut token": right[:-1], "a longer token": right + "A"}
     tries = [(who, token, call) for who, token in wrong.items() for call in calls + peers + sly]
     reader = Transport(target.lab.credentials, "read").headers["Authorization"]
-    tries += [("a reader's token", reader, call) for call in calls if call[0] in ("PUT", "DELETE")]
+    tries += [("a reader's token", reader, call) for call in calls if call[0] != "GET" and not call[1].endswith(READERS_MAY_POST)]
     tries += [("a client's token", token, call) for token in (reader, right) for call in peers]
     for who, token, (method, path) in tries:
         if path not in OPEN_TO_ALL:

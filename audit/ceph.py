@@ -9,13 +9,15 @@ import urllib.request
 import uuid
 
 import faults
+from corpus import digest_of_stored
 from lab import Lab
 from machine import NETWORK
 from decks import AllFaults
 
 ENDPOINT, BUCKET, KEY, SECRET = f"http://{NETWORK}.254:7480", "runs", "audit", "audit-secret"
+SIGNED = f"--aws-sigv4 aws:amz:us-east-1:s3 -u {KEY}:{SECRET} -H x-amz-content-sha256:UNSIGNED-PAYLOAD"
 OSDS = ["osd.0", "osd.1", "osd.2"]
-KINDS = faults.KINDS + "kill_osd pause_osd kill_gateway pause_gateway kill_ceph most_nodes_destroyed".split() * 2
+KINDS = "kill_osd pause_osd kill_gateway pause_gateway kill_ceph most_nodes_destroyed".split() * 2
 
 CONFIGURATION = """[global]
 fsid = {fsid}
@@ -64,8 +66,7 @@ class Ceph:
             self.start(osd)
         self._run(f"radosgw-admin user create --uid {KEY} --display-name {KEY} --access-key {KEY} --secret-key {SECRET}")
         self.start("client.rgw")
-        signed = f"--aws-sigv4 aws:amz:us-east-1:s3 -u {KEY}:{SECRET} -H x-amz-content-sha256:UNSIGNED-PAYLOAD"
-        self._run(f"curl -sf --noproxy * --retry 60 --retry-all-errors --retry-delay 1 -X PUT {signed} -H x-amz-acl:public-read {ENDPOINT}/{BUCKET}")
+        self._run(f"curl -sf --noproxy * --retry 60 --retry-all-errors --retry-delay 1 -X PUT {SIGNED} -H x-amz-acl:public-read {ENDPOINT}/{BUCKET}")
 
     def _run(self, command):
         subprocess.run(command.split(), env=self._environment, check=True, capture_output=True)
@@ -79,23 +80,27 @@ class Ceph:
         self.daemons[name].wait()
 
     def objects(self):
-        """Each file's run, hash and size, as the gateway lists them. None while it doesn't answer."""
+        """Each file's run, hash, size and key, as the gateway lists them. None while it doesn't answer."""
         found, marker, direct = set(), "", urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
             while True:
                 page = direct.open(f"{ENDPOINT}/{BUCKET}?marker={urllib.parse.quote(marker)}", timeout=20).read().decode()
                 listed = re.findall(r"<Key>(.*?)</Key>.*?<Size>(\d+)</Size>", page)
-                found |= {(*match.groups(), int(size)) for key, size in listed if (match := re.match(r"runs/(.*)/(\w{64})-", key))}
+                found |= {(*match.groups(), int(size), key) for key, size in listed if (match := re.match(r"runs/(.*)/(\w{64})-", key))}
                 if "<IsTruncated>true" not in page:
                     return found
                 marker = listed[-1][0]
         except OSError:
             return None
 
+    def read(self, key):
+        return subprocess.run(f"curl -sf -m 20 --noproxy * {SIGNED} {ENDPOINT}/{BUCKET}/{key}".split(), capture_output=True).stdout
+
 
 class CephLab(Lab):
     def __init__(self, *arguments):
         super().__init__(*arguments)
+        self._unpacked = {}  # key -> the SHA-256 of the tar in that object
         self.ceph = Ceph(self.folder / "ceph")
         self.flags += ["--store", f"s3://{BUCKET}", "--store-endpoint", ENDPOINT]
         self.environment |= {"AWS_ACCESS_KEY_ID": KEY, "AWS_SECRET_ACCESS_KEY": SECRET, "AWS_SESSION_TOKEN": ""}
@@ -107,7 +112,14 @@ class CephLab(Lab):
 
     def copies(self, uploads, machines=None):
         objects = self.ceph.objects() or set()
-        return {run: {BUCKET} if any((run, *tar) in objects for tar in tars.items()) else set() for run, tars in uploads.items()}
+        found = {run for run, digest, size, _ in objects if uploads.get(run, {}).get(digest) == size}
+        for run, _, _, key in objects:  # A tar that was stored compressed has another hash and size.
+            if run in uploads and run not in found:
+                if not self._unpacked.get(key) and (content := self.ceph.read(key)):
+                    self._unpacked[key] = digest_of_stored(content)
+                if self._unpacked.get(key) in uploads[run]:
+                    found.add(run)
+        return {run: {BUCKET} if run in found else set() for run in uploads}
 
     def census(self, uploads, wanted, when, machines=None, **patience):
         """Ceph makes the copies. Every acknowledged run must be in the bucket."""
@@ -115,6 +127,8 @@ class CephLab(Lab):
 
 
 class CephFaults(AllFaults):
+    sets_aside_promptly = False  # A bucket is swept every ten minutes.
+
     def _await_store(self):
         self.restore("after a fault of the object store")
 

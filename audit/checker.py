@@ -1,10 +1,14 @@
 """Holds a record against each promise of PROMISES.md. A promise yields what broke it: a sentence, and the entry."""
-from clients import ACKNOWLEDGED, is_final
+from clients import ACKNOWLEDGED, UNFINISHED, is_final, is_settled
+from corpus import ad_hoc_key
 from history import FOREVER
 
 PROMISES = []
 
 GAVE_UP, SUBMITS_PATIENCE_SECONDS = 4, 60
+
+# By docs/operations.md, a rebuild may forget a check or query that was added to a stored run just before the loss.
+JUST_BEFORE_SECONDS = 30
 
 ANSWERS = {
     "put_suite": {200, 201, 409},
@@ -12,8 +16,9 @@ ANSWERS = {
     "check": {202, 404},
     "check_batch": {202},
     "delete": {204},
+    "cancel": {204, 404},
     "cluster": {200},
-    **dict.fromkeys(["report", "ask", "ask_again", "logs", "summary", "proofs", "describe", "mortal_read"], {200, 404}),
+    **dict.fromkeys(["report", "ask", "ask_again", "logs", "summary", "proofs", "describe", "get_suite", "mortal_read"], {200, 404}),
     "former_upload": {201},
     "former_delete": {204},
     "mortal_upload": {200, 201},
@@ -44,8 +49,12 @@ def no_trace_is_lost(history):
 @promise
 def logs_are_as_uploaded(history):
     for call in history.calls("logs"):
-        if call["status"] == 200 and call.get("logs") not in [sample["logs"] for sample in history.candidates(call["run"])]:
-            yield "these are not the logs of a whole, valid upload under this name", call
+        if call["status"] == 200:
+            samples = [sample["name"] for sample in history.candidates(call["run"])]
+            uploads = [upload for upload in history.attempts.get(call["run"], ()) if upload["whole"] and upload["sample"] in samples]
+            created = [upload for upload in uploads if upload["status"] == 201]
+            if call.get("tar") not in [upload["tar"] for upload in created or uploads]:
+                yield "these are not the bytes of the whole, valid upload that created this run", call
 
 
 @promise
@@ -63,6 +72,9 @@ def a_name_has_one_content(history):
     for call in history.calls("put_suite"):
         known = first.setdefault(call["suite"], call) if call["status"] in ACKNOWLEDGED else first.get(call["suite"])
         if known and known["end"] < call["start"] and call["status"] not in (0, 503, 200 if known["text"] == call["text"] else 409):
+            yield "a stored suite was forgotten or replaced", call
+    for call in history.calls("get_suite"):
+        if call["status"] in (200, 404) and call["suite"] in first and call.get("text") != first[call["suite"]]["text"]:
             yield "a stored suite was forgotten or replaced", call
 
 
@@ -88,24 +100,31 @@ def no_job_is_lost(history):
     for call in history.calls("report", "ask_again"):
         job = call["run"], call.get("suite") or call["query"]
         since = history.asked[job]["end"] if job in history.asked else history.jobs.get(job, FOREVER)
-        if call["status"] == 404 and since < call["start"]:
+        if call["status"] == 404 and since < call["start"] and not _may_be_forgotten(history, job, since, call):
             yield "404 for an acknowledged job", call
-        if call["closing"] and is_final(call):
+        if call["closing"] and is_settled(call):  # Whether it may be cancelled is for only_delete_cancels to say.
             finished.add(job)
     for job in [*history.jobs, *history.asked]:
         if job not in finished:
             yield "the job did not finish once all faults had healed", {"job": job}
 
 
+def _may_be_forgotten(history, job, since, call):
+    """Only while a rebuild is read back; the job is then asked for again. An upload's own job is never excused."""
+    loss = history.loss_between(call["start"], call["start"])
+    came_with_run = any(upload["status"] == 201 and upload["suite"] == job[1] for upload in history.attempts.get(job[0], ()))
+    return loss is not None and not came_with_run and since > loss["start"] - JUST_BEFORE_SECONDS
+
+
 def _reference(sample, question):
     """The local check's verdict for a suite's query, or for an ad-hoc one."""
     suite, key = question
     reports = [sample["reports"].get(suite, {})] if suite else sample["reports"].values()
-    return next((v for report in reports for v in report.get("verdicts", ()) if v["name" if suite else "query"] == key), {})
+    return next((v for report in reports for v in report.get("verdicts", ()) if (v["name"] if suite else ad_hoc_key(v)) == key), {})
 
 
 def _final_sightings(history):
-    return (sighting for sighting in history.sightings() if sighting[3].get("status") != "running")
+    return (sighting for sighting in history.sightings() if sighting[3].get("status") not in UNFINISHED)
 
 
 @promise
@@ -124,9 +143,16 @@ def no_verdict_is_wrong(history):
 def held_has_a_confirmed_witness(history):
     for call, run, question, verdict in _final_sightings(history):
         if verdict.get("status") == "held" and call["op"] != "summary":
-            claim = [verdict.get("query"), verdict.get("witness", {}).get("cut")]
+            claim = [ad_hoc_key(verdict), verdict.get("witness", {}).get("cut")]
             if not any(claim in sample["witnesses"] for sample in history.candidates(run)):
                 yield f"{run} {question} has no witness that the audit confirmed", call
+
+
+@promise
+def decided_verdicts_are_certified(history):
+    for call, run, question, verdict in _final_sightings(history):
+        if call["op"] != "summary" and verdict.get("status") in ("held", "never_held", "avoidable") and not verdict.get("certified"):
+            yield f"{run} {question} does not say what the independent checker confirmed", call
 
 
 @promise
@@ -152,9 +178,10 @@ def verdicts_are_final(history):
     first, first_in_full = {}, {}
     for call, run, question, verdict in history.sightings():
         since, status = first.get((run, question), (FOREVER, None))
-        if verdict.get("status") == "running":
-            if since < call["start"]:
-                yield f"{run} {question} is running after it was {status}", call
+        if verdict.get("status") in UNFINISHED:
+            # A verdict that had not reached a manifest is computed again while the rebuild is read back.
+            if since < call["start"] and not history.loss_between(call["start"], call["start"]):
+                yield f"{run} {question} is {verdict['status']} after it was {status}", call
             continue
         _, status = first.setdefault((run, question), (call["end"], verdict.get("status")))
         changed = call["op"] != "summary" and first_in_full.setdefault((run, question), verdict) != verdict
@@ -163,6 +190,42 @@ def verdicts_are_final(history):
     for call in history.calls("cluster"):
         if call.get("reply", {}).get("alarms"):
             yield "the cluster got two results for one check", call
+
+
+def _done_by(call):
+    """A call that failed, or got no answer, may still take effect at any time."""
+    return call["end"] if call["status"] in (200, 201, 202, 204) else FOREVER
+
+
+@promise
+def only_delete_cancels(history):
+    def is_undone(cancel, job, call):
+        resumed = any(_done_by(cancel) < again["start"] and _done_by(again) < call["start"] for again in history.requests[job])
+        return resumed and not history.loss_between(cancel["start"], call["end"])
+
+    for call, run, (suite, name), verdict in history.sightings():
+        if verdict.get("status") == "cancelled":
+            job = run, suite or name
+            cancels = [cancel for cancel in history.cancels.get(job, ()) if cancel["start"] < call["end"]]
+            if all(is_undone(cancel, job, call) for cancel in cancels):
+                yield f"{job} is cancelled, though " + ("it was asked for again" if cancels else "nobody cancelled it"), call
+
+
+@promise
+def delete_stops_what_is_unfinished(history):
+    def stands(cancel, job, call):
+        resumed = any(cancel["start"] < _done_by(again) and again["start"] < call["end"] for again in history.requests[job])
+        return _done_by(cancel) < call["start"] and not resumed and not history.loss_between(cancel["start"], call["end"])
+
+    for call, run, (suite, name), verdict in history.sightings():
+        job = run, suite or name
+        if verdict.get("status") == "running" and any(stands(cancel, job, call) for cancel in history.cancels.get(job, ())):
+            yield f"{job} is running after its DELETE", call
+    for job, cancels in history.cancels.items():
+        asked = min(map(_done_by, history.requests[job]), default=FOREVER)
+        for cancel in cancels:
+            if cancel["status"] == 404 and asked < cancel["start"] and not history.loss_between(asked, cancel["end"]):
+                yield "404 for the DELETE of an acknowledged job", cancel
 
 
 @promise
@@ -308,6 +371,50 @@ def overload_is_refused(history):
             yield f"{trial['what']} were refused well before the limit", trial
         if trial["odd"] or not trial["survived"]:
             yield f"too many {trial['what']} got something else than 503 with Retry-After", trial
+
+
+@promise
+def endless_work_starves_no_upload(history):
+    for flood in history.calls("endless_work"):
+        if flood["running"] < flood["asked"]:
+            yield "not all of the endless queries were taken and kept running", flood
+        if flood["undecided"]:
+            yield "uploads got no verdict among endless queries and abandoned proofs", flood
+
+
+@promise
+def unwanted_work_ends(history):
+    for trial in history.calls("unwanted_work"):
+        if not trial["before"]:
+            yield f"the {trial['what']} never showed in /v1/cluster", trial
+        if trial["after"]:
+            yield f"{trial['what']} went on", trial
+
+
+@promise
+def a_rebuild_restores_the_catalog(history):
+    """That each run, batch, suite and verdict is back is for the other promises to say."""
+    for loss in history.losses:
+        if not loss["noticed"]:
+            yield "the cluster did not show that its catalog had lost runs", loss
+        if loss["exits"] != [0, 0] or loss["set_aside"] != 0:
+            yield "the rebuild failed, or left runs set aside", loss
+        if 2 * loss["identical"] <= loss["compared"]:
+            yield "most old reports were computed again, and not restored", loss
+
+
+@promise
+def a_lost_zookeeper_server_shows(history):
+    for view in history.calls("zookeeper_view"):
+        if view["down"] != view["gone"] or not view["count"] == view["metric"] == len(view["gone"]):
+            yield "/v1/cluster or the metric does not show just the servers that are gone", view
+
+
+@promise
+def a_full_disk_says_so(history):
+    for refusal in history.calls("full_disk_refusal"):
+        if refusal["status"] != 503 or not all(word in refusal["detail"] for word in ("disk", "full")):
+            yield "with every disk at its reserve, a new run did not get a 503 that says so", refusal
 
 
 @promise

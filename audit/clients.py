@@ -6,10 +6,13 @@ import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+from corpus import ENDLESS_BUDGET, ENDLESS_QUERY
 from record import now
 
 ACKNOWLEDGED = (200, 201)
 RUNS_A_BATCH = 25
+CANCELLABLE = ("check", "batch", "query")
+UNFINISHED = ("running", "cancelled")
 
 
 class Clients:
@@ -33,6 +36,8 @@ class Clients:
         workloads += [(4, self.check_again), (4, self.delete), (3, self.inspect_cluster)]
         workloads += [(4, self.prove), (2, self.ask_plainly), (1, self.describe), (2, self.reuse_a_name), (4, self.read_deleted)]
         workloads += [(30, self.search_further), (20, self.submit), (20, lambda rng: self.search(rng, kind="wall"))]
+        workloads += [(2, self.upload_sharded), (12, lambda rng: self.upload_large(rng, "large_plain"))]
+        workloads += [(30, lambda rng: self.submit(rng, ["sharded", "large_plain"])), (12, self.cancel_endless), (15, self.cancel_search)]
         pool = ThreadPoolExecutor(len(workloads))
         self._workloads = [pool.submit(self._repeat, *workload, random.Random(f"{self.seed} {n}")) for n, workload in enumerate(workloads)]
 
@@ -61,16 +66,17 @@ class Clients:
 
     def _fresh(self, rng, kind, prefix="run"):
         number, sample = next(self._numbers), self.corpus.pick(rng, kind)
-        batch = f"{kind}-{self.seed}-{number // RUNS_A_BATCH}" if kind == "small" else None
+        group = {"small": kind, "sharded": sample}.get(kind)
+        batch = group and f"{group}-{self.seed}-{number // RUNS_A_BATCH}"
         return dict(run=f"{prefix}-{self.seed}-{number}", sample=sample, suite=self._suites(sample)[0], batch=batch)
 
     def _suites(self, sample):
         return list(self.corpus.samples[sample]["suites"])
 
-    def _upload(self, url, **upload):
+    def _upload(self, url, api=None, **upload):
         tar = self.corpus.tar(upload["sample"], upload["run"], upload.get("way", 0))
         self._tars[upload["run"]][hashlib.sha256(tar).hexdigest()] = len(tar)
-        entry = self.api.upload(url, **upload)
+        entry = (api or self.api).upload(url, **upload)
         if entry["status"] in ACKNOWLEDGED:
             self.acknowledged.append(entry)
         return entry
@@ -84,8 +90,15 @@ class Clients:
         if self._upload(url, **upload)["status"] not in ACKNOWLEDGED and rng.random() < 0.3:
             self._upload(url, **upload)
 
-    def upload_large(self, rng):
-        upload = self._fresh(rng, "large")
+    def upload_new(self, url, rng, api):
+        """Through another connection than the clients' own."""
+        return self._upload(url, api, **self._fresh(rng, "small"))
+
+    def upload_sharded(self, rng):
+        self._upload(self._any(rng), **self._fresh(rng, "sharded"), way=rng.randrange(2))
+
+    def upload_large(self, rng, kind="large"):
+        upload = self._fresh(rng, kind)
         self._retry(lambda url: self._upload(url, **upload), rng)
 
     def search(self, rng, url=None, kind="hot"):
@@ -135,9 +148,9 @@ class Clients:
     def ask(self, rng):
         if (old := self._stored(rng)) and self.corpus.samples[old["sample"]]["kind"] not in ("hot", "wall"):
             local = rng.choice(self.corpus.samples[old["sample"]]["reports"][old["suite"]]["verdicts"])
-            asked = self.api.ask(self._any(rng), old["run"], local["query"], local["expect"], wait=rng.choice([0, 2]))
+            asked = self.api.ask(self._any(rng), old["run"], _question(local, "expect"), wait=rng.choice([0, 2]))
             if "Location" in asked:
-                self.api.ask_again(self._any(rng), old["run"], local["query"], asked["Location"])
+                self.api.ask_again(self._any(rng), old["run"], asked["query"], asked["Location"])
 
     def check_again(self, rng):
         if (old := self._stored(rng)) and old["batch"]:
@@ -185,7 +198,7 @@ class Clients:
         if (old := self._stored(rng)) and old["batch"]:
             local = rng.choice(self.corpus.samples[old["sample"]]["reports"][old["suite"]]["verdicts"])
             if local["expect"] == ("never_held" if local["query"].startswith("possibly") else "held"):
-                self.api.ask(self._any(rng), old["run"], local["query"], None, wait=1)
+                self.api.ask(self._any(rng), old["run"], _question(local), wait=1)
 
     def describe(self, rng):
         if old := self._stored(rng):
@@ -199,8 +212,48 @@ class Clients:
             self.api.report(self._any(rng), upload["run"], too_little, wait=rng.choice([0, 10]))
             self.api.check(self._any(rng), upload["run"], enough)
 
-    def submit(self, rng):
-        upload = self._fresh(rng, rng.choice(["small", "small", "large", "broken"]), "submitted")
+    def cancel_search(self, rng):
+        """A search that is cancelled and resumed must end as if it had never been."""
+        upload = self._fresh(rng, "hot")
+        run, suite = upload["run"], upload["suite"]
+        if self._upload(self._any(rng), **upload)["status"] in ACKNOWLEDGED:
+            self._stopping.wait(rng.choice([0, rng.uniform(0, 2)]))
+            self.api.cancel(self._any(rng), f"/v1/runs/{run}/checks/{suite}", run, suite)
+            self.api.report(self._any(rng), run, suite)
+            self._stopping.wait(rng.choice([0, rng.uniform(0, 3)]))
+            self._retry(lambda url: self.api.check(url, run, suite), rng, tries=100)
+            self.api.report(self._any(rng), run, suite)
+
+    def cancel_endless(self, rng, what=None, rest_seconds=6):
+        """Asks for work that never ends, cancels it, resumes it and cancels it again, watching from every node."""
+        what, upload = what or rng.choice(CANCELLABLE), self._fresh(rng, "endless")
+        run, suite, batch = upload["run"], upload["suite"], upload["run"]
+
+        def ask(url):
+            if what == "query":
+                return self.api.ask(url, run, {"query": ENDLESS_QUERY, "budget": ENDLESS_BUDGET})
+            return self.api.check(url, run, suite) if what == "check" else self.api.check_batch(url, batch, suite)
+
+        def watch(asked):
+            for url in list(self.urls):
+                self.api.ask_again(url, run, ENDLESS_QUERY, asked["Location"]) if what == "query" else self.api.report(url, run, suite)
+            if what == "batch":
+                self.api.summary(self._any(rng), batch, suite)
+
+        if self.api.upload(self._any(rng), run, upload["sample"], batch=batch)["status"] in ACKNOWLEDGED:
+            for _ in range(2):
+                if (asked := self._retry(ask, rng))["status"] not in (200, 202):
+                    break
+                watch(asked)
+                path = {"check": f"/v1/runs/{run}/checks/{suite}", "batch": f"/v1/batches/{batch}/checks/{suite}"}.get(what)
+                self._retry(lambda url: self.api.cancel(url, path or asked["Location"], run, suite if path else ENDLESS_QUERY), rng)
+                watch(asked)
+                self._stopping.wait(rng.uniform(0, rest_seconds))
+                watch(asked)
+        self._retry(lambda url: self.api.delete(url, run), rng, tries=1000)
+
+    def submit(self, rng, kinds=("small", "small", "large", "broken")):
+        upload = self._fresh(rng, rng.choice(kinds), "submitted")
         self.api.submit(self.cutcheck, rng.sample(self.urls, 3), upload["run"], upload["sample"], upload["suite"])
         self.api.describe(self._any(rng), upload["run"])
 
@@ -226,6 +279,10 @@ class Clients:
 SUITE_OF_ANOTHER = "[other]\nquery = 'possibly true'\n"
 
 
+def _question(verdict, *keys):
+    return {key: verdict[key] for key in ("query", "skew", *keys) if key in verdict}
+
+
 def verdicts_of(entry):
     """The verdicts in the reply to a report or an ad-hoc query."""
     reply = entry.get("reply") or {}
@@ -233,6 +290,11 @@ def verdicts_of(entry):
 
 
 def is_final(entry):
+    return is_settled(entry) and all(verdict.get("status") != "cancelled" for verdict in verdicts_of(entry))
+
+
+def is_settled(entry):
+    """Whether each verdict is final or cancelled, so that waiting would change nothing."""
     verdicts = verdicts_of(entry)
     return bool(verdicts) and all(verdict.get("status") != "running" for verdict in verdicts)
 
@@ -252,9 +314,9 @@ def close(api, urls, history, patience_seconds):
         return entry["status"] == 200
 
     reads = [(answered, lambda url, run=run: api.logs(url, run, closing=True)) for run in history.attempts]
-    reads += [(is_final, lambda url, job=job: api.report(url, *job, wait=5, closing=True)) for job in history.jobs]
+    reads += [(is_settled, lambda url, job=job: api.report(url, *job, wait=5, closing=True)) for job in history.jobs]
     reads += [
-        (is_final, lambda url, key=key, asked=asked: api.ask_again(url, *key, asked["Location"], wait=5, closing=True))
+        (is_settled, lambda url, key=key, asked=asked: api.ask_again(url, *key, asked["Location"], wait=5, closing=True))
         for key, asked in history.asked.items()
     ]
     summaries = [(answered, lambda url, of=of: api.summary(url, *of)) for of in history.batch_suites()]

@@ -1,11 +1,11 @@
 """The runs that clients upload, each with what must come back: its planted truth and the report of a local check."""
 import gzip
 import hashlib
-import io
 import itertools
 import json
 import os
 import random
+import re
 import subprocess
 import tarfile
 import tempfile
@@ -36,8 +36,25 @@ budget = 1000
 SMALL_BUDGET = "budget = 20_000_000\nexpect"
 
 
+# No square leaves 3 when divided by 4, but only a search of every cut shows it. The queries around it are quick.
+_RESIDUE = "(sum(p.balance for p in procs) % 1000000007)"
+ENDLESS_QUERY, ENDLESS_BUDGET = f"possibly {_RESIDUE} * {_RESIDUE} % 4 == 3", 10**14
+ENDLESS_SUITE = f"""
+[before]
+query = 'possibly sum(p.balance for p in procs) > 0'
+[endless]
+query = '{ENDLESS_QUERY}'
+budget = {ENDLESS_BUDGET}
+[after]
+query = 'possibly sum(p.balance for p in procs) < 0'
+"""
+
+COMPRESSIONS = ["plain", "zstd", "gzip"]
+ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
+
+
 def recipes(seed, short):
-    """Each sample's kind, and its options for `cutcheck generate` or for `wall`."""
+    """Each sample's kind, its options for `cutcheck generate`, `wall` or `endless`, and its compression."""
     rng = random.Random(seed)
     shapes = ["payments"] * 2 if short else ["payments"] * 5 + ["lopsided", "chain", "silent"]
     plan = [("small", f"--shape {s} --processes {rng.randint(6, 16)} --events {rng.randint(1500, 4000)}") for s in shapes]
@@ -47,7 +64,21 @@ def recipes(seed, short):
     for code in rng.sample(BROKEN, 2) if short else BROKEN:
         plan.append(("broken", f"--broken {code} --processes 6 --events 1500"))
     generated = [(kind, f"--seed {rng.randrange(10**6)} --no-zstd {options}".split()) for kind, options in plan]
-    return generated + [("wall", [rng.randrange(10**6), 4 if short else 6])]
+    samples = [(kind, options, "gzip") for kind, options in generated + [("wall", [rng.randrange(10**6), 4 if short else 6])]]
+
+    def sharded(processes, events):
+        return f"--seed {rng.randrange(10**6)} --no-zstd --shape sharded --processes {processes} --events {events}".split()
+
+    samples += [("sharded", sharded(rng.randint(6, 16), rng.randint(1000, 2500)), how) for how in COMPRESSIONS * (1 if short else 2)]
+    samples.append(("large_plain", sharded(32, 36_000), "plain"))  # Large enough for a node to compress it.
+    return samples + [("endless", [rng.randrange(10**6)], "plain")]
+
+
+def endless(seed):
+    """A run with so many cuts that no search of them all ends."""
+    rng = random.Random(seed)
+    files = {f"n{n}.jsonl": "".join(f'{{"set":{{"balance":{rng.randrange(10**9)}}}}}\n' for _ in range(200)).encode() for n in range(12)}
+    return {**files, "suite.toml": ENDLESS_SUITE.encode(), "expected.json": b'{"before": "held", "endless": "never_held", "after": "never_held"}'}
 
 
 def wall(seed, steps):
@@ -69,32 +100,34 @@ def _generated(cutcheck, options, run):
     return {path.name: path.read_bytes() for path in sorted(run.iterdir())}
 
 
-def prepare(cutcheck, folder, seed, short, flags=()):
+def prepare(cutcheck, folder, seed, short):
     folder.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(min(4, len(os.sched_getaffinity(0)))) as pool:
-        made = pool.map(lambda plan: _make(cutcheck, folder, flags, f"{plan[1][0]}{plan[0]}", *plan[1]), enumerate(recipes(seed, short)))
+        made = pool.map(lambda plan: _make(cutcheck, folder, f"{plan[1][0]}{plan[0]}", *plan[1]), enumerate(recipes(seed, short)))
         samples = {sample["name"]: sample for sample in made}
     (folder / "samples.json").write_text(json.dumps(samples))
 
 
-def _make(cutcheck, folder, flags, name, kind, options):
+def _make(cutcheck, folder, name, kind, options, compression):
     with tempfile.TemporaryDirectory() as scratch:
-        files = wall(*options) if kind == "wall" else _generated(cutcheck, options, Path(scratch, "run"))
+        by_hand = {"wall": wall, "endless": endless}.get(kind)
+        files = by_hand(*options) if by_hand else _generated(cutcheck, options, Path(scratch, "run"))
         truth = json.loads(files.pop("expected.json"))
         suites = [files.pop("suite.toml", SECOND_SUITE.encode()).decode()] + [SECOND_SUITE] * (kind == "small")
         suites += [suites[0].replace("expect", SMALL_BUDGET)] * (kind == "hot")
-        (folder / f"{name}.0.tar").write_bytes(pack(files, "", level=1))
-        (folder / f"{name}.1.tar").write_bytes(pack(dict(reversed(files.items())), "run/", level=2))
+        if kind == "large_plain":  # Python would take minutes over the witness of a query on pairs of events or messages.
+            suites = ["\n\n".join(table for table in suites[0].split("\n\n") if not re.search(r" in (events|sent|received)", table))]
+        (folder / f"{name}.0.tar").write_bytes(pack(files, "", compression, level=1))
+        (folder / f"{name}.1.tar").write_bytes(pack(dict(reversed(files.items())), "run/", compression, level=2))
         sample = {"name": name, "kind": kind, "options": options, "truth": truth, "suites": {}, "reports": {}, "exits": {}, "proofs": {}}
-        sample["logs"] = digest_of_logs((folder / f"{name}.0.tar").read_bytes())
         for text in suites:
             suite = "suite-" + hashlib.sha256(text.encode()).hexdigest()[:8]
-            Path(scratch, suite).write_text(text)
-            command = [cutcheck, "check", folder / f"{name}.0.tar", "--suite", Path(scratch, suite), "--json", "--threads", "1", *flags]
+            Path(scratch, suite).write_text(text.replace(str(ENDLESS_BUDGET), "1000"))  # The other queries' verdicts are the same.
+            command = [cutcheck, "check", folder / f"{name}.0.tar", "--suite", Path(scratch, suite), "--json", "--threads", "1"]
             local = subprocess.run(command, capture_output=True)
             sample["suites"][suite] = text
             sample["reports"][suite], sample["exits"][suite] = without_stats(json.loads(local.stdout)), local.returncode
-            if kind == "small" and text != SECOND_SUITE:
+            if kind in ("small", "sharded") and text != SECOND_SUITE:
                 sample["proofs"][suite] = _verified_proofs(command, Path(scratch, "report.json"))
     sample["witnesses"] = [] if kind == "broken" else _confirmed_witnesses(files, sample["reports"].values())
     return sample
@@ -114,8 +147,13 @@ def digest_of_verdicts(report):
 
 def _confirmed_witnesses(files, reports):
     run = witness.Run({name.removesuffix(".jsonl"): log for name, log in files.items() if name.endswith(".jsonl")})
-    claims = [[v["query"], v["witness"]["cut"]] for report in reports for v in report["verdicts"] if "witness" in v]
-    return [claim for claim in claims if run.confirms(*claim)]
+    held = [verdict for report in reports for verdict in report["verdicts"] if "witness" in verdict]
+    return [[ad_hoc_key(v), v["witness"]["cut"]] for v in held if run.confirms(v["query"], v["witness"]["cut"], v.get("skew"))]
+
+
+def ad_hoc_key(question):
+    """Tells apart the questions, or the verdicts, that have one query and different bounds on skew."""
+    return question.get("query", "") + (f" with skew {question['skew']}" if "skew" in question else "")
 
 
 def member(name, content):
@@ -125,24 +163,23 @@ def member(name, content):
     return header.tobuf(tarfile.GNU_FORMAT) + content + bytes(-len(content) % 512)
 
 
-def pack(files, top="", level=1):
-    members = (
-        member(f"{top}{name}.gz", gzip.compress(content, level, mtime=0)) if name.endswith(".jsonl") else member(top + name, content)
-        for name, content in files.items()
-    )
-    return b"".join(members) + bytes(1024)
+def pack(files, top, compression, level):
+    def packed(name, content):
+        if not name.endswith(".jsonl") or compression == "plain":
+            return member(top + name, content)
+        if compression == "gzip":
+            return member(f"{top}{name}.gz", gzip.compress(content, level, mtime=0))
+        return member(f"{top}{name}.zst", subprocess.check_output(["zstd", f"-{level}"], input=content))
+
+    return b"".join(packed(*file) for file in files.items()) + bytes(1024)
 
 
-def digest_of_logs(tar):
-    """Stands for the processes' names and their decompressed logs, however they are packed."""
-    logs = []
-    with tarfile.open(fileobj=io.BytesIO(tar), mode="r:") as archive:
-        for entry in archive:
-            if entry.isfile() and ".jsonl" in entry.name:
-                content = archive.extractfile(entry).read()
-                content = gzip.decompress(content) if entry.name.endswith(".gz") else content
-                logs.append((os.path.basename(entry.name).removesuffix(".gz"), hashlib.sha256(content).hexdigest()))
-    return hashlib.sha256(repr(sorted(logs)).encode()).hexdigest()[:16]
+def digest_of_stored(content):
+    """The SHA-256 of the tar that a stored file holds: a node compresses a large one of plain logs. None if it is damaged."""
+    if content.startswith(ZSTD_MAGIC):
+        unpacked = subprocess.run(["zstd", "-d"], input=content, capture_output=True)
+        return None if unpacked.returncode else hashlib.sha256(unpacked.stdout).hexdigest()
+    return hashlib.sha256(content).hexdigest()
 
 
 class Corpus:

@@ -4,6 +4,7 @@ The fault model: any machines may stop, pause or be cut off, but only one disk a
 until every run has three good copies again. So only faults that spare the disks are laid over others.
 """
 import contextlib
+import functools
 import os
 import random
 import signal
@@ -11,12 +12,12 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from api import Api
 from record import now
 
 CRASH_POINTS = """upload_received upload_validated upload_kept upload_replicated upload_recorded copy_kept job_started
 verdict_decided verdict_replicated verdict_recorded checkpoint_replicated checkpoint_recorded""".split()
 
-SHORT = "kill partition_leader power_loss_of_all old_disk flipped_bits".split()
 LAID_OVER = "kill pause slow_disk clock_jump partition one_way_partition".split()
 ON_ONE_MACHINE = LAID_OVER + "power_loss full_disk failing_fsync empty_disk flipped_bits truncated_files".split()
 ON_THE_CLUSTER = """kill_leader kill_most kill_all pause_leader partition_leader bridged_leader power_loss_of_all machine_gone
@@ -29,7 +30,7 @@ REPAIR_SECONDS = SESSION_SECONDS + 10
 DAY = 86400
 
 
-def _stop_at_once(machines):
+def stop_at_once(machines):
     for machine in machines:
         machine.pause()
     for machine in machines:
@@ -44,6 +45,11 @@ class Faults:
         self.rng, self.count = random.Random(seed), 0
         self._points = self.rng.sample(CRASH_POINTS, len(CRASH_POINTS))
         self._overlaid = False
+
+    @functools.cached_property
+    def operator(self):
+        """Makes recorded calls from an address that is never blocked."""
+        return Api(self.lab.transport, self.clients.corpus, self.lab.record)
 
     def run(self, kinds, count, overlay):
         """Goes through the kinds, shuffled, again and again, until there have been `count` faults."""
@@ -138,7 +144,7 @@ class Faults:
         self._kill_together(self.lab.machines)
 
     def _kill_together(self, machines):
-        _stop_at_once(machines)
+        stop_at_once(machines)
         with self._recording("outage", why="most ZooKeeper servers were dead"):
             self._wait(1, 8)
         for machine in machines:
@@ -259,7 +265,7 @@ class Faults:
         bad.copy_disk()
         self._isolate(*lagging)
         self._wait()
-        _stop_at_once(self.lab.machines)
+        stop_at_once(self.lab.machines)
         old = self.rng.random() < 0.5
         bad.replace_disk(with_old_copy=old)
         self._heal_network()

@@ -1,5 +1,6 @@
 """What a record says the cluster committed itself to, and from when."""
 import collections
+import functools
 
 from clients import ACKNOWLEDGED, verdicts_of
 
@@ -16,9 +17,12 @@ class History:
         self.batches = collections.defaultdict(dict)  # batch -> run -> when it was acknowledged to be in it
         self.doomed = {}  # run -> when its deletion was first asked for
         self.deleted = {}  # run -> when its deletion was first acknowledged
+        self.cancels = collections.defaultdict(list)  # (run, suite or query) -> every DELETE of it
+        self.losses = self.calls("catalog_loss")  # Each lasts until the catalog has been rebuilt and read back.
         for entry in entries:
             self._note(entry)
         self.jobs = {job: since for job, since in self.jobs.items() if job[0] not in self.doomed}
+        self.asked = {job: call for job, call in self.asked.items() if job[0] not in self.doomed}
 
     def _note(self, entry):
         op, status, run = entry["op"], entry.get("status"), entry.get("run")
@@ -35,6 +39,8 @@ class History:
                 self.jobs.setdefault((member, entry["suite"]), entry["end"])
         if op == "ask" and status == 200 and "Location" in entry:
             self.asked.setdefault((run, entry["query"]), entry)
+        if op == "cancel":
+            self.cancels[run, entry["job"]].append(entry)
         if op == "delete":
             self.doomed.setdefault(run, entry["start"])
             if status == 204:
@@ -42,6 +48,19 @@ class History:
 
     def calls(self, *ops):
         return [entry for entry in self.entries if entry["op"] in ops]
+
+    @functools.cached_property
+    def requests(self):
+        """For each job, every call that asks for it, and so resumes it if it was cancelled."""
+        requests = collections.defaultdict(list)
+        for call in self.calls("upload", "check", "ask", "check_batch"):
+            for run in self.batches[call["batch"]] if call["op"] == "check_batch" else [call["run"]]:
+                requests[run, call.get("suite") or call.get("query")].append(call)
+        return requests
+
+    def loss_between(self, start, end):
+        """The loss of the catalog, if any, that began or was being repaired at some time between these two."""
+        return next((loss for loss in self.losses if loss["start"] < end and start < loss["end"]), None)
 
     def members(self, batch, at):
         return [run for run, since in self.batches[batch].items() if since < at]

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from api import Transport
-from machine import HTTP_PORT, NETWORK, ZOOKEEPER_PORT, Machine, sh
+from machine import CLIENTS_ADDRESS, HTTP_PORT, OPERATORS_ADDRESS, ZOOKEEPER_PORT, Machine, sh
 from record import now
 
 PATIENCE_SECONDS = 120
@@ -29,7 +29,8 @@ def enter_namespaces():
     for private in "/run/netns", "/dev/shm":
         sh("mount -t tmpfs none", private)
     # A bridge with no address of its own would take a port's, and change it when that machine is unplugged.
-    wire = f"link add wire address 02:00:00:00:00:01 up type bridge\naddress add {NETWORK}.254/24 dev wire\n"
+    wire = "link add wire address 02:00:00:00:00:01 up type bridge\n"
+    wire += "".join(f"address add {address}/24 dev wire\n" for address in (CLIENTS_ADDRESS, OPERATORS_ADDRESS))
     sh("ip -batch -", stdin="link set lo up\n" + wire)
 
 
@@ -40,7 +41,7 @@ class Lab:
         self.environment = {"CUTCHECK_JAVA_OPTS": "-Xmx1g -XX:ActiveProcessorCount=2 -XX:+UseSerialGC -XX:TieredStopAtLevel=1"}
         sh("cc -O2 -shared -fPIC -o", self.shim, Path(__file__).with_name("shim.c"), "-ldl")
         subprocess.run([cutcheck, "cluster", "credentials", "--dir", self.credentials], check=True, capture_output=True)
-        self.transport = Transport(self.credentials)
+        self.transport = Transport(self.credentials, source_address=OPERATORS_ADDRESS)
         self._numbers = itertools.count(size)
         self.machines = [Machine(self, number, number < keepers, zones and f"z{number % zones}") for number in range(size)]
         self.urls = [machine.url for machine in self.machines]

@@ -1,7 +1,6 @@
 """One test host: a network namespace, an ext4 disk of its own, and a node that is restarted whenever it exits."""
 import contextlib
 import fcntl
-import hashlib
 import itertools
 import os
 import shutil
@@ -12,8 +11,11 @@ import threading
 import time
 from pathlib import Path
 
+from corpus import ZSTD_MAGIC, digest_of_stored
+
 HTTP_PORT, ZOOKEEPER_PORT = 7700, 7800
 NETWORK = "10.213.0"
+CLIENTS_ADDRESS, OPERATORS_ADDRESS = f"{NETWORK}.254", f"{NETWORK}.253"
 DISK_BYTES = 3 << 30
 
 # Stops a file system at once, without writing its journal or its dirty pages.
@@ -22,6 +24,11 @@ EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
 
 def sh(command, *arguments, stdin=None):
     subprocess.run([*command.split(), *arguments], input=stdin, check=True, text=True)
+
+
+def _is_compressed(path):
+    with open(path, "rb") as file:
+        return file.read(len(ZSTD_MAGIC)) == ZSTD_MAGIC
 
 
 class Machine:
@@ -149,18 +156,22 @@ class Machine:
         return total
 
     def contents(self, sizes):
-        """The SHA-256 of each file that has one of these sizes. Where and under what name it lies is the node's affair."""
+        """The SHA-256 of the tar in each file that has one of these sizes or is compressed. Where and under what name it lies is the node's affair."""
         found = set()
         for path in self.files():
             try:
                 facts = path.stat()
                 key = path, facts.st_ino, facts.st_mtime_ns, facts.st_size
-                if facts.st_size in sizes and key not in self._hashes:
-                    self._hashes[key] = hashlib.sha256(path.read_bytes()).hexdigest()
+                if key not in self._hashes and (facts.st_size in sizes or _is_compressed(path)):
+                    self._hashes[key] = digest_of_stored(path.read_bytes())
                 found.add(self._hashes.get(key))
             except FileNotFoundError:
                 continue
         return found
+
+    def run(self, *command):
+        """Runs a command on this machine's side of the network."""
+        return subprocess.run([*self._inside.split(), *command], capture_output=True, text=True, stdin=subprocess.DEVNULL)
 
     def ports(self):
         listening = subprocess.check_output([*self._inside.split(), "ss", "-Hltn"], text=True)

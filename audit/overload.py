@@ -35,8 +35,8 @@ def exceed_limits(lab, corpus, machine, run):
     note("open uploads", OPEN_UPLOADS, len(heard) - len(refusals), refusals)
     tar = corpus.tar(next(name for name, sample in corpus.samples.items() if sample["kind"] == "large"), run)
     try:
-        _retry(lambda: lab.transport.send(machine.url, "PUT", f"/v1/runs/{run}", tar))
-        location = _retry(lambda: ask(0))[1].get("Location")
+        retry(lambda: lab.transport.send(machine.url, "PUT", f"/v1/runs/{run}", tar))
+        location = retry(lambda: ask(0))[1].get("Location")
         waits = [(f"GET {location}?wait=300 HTTP/1.1", "")] * (WAITING_CALLS + BEYOND)
         heard = _hold_open(lab, machine, waits)
         note("waiting calls", WAITING_CALLS, heard.count(None), [answer for answer in heard if answer is not None])
@@ -45,10 +45,10 @@ def exceed_limits(lab, corpus, machine, run):
         refusals = [f"HTTP/1.1 {status} {dict(headers)} {body}" for status, headers, body in answers if status != 200]
         note("ad-hoc queries", AD_HOC_QUERIES, len(answers) - len(refusals), refusals)
     finally:
-        _retry(lambda: lab.transport.send(machine.url, "DELETE", f"/v1/runs/{run}"))
+        retry(lambda: lab.transport.send(machine.url, "DELETE", f"/v1/runs/{run}"))
 
 
-def _retry(call):
+def retry(call):
     for _ in range(60):
         if (answer := call())[0] not in (0, 503):
             break

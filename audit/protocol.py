@@ -19,11 +19,6 @@ CORRECT, PLANTED = "if (confirmed.size() >= majority()) {", "if (confirmed.size(
 SEARCHED_RUN = "--shape hot --processes 8 --events 2000 --cuts 1000000"
 
 
-def is_logged_by(cutcheck):
-    """Version 1.0, which can be audited too, does not have the flag."""
-    return "--protocol-log" in _output([cutcheck, "node", "--help"])
-
-
 def flags(logs):
     return ["--protocol-log", str(logs)]
 

@@ -26,7 +26,7 @@ def without_stats(value):
 
 class Record:
     def __init__(self, path):
-        self._file = open(path, "a", buffering=1)
+        self._path, self._file = path, open(path, "a", buffering=1)
         self._lock = threading.Lock()
         self._written = set()
 
@@ -39,6 +39,11 @@ class Record:
                     reply["verdicts"] = self._share(reply["verdicts"])
             self._file.write(json.dumps(line, separators=(",", ":")) + "\n")
         return entry
+
+    def entries(self):
+        """All that has been written so far."""
+        with self._lock:
+            return read([self._path])
 
     def _share(self, value):
         text = json.dumps(value, separators=(",", ":"))

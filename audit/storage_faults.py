@@ -1,12 +1,18 @@
-"""Damage to stored files that no restart or failed call points to."""
+"""Damage to stored files that no restart or failed call points to, and a cluster that has run out of disk."""
 import contextlib
 import os
+import shutil
+import time
 
 from faults import Faults
 from lab import PATIENCE_SECONDS
+from record import now
 
 # By docs/promises.md, damage is found within one of the scrubber's rounds and a rest.
 SCRUBBED_BYTES_A_SECOND, SCRUBBERS_REST_SECONDS, READING_AND_REPAIR_SECONDS = 8 << 20, 15, 30
+
+# Less than the tenth of a disk that uploads leave free, and more than a ZooKeeper server needs.
+LEFT_FREE_BYTES = 200 << 20
 
 
 class StorageFaults(Faults):
@@ -40,3 +46,20 @@ class StorageFaults(Faults):
         for upload in chosen * 3:
             self.clients.api.report(self.rng.choice(self.lab.urls), upload["run"], upload["suite"], wait=1)
         return [upload["run"] for upload in chosen]
+
+    def all_disks_full(self, _):
+        """No node can pass an upload on, so each must refuse it and say why."""
+        for machine in self.lab.machines:
+            with open(machine.disk / "filler", "wb") as filler:
+                os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(machine.disk).free - LEFT_FREE_BYTES)
+        self._wait(3, 6)
+        for machine in self.lab.machines:
+            for _ in range(10):  # A 503 may have another cause as well.
+                upload = self.clients.upload_new(machine.url, self.rng, self.operator)
+                detail = upload.get("reply", {}).get("detail", "")
+                if upload["status"] not in (0, 503) or "disk" in detail:
+                    break
+                time.sleep(1)
+            self.lab.record.write(op="full_disk_refusal", end=now(), url=machine.url, status=upload["status"], detail=detail)
+        for machine in self.lab.machines:
+            (machine.disk / "filler").unlink()

@@ -8,19 +8,20 @@ import witness
 from history import History
 
 QUERY = "possibly count(p.lease for p in procs) >= 2"
-HELD = {"name": "two", "query": QUERY, "status": "held", "witness": {"cut": {"a": 1, "b": 1}}}
+HELD = {"name": "two", "query": QUERY, "status": "held", "witness": {"cut": {"a": 1, "b": 1}}, "certified": "confirmed in full"}
 RUNNING = {"name": "two", "query": QUERY, "status": "running"}
+CANCELLED = dict(RUNNING, status="cancelled")
 REPORT = {"run": "r", "events": 2, "verdicts": [HELD]}
 PROBLEMS = [{"code": "truncated", "line": 3}]
 SAMPLE = dict(kind="small", truth={"two": "held"}, reports={"s": REPORT}, witnesses=[[QUERY, {"a": 1, "b": 1}]])
 SAMPLE.update(exits={"s": 1}, proofs={"s": "verified"})
 SAMPLES = {
-    "good": dict(SAMPLE, name="good", logs="good logs"),
-    "other": dict(SAMPLE, name="other", logs="other logs"),
-    "bad": dict(name="bad", kind="broken", logs="bad logs", truth={"rejected": "truncated"}, reports={"s": {"rejected": PROBLEMS}}),
+    "good": dict(SAMPLE, name="good"),
+    "other": dict(SAMPLE, name="other"),
+    "bad": dict(name="bad", kind="broken", truth={"rejected": "truncated"}, reports={"s": {"rejected": PROBLEMS}}),
 }
 PROBLEM = {"Content-Type": "application/problem+json"}
-UPLOAD = dict(op="upload", url="u", run="r", sample="good", suite="s", batch="b", whole=True)
+UPLOAD = dict(op="upload", url="u", run="r", sample="good", suite="s", batch="b", whole=True, tar="good tar")
 READ = dict(run="r", suite="s", status=200, closing=False)
 
 
@@ -35,17 +36,17 @@ SOUND = {
     "too early": dict(READ, op="logs", status=404, **PROBLEM),
     "busy": dict(UPLOAD, status=503, **PROBLEM, **{"Retry-After": "1"}),
     "upload": dict(UPLOAD, status=201),
-    "repeat": dict(UPLOAD, status=200),
-    "conflict": dict(UPLOAD, sample="other", status=409, **PROBLEM),
-    "broken": dict(UPLOAD, run="x", sample="bad", status=422, reply={"rejected": PROBLEMS}, **PROBLEM),
+    "repeat": dict(UPLOAD, status=200, tar="good tar, packed another way"),
+    "conflict": dict(UPLOAD, sample="other", tar="other tar", status=409, **PROBLEM),
+    "broken": dict(UPLOAD, run="x", sample="bad", tar="bad tar", status=422, reply={"rejected": PROBLEMS}, **PROBLEM),
     "vanished": dict(UPLOAD, run="v", whole=False, status=0),
     "read vanished": dict(READ, op="logs", run="v", status=404, **PROBLEM),
     "unanswered": dict(UPLOAD, run="u", status=0),
-    "read unanswered": dict(READ, op="logs", run="u", logs="good logs"),
+    "read unanswered": dict(READ, op="logs", run="u", tar="good tar"),
     "running": dict(READ, op="report", reply=dict(REPORT, verdicts=[RUNNING])),
     "final": dict(READ, op="report", reply=REPORT),
     "again": dict(READ, op="report", reply=REPORT),
-    "logs": dict(READ, op="logs", logs="good logs"),
+    "logs": dict(READ, op="logs", tar="good tar"),
     "ask": dict(op="ask", run="r", query=QUERY, status=200, reply=dict(HELD, name="query"), Location="/q"),
     "summary": dict(op="summary", batch="b", suite="s", status=200, reply=summary("held", ["r"])),
     "doomed": dict(UPLOAD, run="d", batch=None, status=201),
@@ -75,7 +76,26 @@ SOUND = {
     "young again": dict(op="mortal_read", run="m", status=200),
     "sweep": dict(op="sweep", listed=0, on_disk=[]),
     "expired": dict(op="mortal_read", run="m", status=404, **PROBLEM),
-    "last logs": dict(READ, op="logs", logs="good logs", closing=True),
+    "searched": dict(UPLOAD, run="e", batch=None, status=201),
+    "searching": dict(READ, op="report", run="e", reply=dict(REPORT, verdicts=[RUNNING])),
+    "cancel": dict(op="cancel", run="e", job="s", status=204),
+    "cancelled": dict(READ, op="report", run="e", reply=dict(REPORT, verdicts=[CANCELLED])),
+    "resume": dict(op="check", run="e", suite="s", status=202),
+    "resumed": dict(READ, op="report", run="e", reply=dict(REPORT, verdicts=[RUNNING])),
+    "found": dict(READ, op="report", run="e", reply=dict(REPORT, run="e"), closing=True),
+    "its logs": dict(READ, op="logs", run="e", tar="good tar", closing=True),
+    "endless work": dict(op="endless_work", asked=40, running=40, undecided=[]),
+    "unwanted work": dict(op="unwanted_work", what="proofs", before=True, after=False),
+    "zookeeper": dict(op="zookeeper_view", gone=["z"], down=["z"], count=1, metric=1.0),
+    "full disk": dict(op="full_disk_refusal", status=503, detail="this node's disk is full"),
+    "late query": dict(op="ask", run="r", query="late", status=200, reply=RUNNING, Location="/late"),
+    "forgotten": dict(op="ask_again", run="r", query="late", status=404, closing=False, **PROBLEM),
+    "computed again": dict(READ, op="report", reply=dict(REPORT, verdicts=[RUNNING])),
+    "read suite": dict(op="get_suite", suite="s", status=200, text="x"),
+    "loss": dict(op="catalog_loss", lasts_from="forgotten", noticed=True, exits=[0, 0], set_aside=0, identical=2, compared=3),
+    "last late query": dict(op="ask_again", run="r", query="late", status=200, reply=CANCELLED, closing=True),
+    "cancel late query": dict(op="cancel", run="r", job="late", status=0, lasts_from="last late query"),
+    "last logs": dict(READ, op="logs", tar="good tar", closing=True),
     "last report": dict(READ, op="report", reply=REPORT, closing=True),
     "last ask": dict(op="ask_again", run="r", query=QUERY, status=200, reply=dict(HELD, name="query"), closing=True),
 }
@@ -89,9 +109,10 @@ def saying(**changes):
 BREACHES = {
     "no_trace_is_lost": [("logs", dict(status=404)), ("last logs", dict(status=503)), ("describe", dict(status=404))],
     "logs_are_as_uploaded": [
-        ("logs", dict(logs="other logs")),
-        ("read vanished", dict(status=200, logs="good logs")),
-        ("logs", dict(run="x", logs="bad logs")),
+        ("logs", dict(tar="other tar")),
+        ("logs", dict(tar="good tar, packed another way")),
+        ("read vanished", dict(status=200, tar="good tar")),
+        ("logs", dict(run="x", tar="bad tar")),
     ],
     "a_name_has_one_content": [
         ("conflict", dict(status=200)),
@@ -99,6 +120,8 @@ BREACHES = {
         ("repeat", dict(status=201, start=0)),
         ("repeat", dict(status=409)),
         ("other suite", dict(status=201)),
+        ("read suite", dict(status=404, text=None)),
+        ("read suite", dict(text="y")),
     ],
     "broken_logs_are_rejected": [
         ("broken", dict(status=201)),
@@ -111,6 +134,9 @@ BREACHES = {
         ("running", dict(status=404)),
         ("last report", dict(reply=dict(REPORT, verdicts=[RUNNING]))),
         ("last ask", dict(status=404)),
+        ("loss", dict(lasts_from="computed again")),
+        ("computed again", dict(status=404)),
+        ("late query", dict(start=-9, end=-8)),
         ("cluster", dict(op="check_batch", batch="b", suite="t", status=202)),
         ("cluster", dict(op="check", run="r", suite="t", status=202)),
     ],
@@ -121,6 +147,7 @@ BREACHES = {
         ("summary", dict(reply=summary("never_held", ["r"]))),
     ],
     "held_has_a_confirmed_witness": [("final", saying(witness={})), ("final", saying(witness={"cut": {"a": 0, "b": 1}}))],
+    "decided_verdicts_are_certified": [("final", saying(certified=None)), ("ask", dict(reply=dict(HELD, certified="")))],
     "reports_equal_the_local_ones": [
         ("final", saying(method="guess")),
         ("final", dict(reply=dict(REPORT, events=1))),
@@ -129,19 +156,37 @@ BREACHES = {
     ],
     "verdicts_are_final": [
         ("again", saying(status="running")),
+        ("again", saying(status="cancelled")),
+        ("loss", dict(lasts_from="read suite")),
+        ("computed again", saying(status="never_held")),
         ("again", saying(witness={"cut": {"a": 2, "b": 1}})),
         ("summary", dict(reply=summary("running", ["r"]))),
         ("summary", dict(reply=summary("incomplete", ["r"]))),
         ("last ask", dict(reply=RUNNING)),
         ("cluster", dict(reply={"alarms": ["r,s"]})),
     ],
+    "only_delete_cancels": [
+        ("searching", saying(status="cancelled")),
+        ("resumed", saying(status="cancelled")),
+        ("cancel", dict(job="t")),
+        ("summary", dict(reply=summary("cancelled", ["r"]))),
+        ("cancel late query", dict(lasts_from="cancel late query")),
+    ],
+    "delete_stops_what_is_unfinished": [("cancelled", saying(status="running")), ("resume", dict(suite="t")), ("cancel", dict(status=404))],
+    "endless_work_starves_no_upload": [("endless work", dict(undecided=["r"])), ("endless work", dict(running=39))],
+    "unwanted_work_ends": [("unwanted work", dict(after=True)), ("unwanted work", dict(before=False))],
+    "a_rebuild_restores_the_catalog": [
+        ("loss", change) for change in (dict(noticed=False), dict(exits=[4, 0]), dict(set_aside=1), dict(identical=1), dict(identical=0, compared=0))
+    ],
+    "a_lost_zookeeper_server_shows": [("zookeeper", change) for change in (dict(down=[]), dict(count=0), dict(metric=None), dict(gone=[]))],
+    "a_full_disk_says_so": [("full disk", dict(status=201)), ("full disk", dict(detail="more uploads than it can take"))],
     "summaries_are_whole": [
         ("summary", dict(status=404)),
         ("summary", dict(reply=summary("held", [], 0))),
         ("summary", dict(reply=summary("held", ["r"], 2))),
     ],
     "deleted_runs_stay_deleted": [
-        ("read deleted", dict(status=200, logs="good logs")),
+        ("read deleted", dict(status=200, tar="good tar")),
         ("report of deleted", dict(status=200, reply=REPORT)),
         ("name reused", dict(status=200)),
     ],
@@ -177,6 +222,9 @@ BREACHES = {
 def broken_by(changed=None, changes=None):
     entries = {name: {"start": at, "end": at + 0.5, **copy.deepcopy(entry)} for at, (name, entry) in enumerate(SOUND.items())}
     entries.get(changed, {}).update(changes or {})
+    for entry in entries.values():
+        if "lasts_from" in entry:
+            entry["start"] = list(SOUND).index(entry["lasts_from"]) - 0.1
     return {name for name, cases in checker.broken(History(list(entries.values()), SAMPLES)).items() if cases}
 
 
@@ -195,6 +243,10 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(broken_by("again", dict(saying(status="running"), start=0)), set())
         self.assertEqual(broken_by("logs", dict(status=404, start=0, **PROBLEM)), set())
 
+    def test_a_call_without_an_answer_may_take_effect_late(self):
+        self.assertEqual(broken_by("resume", dict(status=0)), set())
+        self.assertEqual(broken_by("cancel", dict(status=0)), set())
+
     def test_a_silence_lasts_until_the_next_acknowledgement(self):
         self.assertEqual(figures.longest_silence([0, 11, 12, 30], 10, 15), 18)
         self.assertEqual(figures.longest_silence([0, 17, 18, 21], 10, 20), 7)
@@ -205,3 +257,16 @@ class CheckerTest(unittest.TestCase):
         self.assertTrue(run.confirms('possibly any(dst(m) == "b" for m in inflight)', {"a": 2, "b": 0}))
         for cut in {"a": 1, "b": 1}, {"a": 2, "b": 0}, {"a": 3, "b": 1}, {"a": 2}:
             self.assertFalse(run.confirms(QUERY, cut), cut)
+
+    def test_a_witness_may_read_maps_history_and_time(self):
+        a = b'{"ts":1,"set":{"txn":{"7":"open"}}}\n{"ts":2,"set":{"txn":{"7":null}},"send":[{"id":"m","to":"b","data":{"k":7}}]}'
+        run = witness.Run({"a": a, "b": b'{"ts":20,"label":"own","set":{"txn":{"7":"open"}}}\n{"ts":21.5,"recv":["m"]}'})
+        both = 'possibly any(p.txn[k] == "open" and k in q.txn and k == 7 for p, q in pairs(procs) for k in p.txn)'
+        self.assertTrue(run.confirms(both, {"a": 1, "b": 1}, skew=18))
+        self.assertFalse(run.confirms(both, {"a": 1, "b": 1}, skew=17))
+        self.assertFalse(run.confirms(both, {"a": 2, "b": 1}))
+        self.assertTrue(run.confirms("possibly any(len(p.txn) < len(prev(p).txn) for p in procs)", {"a": 2, "b": 0}))
+        late = "possibly ended and any(ts(receiver(m)) - ts(sender(m)) == 19 and before(sender(m), receiver(m)) for m in received)"
+        self.assertTrue(run.confirms(late, {"a": 2, "b": 2}))
+        self.assertFalse(run.confirms(late, {"a": 2, "b": 1}))
+        self.assertFalse(run.confirms('possibly any(before(s, e) for s in events("a") for e in events if label(e) == "own")', {"a": 2, "b": 2}))
