@@ -93,15 +93,15 @@ class Api:
     def put_suite(self, url, suite, text):
         return self._call("put_suite", url, "PUT", f"/v1/suites/{suite}", text.encode(), suite=suite, text=text)
 
-    def upload(self, url, run, sample, suite=None, batch=None, way=0, crawl_seconds=0, vanish_after=None, op="upload"):
+    def upload(self, url, run, sample, suite=None, batch=None, way=0, crawl_seconds=0, vanish_after=None, op="upload", tag=None):
         """`vanish_after` is the share of the tar that is sent before the connection is dropped."""
         body = tar = self.corpus.tar(sample, run, way)
         if vanish_after is not None:
             body = _vanish(tar, int(len(tar) * vanish_after))
         elif crawl_seconds:
             body = _crawl(tar, crawl_seconds)
-        parameters = urllib.parse.urlencode({key: value for key, value in (("suite", suite), ("batch", batch)) if value})
-        facts = dict(run=run, sample=sample, suite=suite, batch=batch, whole=vanish_after is None, tar=_digest(tar))
+        parameters = urllib.parse.urlencode({key: value for key, value in (("suite", suite), ("batch", batch), ("tag", tag)) if value})
+        facts = dict(run=run, sample=sample, suite=suite, batch=batch, tag=tag, whole=vanish_after is None, tar=_digest(tar))
         return self._call(op, url, "PUT", f"/v1/runs/{run}?{parameters}", body, {"Content-Length": len(tar)}, **facts)
 
     def check(self, url, run, suite):
@@ -133,6 +133,16 @@ class Api:
 
     def delete(self, url, run, op="delete"):
         return self._call(op, url, "DELETE", f"/v1/runs/{run}", run=run)
+
+    def pin(self, url, run):
+        return self._call("pin", url, "PUT", f"/v1/runs/{run}/pin", run=run)
+
+    def delete_batch(self, url, batch, run):
+        """`run` is the one member that is neither pinned nor in another batch, and so must go."""
+        return self._call("delete_batch", url, "DELETE", f"/v1/batches/{batch}", batch=batch, run=run)
+
+    def add_version(self, url, suite, text):
+        return self._call("add_version", url, "POST", f"/v1/suites/{suite}/versions", text.encode(), text=text)
 
     def check_batch(self, url, batch, suite):
         return self._call("check_batch", url, "PUT", f"/v1/batches/{batch}/checks/{suite}", batch=batch, suite=suite)

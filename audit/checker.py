@@ -16,7 +16,9 @@ ANSWERS = {
     "check": {202, 404},
     "check_batch": {202},
     "delete": {204},
-    "cancel": {204, 404},
+    "delete_batch": {200},
+    "add_version": {200, 201},
+    **dict.fromkeys(["cancel", "pin"], {204, 404}),
     "cluster": {200},
     **dict.fromkeys(["report", "ask", "ask_again", "logs", "summary", "proofs", "describe", "get_suite", "mortal_read"], {200, 404}),
     "former_upload": {201},
@@ -37,7 +39,7 @@ def broken(history):
 
 @promise
 def no_trace_is_lost(history):
-    for call in history.calls("logs", "check", "ask", "describe"):
+    for call in history.calls("logs", "check", "ask", "describe", "pin"):
         if call["status"] == 404 and history.must_exist(call["run"], call):
             yield "404 after an acknowledgement", call
     downloaded = {call["run"] for call in history.calls("logs") if call["closing"] and call["status"] == 200}
@@ -76,6 +78,33 @@ def a_name_has_one_content(history):
     for call in history.calls("get_suite"):
         if call["status"] in (200, 404) and call["suite"] in first and call.get("text") != first[call["suite"]]["text"]:
             yield "a stored suite was forgotten or replaced", call
+
+
+@promise
+def a_suite_version_never_changes(history):
+    versions = {}
+    for call in history.calls("add_version", "get_suite"):
+        added = call["op"] == "add_version" and call["status"] in ACKNOWLEDGED
+        name = call["reply"]["suite"] if added else call.get("suite")
+        known = versions.setdefault(name, call) if added else versions.get(name)
+        if known and call["status"] in (200, 201, 404) and call.get("text") != known["text"]:
+            # No run uses these versions, so a rebuild need only restore those in the backup that was made just before.
+            loss = history.loss_between(known["start"], call["end"])
+            if not (loss and known["end"] > loss["start"] - JUST_BEFORE_SECONDS):
+                yield f"{name} was forgotten, or names two texts", call
+
+
+@promise
+def pins_and_tags_are_kept(history):
+    pinned = {call["run"]: call["end"] for call in reversed(history.calls("pin")) if call["status"] == 204}
+    for call in history.calls("describe"):
+        if call["status"] == 200:
+            reply, uploads = call.get("reply", {}), history.attempts.get(call["run"], ())
+            shown = {f"{key}={value}" for key, value in reply.get("tags", {}).items()}
+            if any(upload.get("tag") and _done_by(upload) < call["start"] and upload["tag"] not in shown for upload in uploads):
+                yield "an acknowledged tag is missing", call
+            if pinned.get(call["run"], FOREVER) < call["start"] and not reply.get("pinned"):
+                yield "an acknowledged pin is missing", call
 
 
 @promise
@@ -401,6 +430,13 @@ def a_rebuild_restores_the_catalog(history):
             yield "the rebuild failed, or left runs set aside", loss
         if 2 * loss["identical"] <= loss["compared"]:
             yield "most old reports were computed again, and not restored", loss
+
+
+@promise
+def a_drain_ends(history):
+    for drain in history.calls("drain"):
+        if drain["exits"] != [0, 0]:
+            yield "the drain, or its cancellation, failed", drain
 
 
 @promise

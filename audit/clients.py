@@ -20,7 +20,7 @@ class Clients:
         """`urls` may change while the clients run. `pace` stretches their pauses."""
         self.api, self.urls, self.seed, self.cutcheck, self.pace = api, urls, seed, cutcheck, pace
         self.corpus = api.corpus
-        self.acknowledged, self._deleted = [], []
+        self.acknowledged, self._deleted, self._versions = [], [], []
         self._tars = collections.defaultdict(dict)
         self._numbers = itertools.count()
         self._stopping = threading.Event()
@@ -38,6 +38,7 @@ class Clients:
         workloads += [(30, self.search_further), (20, self.submit), (20, lambda rng: self.search(rng, kind="wall"))]
         workloads += [(2, self.upload_sharded), (12, lambda rng: self.upload_large(rng, "large_plain"))]
         workloads += [(30, lambda rng: self.submit(rng, ["sharded", "large_plain"])), (12, self.cancel_endless), (15, self.cancel_search)]
+        workloads += [(6, self.delete_batch), (4, self.edit_suite)]
         pool = ThreadPoolExecutor(len(workloads))
         self._workloads = [pool.submit(self._repeat, *workload, random.Random(f"{self.seed} {n}")) for n, workload in enumerate(workloads)]
 
@@ -172,6 +173,34 @@ class Clients:
             self._retry(lambda url: self.api.delete(url, upload["run"]), rng)
             self.api.logs(self._any(rng), upload["run"])
             self._deleted.append(upload)
+
+    def delete_batch(self, rng):
+        """Of its three runs, one is pinned and one is in another batch too. Those two must stay."""
+        doomed, pinned, shared = (self._fresh(rng, "small", prefix) for prefix in ("doomed", "run", "run"))
+        batch = f"of-{doomed['run']}"
+        steps = [
+            lambda url: self.api.upload(url, **{**doomed, "batch": batch}),
+            lambda url: self._upload(url, **{**pinned, "batch": None}, tag=f"owner={batch}"),
+            lambda url: self.api.upload(url, **{**pinned, "batch": batch}),
+            lambda url: self.api.pin(url, pinned["run"]),
+            lambda url: self._upload(url, **shared),
+            lambda url: self.api.upload(url, **{**shared, "batch": batch}, tag=f"owner={batch}"),
+        ]
+        if all(self._retry(step, rng)["status"] in (*ACKNOWLEDGED, 204) for step in steps):
+            self._retry(lambda url: self.api.delete_batch(url, batch, doomed["run"]), rng)
+            self._deleted.append(doomed)
+            for upload in doomed, pinned, shared:
+                self.api.describe(self._any(rng), upload["run"])
+                self.api.logs(self._any(rng), upload["run"])
+
+    def edit_suite(self, rng):
+        """Two edits of one suite at once, and then a look at an earlier version."""
+        texts = [f"[edit_{next(self._numbers)}]\nquery = 'possibly true'\n" for _ in range(2)]
+        with ThreadPoolExecutor(2) as pool:
+            edits = pool.map(self.api.add_version, [self._any(rng) for _ in texts], [f"edited-{self.seed}"] * 2, texts)
+        self._versions += [edit["reply"]["suite"] for edit in edits if edit["status"] in ACKNOWLEDGED]
+        if self._versions:
+            self.api.get_suite(self._any(rng), rng.choice(self._versions))
 
     def read_deleted(self, rng):
         """However long ago that was: an old disk may have brought its files back."""

@@ -2,23 +2,23 @@
 
 New kinds go into a new deck, so that a seed of an older one injects the faults that it always has.
 """
-from catalog_faults import CatalogFaults
 from faults import KINDS as FIRST
 from faults import ON_ONE_MACHINE
 from load_faults import LoadFaults
 from network_faults import NetworkFaults
 from quorum_faults import QuorumFaults
+from recovery_faults import RecoveryFaults
 from storage_faults import StorageFaults
 
 SECOND = """broken_links broken_links loss_with_broken_links severed_links lossy_network flapping zookeeper_minority_down
 restarts_with_one_down zookeeper_majority_frozen zone_outage more_zookeeper_servers unread_damage lost_reports flood flood overload""".split()
 BOTH = FIRST + SECOND + ["flood_and_loss"] * 2
-RECOVERY = "catalog_lost catalog_restored zookeeper_server_destroyed all_disks_full".split()
+RECOVERY = "catalog_lost catalog_restored zookeeper_server_destroyed drained_nodes_destroyed all_disks_full".split()
 DECKS = {"first": FIRST, "second": SECOND, "both": BOTH, "recovery": RECOVERY}
 
 SHORT = "kill partition_leader power_loss_of_all old_disk flipped_bits".split()
 SHORT_RECOVERY = "catalog_lost all_disks_full".split()
 
 
-class AllFaults(NetworkFaults, QuorumFaults, StorageFaults, LoadFaults, CatalogFaults):
+class AllFaults(NetworkFaults, QuorumFaults, StorageFaults, LoadFaults, RecoveryFaults):
     may_be_overlaid = ON_ONE_MACHINE + ["lossy_network", "flood"]

@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from faults import Faults
+from overload import retry
 from record import now
 
 RETENTION_SECONDS, PATIENCE_SECONDS = 30, 300
@@ -27,6 +28,8 @@ class Expiry:
         injector = _Untimed(self.lab, None, self.seed)
         self.lab.flags.append(f"--retention={RETENTION_SECONDS}s")
         self.lab.record.write(op="retention", end=now(), seconds=RETENTION_SECONDS)
+        for run in {call["run"] for call in history.calls("pin")}:
+            retry(lambda: self.lab.transport.send(self.lab.urls[0], "DELETE", f"/v1/runs/{run}/pin"))
         injector.rolling_restart(None)
         with ThreadPoolExecutor(2) as pool:
             workloads = [pool.submit(workload, random.Random(self.seed)) for workload in (self._upload, self._read)]

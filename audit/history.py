@@ -41,9 +41,11 @@ class History:
             self.asked.setdefault((run, entry["query"]), entry)
         if op == "cancel":
             self.cancels[run, entry["job"]].append(entry)
-        if op == "delete":
+        if op == "delete_batch":
+            self.batches.pop(entry["batch"], None)
+        if op in ("delete", "delete_batch"):
             self.doomed.setdefault(run, entry["start"])
-            if status == 204:
+            if status in (200, 204):
                 self.deleted.setdefault(run, entry["end"])
 
     def calls(self, *ops):

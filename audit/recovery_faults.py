@@ -1,4 +1,4 @@
-"""Faults beyond what the cluster repairs by itself, each followed by what docs/operations.md tells the operator to do."""
+"""Losses beyond what the cluster repairs by itself, each with what docs/operations.md tells the operator to do."""
 import json
 import re
 import shutil
@@ -28,7 +28,7 @@ def _answered(entry):
     return entry["status"] not in (0, 503)
 
 
-class CatalogFaults(Faults):
+class RecoveryFaults(Faults):
     sets_aside_promptly = True
 
     def catalog_lost(self, _):
@@ -141,6 +141,7 @@ class CatalogFaults(Faults):
 
         def logs(run):
             _until(_answered, lambda: api.logs(self._any_url(), run))
+            _until(_answered, lambda: api.describe(self._any_url(), run))
 
         def check(job):
             settle(job[0], lambda wait: api.report(self._any_url(), *job, wait), lambda: api.check(self._any_url(), *job))
@@ -156,6 +157,28 @@ class CatalogFaults(Faults):
         with ThreadPoolExecutor(8) as pool:
             for read, items in (logs, runs), (check, history.jobs), (query, history.asked.values()), (summary, history.batch_suites()):
                 list(pool.map(read, items))
+
+    def drained_nodes_destroyed(self, machine):
+        """As soon as `cluster drain` returns, two nodes lose their disks at once. That must cost no run a copy that it needs."""
+        drained = self.lab.others(*self.lab.zookeeper_servers())[:2]
+        if not drained:
+            self.kill(machine)
+            return "every node has a ZooKeeper server, so a kill"
+        code = self._command("drain", *(node.name for node in drained))
+        if code == 0:
+            tars = self.clients.tars()
+            stop_at_once(drained)
+            for node in drained:
+                node.replace_disk(with_old_copy=False)
+            try:
+                self.lab.census(tars, 2, "after drained nodes were destroyed", patience_seconds=0)
+                self._wait()
+            finally:
+                for node in drained:
+                    node.start()
+        self.lab.record.write(op="drain", end=now(), exits=[code, self._command("drain", "--cancel")])
+        self.restore("after drained nodes came back empty")
+        return " ".join(node.name for node in drained)
 
     def zookeeper_server_destroyed(self, _):
         """Every other node is restarted, so none remembers it. It must show as down until another has taken its place."""
