@@ -17,7 +17,7 @@ public final class Sha256 {
   private Sha256() {}
 
   public static Blob of(byte[] bytes) {
-    return new Blob(HexFormat.of().formatHex(sha256().digest(bytes)), bytes.length);
+    return new Blob(HexFormat.of().formatHex(newDigest().digest(bytes)), bytes.length);
   }
 
   public static Blob of(Path file) throws IOException {
@@ -27,9 +27,9 @@ public final class Sha256 {
   }
 
   public static Blob copy(InputStream in, OutputStream out, long maxBytes) throws IOException {
-    MessageDigest digest = sha256();
+    MessageDigest digest = newDigest();
     long bytes = copyUnhashed(new DigestInputStream(in, digest), out, maxBytes);
-    return new Blob(HexFormat.of().formatHex(digest.digest()), bytes);
+    return finish(digest, bytes);
   }
 
   public static long copyUnhashed(InputStream in, OutputStream out, long maxBytes)
@@ -48,7 +48,7 @@ public final class Sha256 {
 
   /** Copies a file but keeps back its last byte until the whole has proved sound. */
   public static void copyChecked(Path file, Blob blob, OutputStream out) throws IOException {
-    MessageDigest digest = sha256();
+    MessageDigest digest = newDigest();
     var buffer = new byte[BUFFER_BYTES];
     try (InputStream in = Files.newInputStream(file)) {
       for (long left = blob.bytes(); left > 0; ) {
@@ -64,7 +64,12 @@ public final class Sha256 {
     }
   }
 
-  private static MessageDigest sha256() {
+  /** Names the file of this size whose bytes have all been given to the digest. */
+  public static Blob finish(MessageDigest digest, long bytes) {
+    return new Blob(HexFormat.of().formatHex(digest.digest()), bytes);
+  }
+
+  public static MessageDigest newDigest() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

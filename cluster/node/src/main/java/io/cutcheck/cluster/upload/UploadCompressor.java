@@ -36,6 +36,12 @@ public record UploadCompressor(ScratchFolder scratch, Scheduler scheduler) {
       throws IOException, InterruptedException {
     return WorkerThread.call(
         permit,
-        () -> scratch.write(out -> TarCompression.compress(tar.file(), out, permit::reach)));
+        () ->
+            scratch.write(
+                out -> {
+                  TarCompression.compress(tar.file(), out, permit::reach);
+                  // The result gets a hash of its own, so no replica could notice damage to its source.
+                  tar.requireSound();
+                }));
   }
 }

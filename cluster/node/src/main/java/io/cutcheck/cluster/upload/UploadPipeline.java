@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Validates a new run, records it, and checks the trace that is still in memory. One background
  * task does all three and owns the memory throughout. The client is answered after the second step.
+ *
+ * <p>No client repeats an upload that was rejected or in conflict, so those answers are given only if
+ * the file still has the bytes that the client sent.
  */
 public record UploadPipeline(
     UploadValidator validator,
@@ -44,7 +47,10 @@ public record UploadPipeline(
       return created.get();
     } catch (ExecutionException e) {
       switch (e.getCause()) {
-        case RejectedRun rejected -> throw rejected;
+        case RejectedRun rejected -> {
+          tar.requireSound();
+          throw rejected;
+        }
         case IOException failure -> throw failure;
         case InterruptedException _, OutOfMemoryError _ ->
             throw new Unavailable("this node is stopping, or short of memory", e);
@@ -59,7 +65,7 @@ public record UploadPipeline(
       long estimate,
       Runnable queued,
       CompletableFuture<Boolean> created) {
-    try (Reservation job = upload.check().flatMap(dispatcher::reserve).orElse(null)) {
+    try (Reservation job = upload.check().flatMap(check -> dispatcher.reserve(check)).orElse(null)) {
       try (ValidatedRun valid =
           validator.validate(TraceLoader.logs(upload.run(), tar.file()), estimate, queued)) {
         CrashPoint.UPLOAD_VALIDATED.reach();
@@ -90,7 +96,14 @@ public record UploadPipeline(
   UploadReceipt repeat(UploadRequest upload, HashedFile tar)
       throws RejectedRun, IOException, InterruptedException {
     try (HashedFile stored = compressor.storedForm(tar)) {
-      return recorder.repeat(upload, stored);
+      UploadReceipt receipt = recorder.repeat(upload, stored);
+      if (receipt.kind() == UploadReceipt.Kind.CONFLICT) {
+        stored.requireSound();
+      }
+      return receipt;
+    } catch (RejectedRun rejected) {
+      tar.requireSound();
+      throw rejected;
     }
   }
 }

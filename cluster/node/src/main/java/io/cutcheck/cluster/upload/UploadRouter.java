@@ -117,7 +117,7 @@ public final class UploadRouter {
     if (run.exists()) {
       return pipeline.repeat(upload, received.hashed());
     }
-    long estimate = pipeline.validator().estimate(RunSource.of(upload.run(), received.file()));
+    long estimate = estimate(upload, received);
     if (!reserve(estimate, backlog -> backlog < UploadForwarder.FORWARD_FROM)) {
       Optional<UploadReceipt> receipt = forwarder.pass(upload, received, estimate, this::backlog);
       if (receipt.isPresent()) {
@@ -127,6 +127,16 @@ public final class UploadRouter {
       reserve(estimate, _ -> true);
     }
     return validateHere(upload, estimate, received::hashed);
+  }
+
+  private long estimate(UploadRequest upload, ReceivedUpload received)
+      throws RejectedRun, IOException {
+    try {
+      return pipeline.validator().estimate(RunSource.of(upload.run(), received.file()));
+    } catch (RejectedRun rejected) {
+      received.hashed(); // Fails if it was this node's disk that broke the tar.
+      throw rejected;
+    }
   }
 
   /** Takes an upload from a busier peer. It is not passed on again. */

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,13 @@ public record HashedFile(Path file, Blob blob) implements AutoCloseable {
   /** Whether the file still has the bytes that were hashed. */
   public boolean isSound() throws IOException {
     return Sha256.of(file).equals(blob);
+  }
+
+  /** Call it after reading the file, before relying on what was read. */
+  public void requireSound() throws IOException {
+    if (!isSound()) {
+      throw new Unavailable("this node's disk has damaged the upload; send it again");
+    }
   }
 
   @Override

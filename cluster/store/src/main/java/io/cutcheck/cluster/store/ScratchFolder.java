@@ -9,6 +9,8 @@ import java.io.OutputStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -105,8 +107,9 @@ public final class ScratchFolder {
     return fill(
         reserveBytes / 2,
         (file, out) -> {
-          writer.write(out);
-          return new HashedFile(file, Sha256.of(file));
+          MessageDigest digest = Sha256.newDigest();
+          writer.write(new DigestOutputStream(out, digest));
+          return new HashedFile(file, Sha256.finish(digest, Files.size(file)));
         });
   }
 
