@@ -9,6 +9,7 @@ from pathlib import Path
 
 import attacks
 import ceph
+import checker
 import clients
 import corpus
 import decks
@@ -41,8 +42,8 @@ def run(options):
     folder.mkdir(parents=True, exist_ok=not options.dir)
     corpus.prepare(options.cutcheck, folder / "corpus", options.seed, options.short)
     log = record.Record(folder / "record.jsonl")
-    dealt = [kind for deck in options.deck for kind in decks.DECKS[deck]]
-    kinds = options.kinds or (dealt + ceph.KINDS if options.ceph else decks.SHORT if options.short else dealt)
+    kinds = options.kinds or (decks.FIRST + ceph.KINDS if options.ceph else decks.SHORT if options.short else decks.DECKS[options.deck])
+    recovery = decks.RECOVERY if options.recovery else decks.SHORT_RECOVERY if options.short else []
     make_lab, make_faults = (ceph.CephLab, ceph.CephFaults) if options.ceph else (lab.Lab, decks.AllFaults)
     nodes = options.nodes or (3 if options.short else 5)
     logging = [] if options.ceph else protocol.flags(folder / "protocol")
@@ -57,18 +58,24 @@ def run(options):
                 if options.zones:
                     injector.survey_zones()
                 injector.run(kinds, len(kinds) if options.faults is None else options.faults, overlay=not options.short)
-                if options.short and not options.kinds:
-                    injector.run(decks.SHORT_RECOVERY, injector.count + len(decks.SHORT_RECOVERY), overlay=False)
-                unwanted_work.provoke(hosts, load, options.seed)
                 attacks.attack(hosts, api, options.short)
+                unwanted_work.provoke(hosts, load, options.seed)
             injector.restore("after the last fault")
         clients.close(api, hosts.urls, _history(folder), options.patience)
+        # A rebuild would bring back whatever the faults so far have lost, so it comes only after they have been judged.
+        if recovery and not any(checker.broken(_history(folder)).values()):
+            with contextlib.suppress(lab.Stuck):
+                with load:
+                    time.sleep(5)
+                    injector.run(recovery, injector.count + len(recovery), overlay=False)
+                injector.restore("after the last fault")
+            clients.close(api, hosts.urls, _history(folder), options.patience)
         if options.expiry:
             with contextlib.suppress(lab.Stuck):
                 expiry.Expiry(hosts, api, options.seed).run(_history(folder))
     kept = figures.report([_history(folder)], timed=not options.short)
-    if logging and protocol.check(options.cutcheck, folder / "protocol"):
-        kept = False
+    for logs in sorted(filter(Path.is_dir, folder.glob("protocol*"))):
+        kept = not protocol.check(options.cutcheck, logs) and kept
     if kept:
         for machine in hosts.machines:
             machine.scrap()
@@ -133,8 +140,9 @@ OPTIONS = {
     "--short": dict(action="store_true", help="three nodes and seven faults; times are reported but not judged"),
     "--faults": dict(type=int, help="how many (default: as many as there are kinds)"),
     "--kinds": dict(nargs="+", choices=EVERY_KIND, metavar="KIND", help="only these: " + " ".join(EVERY_KIND)),
-    "--deck": dict(nargs="+", choices=decks.DECKS, default=["first"], help="which lists of faults, from decks.py (default: first)"),
-    "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the first or the recovery deck"),
+    "--deck": dict(choices=decks.DECKS, default="first", help="which list of faults, from decks.py (default: first)"),
+    "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the first deck"),
+    "--recovery": dict(action="store_true", help="afterwards, the recovery deck"),
     "--nodes": dict(type=int, help="default: 5"),
     "--keepers": dict(type=int, choices=(3, 5), default=3),
     "--zones": dict(type=int, default=0, help="three or more"),
@@ -148,7 +156,7 @@ OPTIONS = {
 }
 
 COMMANDS = {
-    run: "--seed --short --faults --kinds --deck --ceph --nodes --keepers --zones --expiry --pace --patience --dir --cutcheck",
+    run: "--seed --short --faults --kinds --deck --recovery --ceph --nodes --keepers --zones --expiry --pace --patience --dir --cutcheck",
     planted: "--port --cutcheck",
     prepare: "--dir --seed --cutcheck",
     load: "--dir --server --credentials --seed --seconds --pace --cutcheck",

@@ -42,7 +42,7 @@ def no_trace_is_lost(history):
     for call in history.calls("logs", "check", "ask", "describe", "pin"):
         if call["status"] == 404 and history.must_exist(call["run"], call):
             yield "404 after an acknowledgement", call
-    downloaded = {call["run"] for call in history.calls("logs") if call["closing"] and call["status"] == 200}
+    downloaded = {call["run"] for call in history.calls("logs") if history.is_closing(call) and call["status"] == 200}
     for run, upload in history.stored.items():
         if run not in downloaded and run not in history.doomed:
             yield "its logs could not be had once all faults had healed", upload
@@ -131,7 +131,7 @@ def no_job_is_lost(history):
         since = history.asked[job]["end"] if job in history.asked else history.jobs.get(job, FOREVER)
         if call["status"] == 404 and since < call["start"] and not _may_be_forgotten(history, job, since, call):
             yield "404 for an acknowledged job", call
-        if call["closing"] and is_settled(call):  # Whether it may be cancelled is for only_delete_cancels to say.
+        if history.is_closing(call) and is_settled(call):  # Whether it may be cancelled is for only_delete_cancels to say.
             finished.add(job)
     for job in [*history.jobs, *history.asked]:
         if job not in finished:

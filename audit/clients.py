@@ -27,6 +27,7 @@ class Clients:
         self._workloads = []
 
     def __enter__(self):
+        self._stopping.clear()
         for suite, text in self.corpus.suites.items():
             self._retry(lambda url: self.api.put_suite(url, suite, text), random.Random(self.seed), tries=200)
         # A client for each node shows for how long that node acknowledged nothing.
@@ -91,9 +92,9 @@ class Clients:
         if self._upload(url, **upload)["status"] not in ACKNOWLEDGED and rng.random() < 0.3:
             self._upload(url, **upload)
 
-    def upload_new(self, url, rng, api):
-        """Through another connection than the clients' own."""
-        return self._upload(url, api, **self._fresh(rng, "small"))
+    def upload_new(self, url, rng, api, kind="small"):
+        """For a fault or an attack, which may call from another address than the clients do."""
+        return self._upload(url, api, **self._fresh(rng, kind))
 
     def upload_sharded(self, rng):
         self._upload(self._any(rng), **self._fresh(rng, "sharded"), way=rng.randrange(2))

@@ -60,6 +60,10 @@ class History:
                 requests[run, call.get("suite") or call.get("query")].append(call)
         return requests
 
+    def is_closing(self, call):
+        """Whether it is one of the last reads, after which no catalog was lost."""
+        return call["closing"] and not self.loss_between(call["end"], FOREVER)
+
     def loss_between(self, start, end):
         """The loss of the catalog, if any, that began or was being repaired at some time between these two."""
         return next((loss for loss in self.losses if loss["start"] < end and start < loss["end"]), None)

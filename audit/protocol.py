@@ -23,6 +23,15 @@ def flags(logs):
     return ["--protocol-log", str(logs)]
 
 
+def begin_anew(logs):
+    """Sets aside the logs of nodes that have stopped, to be checked by themselves, because their catalog is about to be lost.
+
+    The next catalog may compute a report again, with other `stats`, and then lawfully remove the file that this one needed.
+    """
+    if logs.exists():
+        logs.rename(logs.with_name(f"{logs.name}-{len(list(logs.parent.glob(logs.name + '*')))}"))
+
+
 def check(cutcheck, logs):
     """Checks the logs of nodes that have stopped, prints the verdicts, and returns the names of the queries that did not pass."""
     _seal(logs)

@@ -6,6 +6,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import protocol
 from clients import is_settled
 from faults import Faults, stop_at_once
 from history import History
@@ -55,6 +56,7 @@ class RecoveryFaults(Faults):
         start = now()
         for server in self.lab.zookeeper_servers():
             shutil.rmtree(server.data / "keeper")
+        protocol.begin_anew(self.lab.folder / "protocol")
         if restored_on:
             sh("cp -a", restored_on.home / "old/keeper", restored_on.data)
         for machine in self.lab.machines:

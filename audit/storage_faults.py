@@ -1,8 +1,12 @@
 """Damage to stored files that no restart or failed call points to, and a cluster that has run out of disk."""
 import contextlib
 import os
+import random
+import re
 import shutil
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from faults import Faults
 from lab import PATIENCE_SECONDS
@@ -46,6 +50,33 @@ class StorageFaults(Faults):
         for upload in chosen * 3:
             self.clients.api.report(self.rng.choice(self.lab.urls), upload["run"], upload["suite"], wait=1)
         return [upload["run"] for upload in chosen]
+
+    def damaged_uploads(self, machine):
+        """Bits flip in the files that are on their way in. The lowest bit of a digit leaves a plain log valid."""
+        earlier, over = len(self.clients.acknowledged), threading.Event()
+
+        def flip(rng):
+            while not over.wait(rng.uniform(0, 0.4)):
+                for path in (machine.data / "tmp").iterdir():
+                    with contextlib.suppress(FileNotFoundError, IsADirectoryError), open(path, "r+b") as file:
+                        at = rng.randrange(os.fstat(file.fileno()).st_size + 1)
+                        if found := re.search(rb'"ts":\d+', os.pread(file.fileno(), 1000, at)):
+                            at += found.end() - 1
+                        if byte := os.pread(file.fileno(), 1, at):
+                            os.pwrite(file.fileno(), bytes([byte[0] ^ 1]), at)
+
+        with ThreadPoolExecutor(1) as pool:
+            flipper, until = pool.submit(flip, random.Random(self.rng.random())), now() + 15
+            try:
+                while now() < until:
+                    self.clients.upload_new(machine.url, self.rng, self.operator, self.rng.choice(["small", "large", "large_plain"]))
+            finally:
+                over.set()
+        flipper.result()
+        self._wait(3, 6)
+        for upload in self.clients.acknowledged[earlier:]:  # A read finds a bad copy sooner than the scrubber does.
+            self.operator.logs(machine.url, upload["run"])
+        self.restore("after a disk had damaged uploads")
 
     def all_disks_full(self, _):
         """No node can pass an upload on, so each must refuse it and say why."""
