@@ -43,7 +43,9 @@ def run(options):
     corpus.prepare(options.cutcheck, folder / "corpus", options.seed, options.short)
     log = record.Record(folder / "record.jsonl")
     kinds = options.kinds or (decks.FIRST + ceph.KINDS if options.ceph else decks.SHORT if options.short else decks.DECKS[options.deck])
-    recovery = decks.RECOVERY if options.recovery else decks.SHORT_RECOVERY if options.short else []
+    recovery = decks.SHORT_RECOVERY if options.short else decks.RECOVERY
+    # The short form has two halves, so that CI can run them side by side.
+    first_half, second_half = not (options.short and options.recovery), options.recovery or not options.short
     make_lab, make_faults = (ceph.CephLab, ceph.CephFaults) if options.ceph else (lab.Lab, decks.AllFaults)
     nodes = options.nodes or (3 if options.short else 5)
     logging = [] if options.ceph else protocol.flags(folder / "protocol")
@@ -57,13 +59,15 @@ def run(options):
                 time.sleep(5)
                 if options.zones:
                     injector.survey_zones()
-                injector.run(kinds, len(kinds) if options.faults is None else options.faults, overlay=not options.short)
-                attacks.attack(hosts, api, options.short)
-                unwanted_work.provoke(hosts, load, options.seed)
+                if first_half:
+                    injector.run(kinds, len(kinds) if options.faults is None else options.faults, overlay=not options.short)
+                    attacks.attack(hosts, api, options.short)
+                if second_half:
+                    unwanted_work.provoke(hosts, load, options.seed)
             injector.restore("after the last fault")
         clients.close(api, hosts.urls, _history(folder), options.patience)
         # A rebuild would bring back whatever the faults so far have lost, so it comes only after they have been judged.
-        if recovery and not any(checker.broken(_history(folder)).values()):
+        if options.recovery and not any(checker.broken(_history(folder)).values()):
             with contextlib.suppress(lab.Stuck):
                 with load:
                     time.sleep(5)
@@ -137,12 +141,12 @@ OPTIONS = {
     "--dir": dict(type=lambda name: Path(name).resolve(), help="the audit's folder"),
     "--seed": dict(type=int, default=1),
     "--cutcheck": dict(type=lambda name: Path(name).resolve(), default=CUTCHECK, help="the launcher"),
-    "--short": dict(action="store_true", help="three nodes and seven faults; times are reported but not judged"),
+    "--short": dict(action="store_true", help="three nodes and five faults; times are reported but not judged"),
     "--faults": dict(type=int, help="how many (default: as many as there are kinds)"),
     "--kinds": dict(nargs="+", choices=EVERY_KIND, metavar="KIND", help="only these: " + " ".join(EVERY_KIND)),
     "--deck": dict(choices=decks.DECKS, default="first", help="which list of faults, from decks.py (default: first)"),
     "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the first deck"),
-    "--recovery": dict(action="store_true", help="afterwards, the recovery deck"),
+    "--recovery": dict(action="store_true", help="afterwards, the recovery deck; with --short, some of it instead of the five faults"),
     "--nodes": dict(type=int, help="default: 5"),
     "--keepers": dict(type=int, choices=(3, 5), default=3),
     "--zones": dict(type=int, default=0, help="three or more"),
