@@ -1,5 +1,6 @@
 package io.cutcheck.check;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +54,29 @@ class CheckerTest {
         new Checker(trace)
             .publish(question, found, List.of(), Budget.of(trace, 1000), CheckOptions.DEFAULT);
     assertThat(verdict.status()).isEqualTo(Status.INCOMPLETE);
+  }
+
+  /** These fit, since b's huge value is never multiplied by itself. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "possibly not any(p.x * q.x < 0 for p, q in pairs(procs)); HELD",
+        "possibly count(p.x * q.x > 5 for p, q in pairs(procs)) == 4; HELD"
+      })
+  void theCheckerDoesNotOverflowOnAProcessPairedWithItself(String query, Status status) {
+    String log = "{\"init\":{\"x\":%d}}";
+    Trace trace =
+        new RandomRun(
+                "one huge value",
+                Map.of(
+                    "a.jsonl", log.formatted(1),
+                    "b.jsonl", log.formatted(1L << 40),
+                    "c.jsonl", log.formatted(1)))
+            .trace();
+    Verdict verdict = new Checker(trace).check(Question.adHoc(query), CheckOptions.DEFAULT);
+    assertThat(verdict.status()).isEqualTo(status);
+    assertThat(new String(verdict.toBytes(), UTF_8)).contains("confirmed in full");
   }
 
   @Property(tries = 400, shrinking = ShrinkingMode.OFF)

@@ -75,7 +75,7 @@ abstract class BindingLoop {
     for (long rest = open; rest != 0 && still != CLOSED; ) {
       // Once the case has been narrowed, the conjunct that closed the last one is the best bet.
       long bit =
-          Long.lowestOneBit((rest & plan.narrowing) == 0 && (rest & closer) != 0 ? closer : rest);
+          Long.lowestOneBit((rest & plan.leading) == 0 && (rest & closer) != 0 ? closer : rest);
       rest ^= bit;
       IntervalNode conjunct = plan.conjuncts[Long.numberOfTrailingZeros(bit)];
       if (narrowing) {

@@ -1,6 +1,5 @@
 package io.cutcheck.verify.join;
 
-import io.cutcheck.query.Relation;
 import io.cutcheck.verify.interval.CaseContext;
 import io.cutcheck.verify.interval.InCutNode;
 import io.cutcheck.verify.interval.IntervalNode;
@@ -14,7 +13,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 
 /**
  * How to find all bindings of some names that satisfy some conjuncts: a step for each name, and
@@ -32,6 +31,9 @@ final class BindingPlan {
   /** The conjuncts that may narrow a case. */
   final long narrowing;
 
+  /** The conjuncts that are evaluated before all others. */
+  final long leading;
+
   /** Whether the loop may narrow the box, which only the outermost one does. */
   final boolean outermost;
 
@@ -45,11 +47,8 @@ final class BindingPlan {
     this.conjuncts = arrange(context, names, given);
     List<QuantifiedName> order =
         new JoinOrdering(List.of(conjuncts), context.processes()).best(names, suggested);
-    this.narrowing =
-        IntStream.range(0, conjuncts.length)
-            .filter(i -> conjuncts[i].narrows())
-            .mapToLong(i -> 1L << i)
-            .sum();
+    this.narrowing = where(IntervalNode::narrows);
+    this.leading = narrowing | where(BindingPlan::comparesProcesses);
     this.initial = notReading(order);
     this.steps = new BindingStep[order.size()];
     // A step is told about the later ones, so they are made first.
@@ -59,9 +58,13 @@ final class BindingPlan {
   }
 
   long notReading(Collection<QuantifiedName> names) {
+    return where(conjunct -> Collections.disjoint(conjunct.names(), names));
+  }
+
+  private long where(Predicate<IntervalNode> test) {
     long mask = 0;
     for (int i = 0; i < conjuncts.length; i++) {
-      mask |= Collections.disjoint(conjuncts[i].names(), names) ? 1L << i : 0;
+      mask |= test.test(conjuncts[i]) ? 1L << i : 0;
     }
     return mask;
   }
@@ -94,15 +97,16 @@ final class BindingPlan {
       rest.add(merged);
     }
     arranged.addAll(rest);
-    arranged.sort(Comparator.comparing(it -> !ordersProcesses(it)));
+    arranged.sort(Comparator.comparing(it -> !comparesProcesses(it)));
     return arranged.toArray(IntervalNode[]::new);
   }
 
-  /** Such a conjunct closes half of all cases at next to no cost, so it goes first. */
-  private static boolean ordersProcesses(IntervalNode conjunct) {
-    return conjunct instanceof ComparisonNode it
-        && it.relation == Relation.LESS
-        && it.readsOnlyProcesses();
+  /**
+   * Such a conjunct goes first. It closes many cases at next to no cost, and it may be what keeps a
+   * process from being paired with itself, for which the query's arithmetic need not fit 64 bits.
+   */
+  private static boolean comparesProcesses(IntervalNode conjunct) {
+    return conjunct instanceof ComparisonNode it && it.readsOnlyProcesses();
   }
 
   private boolean needsInCut(QuantifiedName name) {
