@@ -55,6 +55,7 @@ public final class StepFunctions {
 
   /** Applies the operation state by state. At least one of the terms is a local. */
   GroundTerm combine(Operation operation, GroundTerm a, GroundTerm b) {
+    size = 0; // an earlier call may have overflowed half way
     if (a instanceof Local left && b instanceof Local right) {
       int i = left.first();
       int j = right.first();
