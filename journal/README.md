@@ -28,6 +28,7 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [spreading-a-search](spreading-a-search.md) | units that divide themselves, and a ledger that keeps it exact |
 | trusting | [proofs](proofs.md) | what a proof holds, and whether to check every one |
 | | [checking-joins](checking-joins.md) | the checker joins again, and a witness is a box of one cut |
+| | [replaying-derivations](replaying-derivations.md) | a checker quick enough to confirm every verdict by default |
 | | [planted-truth](planted-truth.md) | knowing a generated run's verdicts without checking it |
 | | [wrong-verdicts](wrong-verdicts.md) | what an adversary got out of the detectors, and what held up |
 | | [real-systems](real-systems.md) | what Apache Ratis and our own cluster showed, and what could not be asked |

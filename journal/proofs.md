@@ -1,6 +1,6 @@
 # What a proof holds, and whether to check every one
 
-Figures are from one core of a busy machine, on yardstick runs of 2 million events unless it says otherwise.
+This is the checker of 1.0; [replaying-derivations](replaying-derivations.md) says what 2.0 changed. Figures are from one core of a busy machine, on yardstick runs of 2 million events unless it says otherwise.
 `bench/certify.py` repeats the main ones. docs/proofs.md has the format and the rules.
 
 ## Hints, not transcripts

@@ -1,0 +1,73 @@
+# Replaying derivations quickly enough to certify everything
+
+The checker of 1.0 was told almost nothing ([proofs](proofs.md)), and found each argument again by splitting cuts. On a full-size yardstick run
+its 32 verdicts took 8.3 s with it and 1.8 s without. On the flat payments run it ran out of steps on four per-shard questions. To be on by
+default, it had to cost at most 0.6 of a plain check, and to take maps, history and skew as well. Unless it says otherwise, a time here is one
+thread's on a busy shared machine, at 512 processes and 2 million events, and is good to about a third.
+
+## What a derivation is allowed to be
+
+The checker is written by someone who has not read the engine, so the two write a predicate out differently. A step that quoted a formula
+could not be matched. I weighed three ways, on paper:
+
+- **Replay strictly**, and call a step that does not fit unconfirmed. Every difference between the two normal forms becomes a gap.
+- **Pool the hints**, and let the old search try each flow on each sum. That is 1.0 again, and hundreds of windows make it quadratic.
+- **Let every step be a sound split, whatever its hints say**, and give what it leaves to one general procedure. I built this.
+
+So soundness is a property of each step alone, and can be fuzzed with arbitrary trees of steps. Steps that carry no hints are not told apart at
+all. The price is that "searches only where the engine searched" is true of the cost and not of the code: a step that misses falls back on splitting.
+
+## Where the time went
+
+**Bounds in all windows at once.** The old checker restricted the term anew for each of thousands of boxes. Now a chain of events gives all its
+windows in two passes, and interval arithmetic goes through them one operator at a time.
+
+My first form kept each window's two cuts, 512 states each. I had guessed that chains would have a few thousand events. The engine's chain for sums
+is a longest path, of 292,462, so that did not fit, and `credits_near_peak` ran out of steps after 10 s. Keeping two numbers for each *event* costs the
+same for any chain, and made sliding maxima and messages simpler too. The first form was replaced before it was committed.
+
+**Passes over the run.** One pass takes about 25 ms, and they were 40% of the checker's time. The join rule labels events against a longest
+chain anyway, so sums and pair bounds now try those windows first, and need none of their own on the yardstick. I considered compiling the order into a
+flat list of edges to make each pass quicker. With five passes left, building the list would cost about what it saves, so I did not.
+
+| warm, ms | before | after |
+| --- | --- | --- |
+| `credits_near_peak` (also: a sum of one field no longer groups messages by it) | 181 to 215 | 50 to 75 |
+| `lag_spelled_out` | 99 to 132 | under 15 |
+| all 32 | 813 to 918 | 555 to 629 |
+
+**Grounding.** All pairs of 512 processes are 262,000 terms before any rule starts. Equalities are now hash joins, an inequality over pairs is one
+shared maximum, and a key visits only the processes that ever have it. `bank_total` has one small product for each transaction. Expanding each on the
+grid of its few changes, by mixed differences, needs no algebra on terms, and the products cancel: about 0.5 s, of which two thirds is grounding.
+
+**Small groups.** A disjunct about one shard is swept on that shard's own messages. `leader_completeness`, `state_machine_safety` and
+`committed_on_quorum` went from out of steps to confirmed, before the join rule took them over.
+
+## The result
+
+Six yardstick runs on one core of an idle machine, start-up included, plain and certified in turn. All 192 verdicts were confirmed in full each time.
+
+| commit | `--no-certify` | default | ratio | resident MiB |
+| --- | --- | --- | --- | --- |
+| `abb4abd`, before the chains were shared (six times) | 14.0 to 15.0 s | 23.1 to 25.8 s | 1.54 to 1.79 | 770; 1,570 to 1,770 |
+| `742466c`, other seeds | 13.1, 13.2, 13.1 s | 23.2, 20.8, 20.2 s | 1.77, 1.58, 1.54 | 700; 1,520 to 1,610 |
+
+So the median is just inside the bar of 1.6, one timing of three is not, and the far goal of 1.25 is missed. Certifying also doubles the resident memory,
+which is mostly short-lived arrays of a run's length. On a busy machine about a fifth of the extra time was the compiler's.
+
+All 34 questions of the flat payments run, all 10 of the hard sums and all 87 decided queries of the corpus are confirmed in full.
+
+## What went wrong
+
+- **A false claim was confirmed.** After a flow bounded a sum of messages, I stored the tighter bound in the term itself. The slice then took it for the
+  sum of the messages' positive weights, and forbade messages that could be in flight. `ForgedProofsTest` caught it before it was committed. Bounds
+  from facts now sit on a wrapper. `ArbitraryDerivationsTest` was written because of it; of eight bugs planted by hand in eight steps, it caught all.
+- **Facts that contradict each other** made a sum "any value", which is sound but left the case open. They now close it.
+- **Work that the meter did not see.** Comparing two equal lists of 50,000 weights at each leaf took 7 s and almost no steps. Equal lists are now one object.
+- **Narrowing windows to the slice** always, in case it helped, cost 0.4 s on `retry_budget`, which holds without it. It is now the last resort.
+
+## Size
+
+The aim was a checker smaller than 1.0's 4,100 lines. That is missed by far: without the readers and the join rule it has about 9,000, imports
+included. A quarter of that is grounding, which now also covers maps, states and several clauses. The rest buys speed: the old checker was small because it had one
+slow rule for everything, and the planner has more kinds of step than it had methods.
