@@ -82,11 +82,16 @@ appends of one term is one test at the root, and "a later message has a smaller 
 | halve a hot key's changes before listing them | a replica behind an acknowledged version | over 3,000 | 63 |
 | go to a key's holders if a process without it can't match *this* tuple | a quorum by key | over 2,000 | 36 |
 | read `x <= max(…)` as an `any` too | a stale write | over 3,000 | 270 |
+| order the names by sampled bucket sizes, not table sizes | a stale read on a hot key | 1,151 | 48 |
+| the same | equal balances at equal indexes | 829 | 69 |
+| don't pull an unrelated `any` into the join; count a key's holders | an acknowledged write is on no replica | 1,087 | 15 |
+| find a key by its value | a record twice in one log | not decided | 32 |
 | look at each pair once, and trust the buckets | `log_matching` | 73 | 69 |
 
-The last was a wrong guess: I expected half. Rejecting the mirror image of a pair costs nearly what comparing it did.
+The four before the last came from questions that someone else wrote without seeing the engine; my own 52 had not shown
+the need. The last was a wrong guess: I expected half. Rejecting the mirror image of a pair costs nearly what comparing it did.
 
-## Two wrong answers, found by brute force before the join was used
+## Three wrong answers
 
 - The index hashed `ts(prev(prev(e))) - ts(e) < 2` by evaluating it over a row's range. The row had one value, but interval
   arithmetic could not see that, and the row went to the wrong bucket. It showed after some 2,000 random runs.
@@ -94,11 +99,22 @@ The last was a wrong guess: I expected half. Rejecting the mirror image of a pai
   bucket of 25 messages, and showed once in tens of thousands of tiny runs. The tests now include long runs of two or three
   processes, which have such buckets all the time.
 
-Both would have been a false `never_held`. The checker's join was written separately, from a description.
+- Two reads of a map were taken for the same entry if their keys had the same number, though one was a string's code and the
+  other an integer: `p.m[""]` and `p.m[0]`. My random queries never mixed the two. It was found while the join was already in use.
+
+Each would have been a false `never_held`; brute force found the first two before the planner used the join. The checker's join was written separately, from a description.
 
 ## What is left
 
-- An equality between two entries at different keys (`p.owner[k] == q.owner[j]`) is tested, not hashed.
+- A key is found by its value only on a process that is already bound. `p.owner[k] == q.owner[j]` over all pairs of
+  processes visits each `q`.
 - A count over a whole map or channel is left to the written-out form, which updates it event by event.
 - A count of the messages in flight for each hot key is linear, but dear: 1.2 to 1.6 billion steps on the router run.
 - For `definitely`, the join finds a single tuple that every schedule passes, or tries one schedule. It does not steer.
+
+## When to join
+
+A join goes first if the predicate has keys, earlier states, single messages or an equality that leaves small groups. My first
+test took the condition that a pair's processes *differ* for such an equality, so every question about pairs came here, and one
+took 17 s where the pair sweep takes 1. It also kept out any aggregate over keys, even one that an equality narrows to a single
+key; the audit's own query then took 105 s instead of 1. This test is the least principled part of the design.
