@@ -40,7 +40,8 @@ public record UploadCompressor(ScratchFolder scratch, Scheduler scheduler) {
             scratch.write(
                 out -> {
                   TarCompression.compress(tar.file(), out, permit::reach);
-                  // The result gets a hash of its own, so no replica could notice damage to its source.
+                  // The result gets a hash of its own, so no replica could notice damage to its
+                  // source.
                   tar.requireSound();
                 }));
   }

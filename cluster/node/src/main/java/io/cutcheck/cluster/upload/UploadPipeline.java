@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * Validates a new run, records it, and checks the trace that is still in memory. One background
  * task does all three and owns the memory throughout. The client is answered after the second step.
  *
- * <p>No client repeats an upload that was rejected or in conflict, so those answers are given only if
- * the file still has the bytes that the client sent.
+ * <p>No client repeats an upload that was rejected or in conflict, so those answers are given only
+ * if the file still has the bytes that the client sent.
  */
 public record UploadPipeline(
     UploadValidator validator,
@@ -65,7 +65,8 @@ public record UploadPipeline(
       long estimate,
       Runnable queued,
       CompletableFuture<Boolean> created) {
-    try (Reservation job = upload.check().flatMap(check -> dispatcher.reserve(check)).orElse(null)) {
+    try (Reservation job =
+        upload.check().flatMap(check -> dispatcher.reserve(check)).orElse(null)) {
       try (ValidatedRun valid =
           validator.validate(TraceLoader.logs(upload.run(), tar.file()), estimate, queued)) {
         CrashPoint.UPLOAD_VALIDATED.reach();
