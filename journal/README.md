@@ -3,7 +3,8 @@
 One file for each key decision: the problem, the options and their numbers, what was chosen, and what failed. An entry
 is true of the day when it was written. "The design" is the sketch, with its trials, from which the work began, and a
 "yardstick run" is the worst case that it set: 512 processes, 2 million events, 32 queries. A design that
-lost has left the tree, and its entry names the commit that still has it.
+lost has left the tree, and its entry names the commit that still has it. Entries from 1.0 keep its words: a *keeper* is a ZooKeeper
+server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-entropy scan, and a *voucher* the restart marker.
 
 | on | entry | in short |
 | --- | --- | --- |
@@ -25,12 +26,12 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [writing-out-history](writing-out-history.md) | maps and earlier states as step functions, and sums whose products cancel |
 | | [bounded-skew](bounded-skew.md) | a bound on clocks as one more process, of ticks |
 | | [search](search.md) | the bounded search, for what no fast method decides |
-| | [spreading-a-search](spreading-a-search.md) | units that divide themselves, and a ledger that keeps it exact |
+| | [spreading-a-search](spreading-a-search.md) | units that divide themselves, and a record of them that shows when the space is covered |
 | trusting | [proofs](proofs.md) | what a proof holds, and whether to check every one |
-| | [checking-joins](checking-joins.md) | the checker joins again, and a witness is a box of one cut |
+| | [checking-joins](checking-joins.md) | the checker has joins of its own, and uses them for witnesses too |
 | | [replaying-derivations](replaying-derivations.md) | a checker quick enough to confirm every verdict by default |
 | | [planted-truth](planted-truth.md) | knowing a generated run's verdicts without checking it |
-| | [wrong-verdicts](wrong-verdicts.md) | what an adversary got out of the detectors, and what held up |
+| | [wrong-verdicts](wrong-verdicts.md) | the wrong verdicts that deliberate attacks on the engine found, and what held up |
 | | [real-systems](real-systems.md) | what Apache Ratis and our own cluster showed, and what could not be asked |
 | the cluster | [zookeeper](zookeeper.md) | one ensemble for all agreement, and how far it goes |
 | | [old-disks](old-disks.md) | a ZooKeeper server never trusts its own disk |
@@ -46,8 +47,8 @@ lost has left the tree, and its entry names the commit that still has it.
 | | [compressing-uploads](compressing-uploads.md) | plain logs are stored as a seekable `.tar.zst` |
 | | [nightly-habits](nightly-habits.md) | recurring names, suite versions, and deleting batches |
 | speed | [start-up-and-memory](start-up-and-memory.md) | the JVM's settings, and the launcher |
-| | [one-core](one-core.md) | less copying and compiling, and a node's collector |
+| | [one-core](one-core.md) | less copying and compiling, and a node's garbage collector |
 | | [hot-node](hot-node.md) | when most uploads go to one node; what else a node spends, warm and cold |
-| | [scale](scale.md) | the climb from 12 machines to 1,000 |
-| showing | [page](page.md) | a picture that survives two million events |
+| | [scale](scale.md) | measurements on 12 to 1,000 machines |
+| showing | [page](page.md) | a diagram that stays readable at two million events |
 | | [failure-keys](failure-keys.md) | group failures by the rarest event on the way |
