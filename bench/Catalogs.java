@@ -36,7 +36,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The catalog at the size of the largest cluster, on one Linux machine. The keepers are real
+ * The catalog at the size of the largest cluster, on one Linux machine. The ZooKeeper servers are real
  * processes, each held to one core and the heap of a 4 GiB machine. The nodes are real sessions
  * with the real records and watches, all in this process, and neither store nor check anything.
  *
@@ -74,7 +74,7 @@ final class Catalogs {
     } catch (Exception e) {
       e.printStackTrace();
     }
-    Runtime.getRuntime().halt(0); // The keepers end with their standard input.
+    Runtime.getRuntime().halt(0); // The servers end with their standard input.
   }
 
   /**
@@ -117,11 +117,11 @@ final class Catalogs {
     phase("70 a second, the leader killed", () -> during(() -> killAndAwaitDeparture(leader)));
     phase("70 a second, it returns", () -> during(() -> restart(leader)));
     IO.println("the leader, after a full collection: " + ask(leader(), "collect"));
-    phase("all keepers killed", this::restartAll);
+    phase("all servers killed", this::restartAll);
   }
 
   /**
-   * Prints what a step says, its time, the busiest keeper's CPU, and how many sessions it broke.
+   * Prints what a step says, its time, the busiest server's CPU, and how many sessions it broke.
    */
   private void phase(String name, Callable<String> step) throws Exception {
     List<Long> sessions = nodes.stream().map(node -> node.self().incarnation()).toList();
@@ -141,7 +141,7 @@ final class Catalogs {
                 n -> !nodes.get(n).ready() || nodes.get(n).self().incarnation() != sessions.get(n))
             .count();
     System.out.printf(
-        "%-32s %5.1f s, keeper at %3.0f%%, %d sessions lost. %s%n",
+        "%-32s %5.1f s, server at %3.0f%%, %d sessions lost. %s%n",
         name, seconds, Math.max(0, cpuMillis) / 10.0 / seconds, lost, said);
   }
 
@@ -189,7 +189,7 @@ final class Catalogs {
     List<Double> summaries = new ArrayList<>();
     long start = System.nanoTime();
     try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
-      clients.submit(() -> patrol(start));
+      clients.submit(() -> antiEntropyScan(start));
       clients.submit(() -> summarise(start, summaries));
       for (int run = 0; run < rate * PHASE_SECONDS; run++) {
         long due = start + run * 1_000_000_000L / rate;
@@ -236,7 +236,7 @@ final class Catalogs {
   }
 
   /** Once a second some node compares all its copies with their records, and 200 sample one run. */
-  private Void patrol(long start) throws Exception {
+  private Void antiEntropyScan(long start) throws Exception {
     for (int second = 1; secondsSince(start) < PHASE_SECONDS; second++) {
       anyCatalog().runs().readAll(anyRuns(3 * RUNS / NODES));
       try (ExecutorService samples = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -369,10 +369,10 @@ final class Catalogs {
 
   private static RunRecord record(String batch) {
     var random = ThreadLocalRandom.current();
-    List<String> holders = random.ints(3, 0, NODES).mapToObj(Catalogs::nodeName).toList();
+    List<String> replicas = random.ints(3, 0, NODES).mapToObj(Catalogs::nodeName).toList();
     return new RunRecord(
         blob(),
-        holders,
+        replicas,
         List.of(batch),
         512,
         2_000_000,

@@ -7,7 +7,7 @@
   adhoc  a conjunctive query on a run in no cache: against `zstd -t`, and under full load against idle
   skew   throughput with 80% of the uploads sent to one node, against even traffic before and after.
          A suite of one cheap query is the harder test, as that node must then pass on more a second
-  kill   at 70% load, what killing the keepers' leader adds to the slowest 1% of waits. Then the same for
+  kill   at 70% load, what killing ZooKeeper's leader adds to the slowest 1% of waits. Then the same for
          another node and for the next leader, each 5 s after the last victim's return
 
 Each RUN is a folder of .zst logs; the first one's suite.toml is the default for all. They are uploaded over

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The HTTP port, for clients and peers. The keepers' ports have their own test. */
+/** The HTTP port, for clients and peers. The ZooKeeper servers' ports have their own test. */
 class SecuredClusterTest {
   @TempDir private static Path scratch;
   private static TestCluster cluster;

@@ -309,11 +309,11 @@ class SpreadSearchTest {
 
     @Override
     public WorkerSession openSession(Task task) {
-      WorkerSession crew = threads.openSession(task);
+      WorkerSession workerSession = threads.openSession(task);
       return new WorkerSession() {
         @Override
         public Supplier<byte[]> submit(byte[] unit) {
-          Supplier<byte[]> outcome = crew.submit(unit);
+          Supplier<byte[]> outcome = workerSession.submit(unit);
           return () -> {
             last = unit;
             return outcome.get();
@@ -322,7 +322,7 @@ class SpreadSearchTest {
 
         @Override
         public void close() {
-          crew.close();
+          workerSession.close();
         }
       };
     }

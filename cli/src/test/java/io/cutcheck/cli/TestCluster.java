@@ -44,7 +44,7 @@ final class TestCluster implements AutoCloseable {
     return new TestCluster(folder, nodes, true, nodeFlags);
   }
 
-  /** The first 1, 3 or 5 are the keepers. */
+  /** The first 1, 3 or 5 run ZooKeeper servers. */
   Machine node(int index) {
     return machines.get(index);
   }

@@ -41,20 +41,20 @@ public final class Neighbour implements AutoCloseable {
   private final AtomicInteger callsToLose = new AtomicInteger();
   private volatile BackgroundTasks.Task onCall = () -> {};
 
-  /** Joins the keeper's cluster. */
-  public Neighbour(LoneStore keeper, Path folder, String id, long reserveBytes) throws IOException {
-    String keepers =
-        keeper.coordination().curator().getZookeeperClient().getCurrentConnectionString();
-    var flags = CoordinationFlags.parse("--id=" + id, "--no-keeper", "--keepers=" + keepers);
+  /** Joins the cluster of the node that runs ZooKeeper. */
+  public Neighbour(LoneStore founder, Path folder, String id, long reserveBytes) throws IOException {
+    String servers =
+        founder.coordination().curator().getZookeeperClient().getCurrentConnectionString();
+    var flags = CoordinationFlags.parse("--id=" + id, "--no-keeper", "--keepers=" + servers);
     var place = flags.resolve(folder.resolve(id), FreePorts.freeBlock(1));
     this(place, Coordination.start(place), folder.resolve(id), reserveBytes);
   }
 
-  /** Takes the place of the keeper's own node. */
-  public Neighbour(LoneStore keeper, Path folder) throws IOException {
+  /** Takes the place of the node that runs ZooKeeper. */
+  public Neighbour(LoneStore founder, Path folder) throws IOException {
     var place =
-        CoordinationFlags.parse().resolve(folder, keeper.coordination().self().url().getPort());
-    this(place, keeper.coordination(), folder, 0);
+        CoordinationFlags.parse().resolve(folder, founder.coordination().self().url().getPort());
+    this(place, founder.coordination(), folder, 0);
   }
 
   private Neighbour(

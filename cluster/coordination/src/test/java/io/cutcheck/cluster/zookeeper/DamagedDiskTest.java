@@ -32,9 +32,9 @@ class DamagedDiskTest {
     BIT_IN_EVERY_SNAPSHOT,
     EPOCH_RAISED;
 
-    void doTo(Path keeper) throws IOException {
-      List<Path> logs = files(keeper, "log");
-      List<Path> snapshots = files(keeper, "snapshot");
+    void doTo(Path serverFolder) throws IOException {
+      List<Path> logs = files(serverFolder, "log");
+      List<Path> snapshots = files(serverFolder, "snapshot");
       switch (this) {
         case BIT_IN_THE_LAST_LOG -> flip(logs.getLast());
         case LAST_LOG_TORN -> tear(logs.getLast());
@@ -51,9 +51,9 @@ class DamagedDiskTest {
         }
         case EPOCH_RAISED -> {
           tear(logs.getLast());
-          Files.writeString(keeper.resolve("version-2/currentEpoch"), "99");
-          Files.writeString(keeper.resolve("version-2/acceptedEpoch"), "99");
-          Path epochs = keeper.resolve("seal");
+          Files.writeString(serverFolder.resolve("version-2/currentEpoch"), "99");
+          Files.writeString(serverFolder.resolve("version-2/acceptedEpoch"), "99");
+          Path epochs = serverFolder.resolve("seal");
           Files.writeString(epochs, Files.readString(epochs).replace("Epoch\":", "Epoch\":9"));
         }
       }
@@ -70,8 +70,8 @@ class DamagedDiskTest {
     }
   }
 
-  private static List<Path> files(Path keeper, String kind) throws IOException {
-    try (Stream<Path> files = Files.list(keeper.resolve("version-2"))) {
+  private static List<Path> files(Path serverFolder, String kind) throws IOException {
+    try (Stream<Path> files = Files.list(serverFolder.resolve("version-2"))) {
       return files
           .filter(file -> file.getFileName().toString().startsWith(kind + "."))
           .sorted(Comparator.comparing(f -> Util.getZxidFromName(f.getFileName().toString(), kind)))

@@ -22,7 +22,7 @@ class RestartTest {
   Path folder;
 
   @Test
-  void theFirstBootNeedsEveryKeeperAndALaterOneOnlyAQuorum() throws Exception {
+  void theFirstBootNeedsEveryServerAndALaterOneOnlyAQuorum() throws Exception {
     try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
       servers.start(0, 1);
       servers.awaitPhase(0, Phase.WAITING);
@@ -37,7 +37,7 @@ class RestartTest {
   }
 
   @Test
-  void aLoneKeeperComesBack() throws Exception {
+  void aLoneServerComesBack() throws Exception {
     try (TestEnsemble servers = TestEnsemble.of(folder, 1)) {
       servers.start(0);
       servers.write(150, 0);
@@ -51,7 +51,7 @@ class RestartTest {
    * One, two or all three are killed in mid-write, which leaves tails that were never committed.
    */
   @Test
-  void anyKeepersAreKilledUnderLoadAndOneMayReturnStale() throws Exception {
+  void anyServersAreKilledUnderLoadAndOneMayReturnStale() throws Exception {
     long seed = Long.getLong("seed", System.nanoTime());
     System.err.println("repeat with -Dseed=" + seed);
     Random random = new Random(seed);
@@ -100,7 +100,7 @@ class RestartTest {
   }
 
   @Test
-  void aDeadKeeperIsReplacedAndIsHarmlessWhenItReturns() throws Exception {
+  void aDeadServerIsReplacedAndIsHarmlessWhenItReturns() throws Exception {
     try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
       servers.start(0, 1, 2);
       servers.write(20, 0, 1, 2);
@@ -134,7 +134,7 @@ class RestartTest {
   }
 
   @Test
-  void threeKeepersGrowToFive() throws Exception {
+  void threeServersGrowToFive() throws Exception {
     try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
       servers.start(0, 1, 2, servers.add("--add-keeper"), servers.add("--add-keeper"));
       servers.write(20, 0, 1, 2);

@@ -74,7 +74,7 @@ class StrangerTest {
 
   /** The server that comes back needs three of the leader's ports, and the node the fourth. */
   @Test
-  void idleConnectionsKeepNeitherANodeNorAKeeperOut() throws Exception {
+  void idleConnectionsKeepNeitherANodeNorAServerOut() throws Exception {
     Path secrets = folder.resolve("ours");
     StatusProtocol statuses =
         new StatusProtocol(Optional.of(Credentials.create(secrets, List.of())));

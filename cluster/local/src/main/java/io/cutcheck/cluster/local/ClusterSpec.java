@@ -35,7 +35,7 @@ public record ClusterSpec(
    * Five ZooKeeper servers bear two failures, but every write costs more, so small clusters have
    * three.
    */
-  int keepers() {
+  int zooKeeperServers() {
     return nodes < 3 ? 1 : nodes < 9 ? 3 : 5;
   }
 }

@@ -86,8 +86,8 @@ public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credent
 
   private static NodeCommandLines commandsFor(ClusterSpec plan) throws IOException {
     if (!existsIn(plan.folder())) {
-      int port = FreePorts.freeBlock(plan.keepers() * ServerAddress.PORTS, plan.port());
-      return new NodeCommandLines(plan, plan.keepers(), port);
+      int port = FreePorts.freeBlock(plan.zooKeeperServers() * ServerAddress.PORTS, plan.port());
+      return new NodeCommandLines(plan, plan.zooKeeperServers(), port);
     }
     LocalCluster old = read(plan.folder());
     if (plan.nodes() < old.nodes.size()) {

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The command line of each node: absolute paths only, and a fair share of the machine. */
-record NodeCommandLines(ClusterSpec plan, int keepers, int keeperPort) {
+record NodeCommandLines(ClusterSpec plan, int zooKeeperServers, int keeperPort) {
   static final String HOST = "127.0.0.1";
 
   private static final String TUNED =
@@ -30,9 +30,9 @@ record NodeCommandLines(ClusterSpec plan, int keepers, int keeperPort) {
     List<String> command = java(data);
     command.addAll(List.of(plan.mainClass(), "node", "--id", "node-" + index));
     command.addAll(List.of("--data", data.toString(), "--host", HOST));
-    command.addAll(List.of("--port", "" + (plan.port() + index), "--keepers", keeperList()));
+    command.addAll(List.of("--port", "" + (plan.port() + index), "--keepers", serverList()));
     command.addAll(
-        index < keepers
+        index < zooKeeperServers
             ? List.of("--keeper-port", "" + keeperPort(index))
             : List.of("--no-keeper"));
     if (plan.nodes() == 1) {
@@ -45,11 +45,11 @@ record NodeCommandLines(ClusterSpec plan, int keepers, int keeperPort) {
     command.addAll(plan.nodeArguments());
     URI url =
         URI.create((plan.secure() ? "https://" : "http://") + HOST + ":" + (plan.port() + index));
-    return new LocalNode(url, 0, data.toString(), data + ".log", index < keepers, command);
+    return new LocalNode(url, 0, data.toString(), data + ".log", index < zooKeeperServers, command);
   }
 
-  private String keeperList() {
-    return IntStream.range(0, keepers)
+  private String serverList() {
+    return IntStream.range(0, zooKeeperServers)
         .mapToObj(index -> HOST + ":" + keeperPort(index))
         .collect(Collectors.joining(","));
   }

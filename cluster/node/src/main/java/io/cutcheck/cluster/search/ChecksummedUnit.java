@@ -21,10 +21,10 @@ final class ChecksummedUnit {
         .array();
   }
 
-  static byte[] unwrap(byte[] parcel) throws IOException {
-    int length = parcel.length - Integer.BYTES;
-    byte[] content = Arrays.copyOf(parcel, Math.max(0, length));
-    if (length < 0 || ByteBuffer.wrap(parcel).getInt(length) != checksum(content)) {
+  static byte[] unwrap(byte[] wrapped) throws IOException {
+    int length = wrapped.length - Integer.BYTES;
+    byte[] content = Arrays.copyOf(wrapped, Math.max(0, length));
+    if (length < 0 || ByteBuffer.wrap(wrapped).getInt(length) != checksum(content)) {
       throw new IOException("a unit or its outcome was damaged on the way");
     }
     return content;

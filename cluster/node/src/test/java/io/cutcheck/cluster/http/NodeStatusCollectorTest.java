@@ -24,13 +24,13 @@ import org.junit.jupiter.api.io.TempDir;
 class NodeStatusCollectorTest {
   private final List<Neighbour> nodes = new ArrayList<>();
   @TempDir private Path folder;
-  private LoneStore keeper;
+  private LoneStore founder;
 
   @BeforeEach
   void start() throws IOException {
-    keeper = LoneStore.start(folder);
-    // The keeper is a member too, and needs a port to be asked on.
-    nodes.add(new Neighbour(keeper, folder));
+    founder = LoneStore.start(folder);
+    // The node that runs ZooKeeper is a member too, and needs a port to be asked on.
+    nodes.add(new Neighbour(founder, folder));
     add(3);
   }
 
@@ -76,7 +76,7 @@ class NodeStatusCollectorTest {
 
   private void add(int count) throws IOException {
     for (int i = 0; i < count; i++) {
-      nodes.add(new Neighbour(keeper, folder, "n%02d".formatted(nodes.size()), 0));
+      nodes.add(new Neighbour(founder, folder, "n%02d".formatted(nodes.size()), 0));
     }
     for (Neighbour node : nodes) {
       Eventually.holds("the members", () -> node.peers().all().size() == nodes.size());
@@ -84,11 +84,11 @@ class NodeStatusCollectorTest {
     Eventually.holds("all to answer", () -> !ask().findValuesAsText("answers").contains("false"));
   }
 
-  private void store(int... holders) throws IOException {
-    for (int holder : holders) {
-      nodes.get(holder).keep("run", "logs");
+  private void store(int... replicas) throws IOException {
+    for (int replica : replicas) {
+      nodes.get(replica).keep("run", "logs");
     }
-    keeper.record(keeper.catalog().runs().read("run"), Sha256.of("logs".getBytes(UTF_8)));
+    founder.record(founder.catalog().runs().read("run"), Sha256.of("logs".getBytes(UTF_8)));
   }
 
   private JsonNode ask() throws IOException {

@@ -22,15 +22,15 @@ class JobTakeoverTest {
   /** Behind a firewall that rejects, every port seems closed, and no long job would ever end. */
   @Test
   void aNodeThatAllRefuseDoesNotPassAJobRoundForEver(@TempDir Path folder) throws Exception {
-    try (var keeper = LoneStore.start(folder);
-        var _ = new Neighbour(keeper, folder, "a", 0);
-        var _ = new Neighbour(keeper, folder, "b", 0);
-        var cutOff = new Neighbour(keeper, folder, "c", 0)) {
-      Catalog catalog = keeper.catalog();
+    try (var founder = LoneStore.start(folder);
+        var _ = new Neighbour(founder, folder, "a", 0);
+        var _ = new Neighbour(founder, folder, "b", 0);
+        var cutOff = new Neighbour(founder, folder, "c", 0)) {
+      Catalog catalog = founder.catalog();
       var id = new CheckId("run", "suite");
       var run =
           new RunRecord(
-              keeper.keep("run", "logs"), List.of("a", "b"), List.of(), 1, 1, 1, true, "", 0, 0);
+              founder.keep("run", "logs"), List.of("a", "b"), List.of(), 1, 1, 1, true, "", 0, 0);
       var job = CheckRecord.pending(null, new JobClaim("a", JobOrigin.UPLOAD, 0, null));
       assertThat(catalog.change(catalog.runs().read("run")).put(run).add(id, job).commit())
           .isTrue();

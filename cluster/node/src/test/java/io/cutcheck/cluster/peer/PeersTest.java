@@ -61,8 +61,8 @@ class PeersTest {
   }
 
   private Coordination join() throws IOException {
-    String keeper = node.coordination().curator().getZookeeperClient().getCurrentConnectionString();
-    var flags = CoordinationFlags.parse("--id=peer", "--no-keeper", "--keepers=" + keeper);
+    String servers = node.coordination().curator().getZookeeperClient().getCurrentConnectionString();
+    var flags = CoordinationFlags.parse("--id=peer", "--no-keeper", "--keepers=" + servers);
     return Coordination.start(flags.resolve(folder, port.getAddress().getPort()));
   }
 

@@ -36,15 +36,15 @@ class RepairTest {
 
   private final Map<String, Neighbour> nodes = new LinkedHashMap<>();
   @TempDir private Path folder;
-  private LoneStore keeper;
+  private LoneStore founder;
   private Catalog catalog;
 
   @BeforeEach
   void start() throws IOException {
-    keeper = LoneStore.start(folder);
-    catalog = keeper.catalog();
+    founder = LoneStore.start(folder);
+    catalog = founder.catalog();
     for (String id : List.of("a", "b", "c", "d", "e", "f", "full")) {
-      nodes.put(id, new Neighbour(keeper, folder, id, id.equals("full") ? Long.MAX_VALUE : 0));
+      nodes.put(id, new Neighbour(founder, folder, id, id.equals("full") ? Long.MAX_VALUE : 0));
     }
     awaitMembers();
   }
@@ -54,7 +54,7 @@ class RepairTest {
     for (Neighbour node : nodes.values()) {
       node.close();
     }
-    keeper.close();
+    founder.close();
   }
 
   @Test
@@ -67,7 +67,7 @@ class RepairTest {
   }
 
   @Test
-  void aHolderThatIsSilentToASecondNodeTooIsReplaced() throws Exception {
+  void aReplicaThatIsSilentToASecondNodeTooIsReplaced() throws Exception {
     record("a", "b", "c");
     nodes.get("c").lose(ALL);
     assertThat(repairFrom("a")).isEqualTo(State.WHOLE);
@@ -75,7 +75,7 @@ class RepairTest {
   }
 
   @Test
-  void silentHoldersThatHaveTheOnlyCopiesOfAFileStay() throws Exception {
+  void silentReplicasThatHaveTheOnlyCopiesOfAFileStay() throws Exception {
     record("a", "b", "c");
     name(catalog.runs().read(RUN), keep("report", "b", "c"));
     nodes.get("b").lose(ALL);
@@ -85,7 +85,7 @@ class RepairTest {
   }
 
   @Test
-  void aHolderWhoseDiskIsFullIsReplacedOnItsOwnWord() throws Exception {
+  void aReplicaWhoseDiskIsFullIsReplacedOnItsOwnWord() throws Exception {
     record("a", "b", "full");
     assertThat(repairFrom("a")).isEqualTo(State.WHOLE);
     assertThat(replicas()).hasSize(3).contains("a", "b").doesNotContain("full");
@@ -103,7 +103,7 @@ class RepairTest {
 
   /** The two that are about to be replaced are a majority for a writer that does reach them. */
   @Test
-  void aFileThatIsAddedWhileTheHoldersChangeIsNotLeftBehind() throws Exception {
+  void aFileThatIsAddedWhileTheReplicasChangeIsNotLeftBehind() throws Exception {
     record("a", "b", "c");
     RunEntry before = catalog.runs().read(RUN);
     Blob report = keep("report", "b", "c");

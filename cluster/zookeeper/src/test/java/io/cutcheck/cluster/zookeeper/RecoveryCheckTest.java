@@ -17,7 +17,7 @@ class RecoveryCheckTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 5})
-  void aKeeperWaitsExactlyWhileTheSilentOnesCouldBeHidingAWrite(int size) {
+  void aServerWaitsExactlyWhileTheSilentOnesCouldBeHidingAWrite(int size) {
     List<ServerAddress> servers =
         IntStream.range(0, size).mapToObj(k -> new ServerAddress("k" + k, 1)).toList();
     Ensemble ensemble = Ensemble.foundedBy(servers);
