@@ -15,8 +15,8 @@ from record import now
 # By docs/promises.md, damage is found within one of the scrubber's rounds and a rest.
 SCRUBBED_BYTES_A_SECOND, SCRUBBERS_REST_SECONDS, READING_AND_REPAIR_SECONDS = 8 << 20, 15, 30
 
-# Less than the tenth of a disk that uploads leave free, and more than a ZooKeeper server needs.
-LEFT_FREE_BYTES = 200 << 20
+# Uploads leave a tenth of a disk free. With a little less, a node still receives one, to pass it on; with much less it doesn't.
+SHARES_LEFT_FREE = 0.085, 0.065
 
 
 class StorageFaults(Faults):
@@ -80,17 +80,24 @@ class StorageFaults(Faults):
 
     def all_disks_full(self, _):
         """No node can pass an upload on, so each must refuse it and say why."""
-        for machine in self.lab.machines:
-            with open(machine.disk / "filler", "wb") as filler:
-                os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(machine.disk).free - LEFT_FREE_BYTES)
-        self._wait(3, 6)
-        for machine in self.lab.machines:
-            for _ in range(10):  # A 503 may have another cause as well.
-                upload = self.clients.upload_new(machine.url, self.rng, self.operator)
-                detail = upload.get("reply", {}).get("detail", "")
-                if upload["status"] not in (0, 503) or "disk" in detail:
-                    break
-                time.sleep(1)
-            self.lab.record.write(op="full_disk_refusal", end=now(), url=machine.url, status=upload["status"], detail=detail)
+        for share in SHARES_LEFT_FREE:
+            self._fill_disks(share)
+            self._wait(2, 3)
+            for machine in self.lab.machines:
+                for _ in range(10):  # A 503 may have another cause as well.
+                    self._fill_disks(share)
+                    upload = self.clients.upload_new(machine.url, self.rng, self.operator)
+                    detail = upload.get("reply", {}).get("detail", "")
+                    if upload["status"] not in (0, 503) or "disk" in detail:
+                        break
+                    time.sleep(1)
+                self.lab.record.write(op="full_disk_refusal", end=now(), url=machine.url, status=upload["status"], detail=detail)
         for machine in self.lab.machines:
             (machine.disk / "filler").unlink()
+
+    def _fill_disks(self, share_left_free):
+        for machine in self.lab.machines:
+            usage = shutil.disk_usage(machine.disk)
+            if (surplus := usage.free - int(share_left_free * usage.total)) > 0:
+                with open(machine.disk / "filler", "ab") as filler:
+                    os.posix_fallocate(filler.fileno(), filler.tell(), surplus)

@@ -71,6 +71,48 @@ Left as they are. A holder whose disk hangs without an error, while its process 
 And a run with more than 1,000 checks is deleted in several transactions, so if it is uploaded again just as it expires, it may live on
 without some ad-hoc verdicts.
 
+## The audit of 2.0
+
+The cluster had been split into modules, and had a new scheduler, upload path and store, so the promises were listed afresh by someone who
+had written none of it. That added cancelling, the rebuild, drains, pins, tags, suite versions, deleted batches, endless queries, abandoned proofs,
+foreign `Host` headers, and runs with maps, history and skew. (Older sections say *keeper* for ZooKeeper server, and *holder* for replica.)
+
+| | seed, commit | what happened | fix and regression test |
+| --- | --- | --- | --- |
+| 11 | `--seed 2101 --deck both`, 4389044 | Two sound uploads got 422, which no client repeats. `flipped_bits` had hit their scratch files, and the node blamed the logs | f639b0e; `DamagedUploadTest`, and the audit's `damaged_uploads` |
+| 12 | found by reading, on the way to 11; then shown by `damaged_uploads` in its first 15 s | **A changed run was acknowledged, on all three replicas.** Large plain logs are compressed after they have been hashed, and the result got a hash of its own. One flipped digit in between left them valid | the same |
+
+Bug 11 took luck: a few scratch files are open at any moment, and `flipped_bits` picks two. So there is now a fault that aims at them.
+
+Reading also showed two limits of a rebuild that the documents did not state. A check or query that is added to a stored run reaches its manifest
+just after the answer, so it can be lost if every ZooKeeper disk goes in that moment; and a cancel or resumption can be forgotten. Closing the first would
+put a synced write to the replicas before each 202, for 20,000 runs in a re-check, to guard a request that can be repeated against the loss of three disks at
+once. They are documented instead, and the checker excuses them only while a rebuild is read back.
+
+**Can the new checks fail?** Each has records that break it, in `test_checker.py`. Those for abandoned proofs, cancelled queries, `Host`, `certified` and
+the full disk also fail on release 1.0. My first full disk did not: it was so full that the node never received the upload, and 1.0 gave the
+wrong reason only in the band above that. Both levels are tried now. `endless_work_starves_no_upload` passes on 1.0 too, at the audit's sizes; it
+would catch starvation, and the benchmark in [sharing-a-node.md](sharing-a-node.md) measures delay.
+
+**What I got wrong.**
+
+- I first shuffled the loss of the catalog in among the other faults. But a rebuild brings back runs and jobs, and would hide what an earlier fault had lost.
+  It is now a second phase, after the record has been judged once.
+- Across a restored catalog, the protocol query `needed_copy_removed` held. The old catalog had a job still open, did it again, got the same verdicts with other
+  `stats`, and removed the first report as superseded. Nothing was lost, so each catalog now has protocol logs of its own, and the query is unchanged.
+  That traces outlive the loss is checked from outside.
+- With the rebuild after the five faults, the short form took seven minutes on a machine with three times as much work as cores. It is now two halves, side by side.
+
+The comparison of downloaded logs was replaced by a stricter one: the bytes of the upload that got the 201, where it was the decompressed logs of any upload that may have been stored.
+
+**The other fault tests** were compared with 1.0's. `DurabilityTest` and `JobFaultsTest` are unchanged. `SpreadSearchTest`, the ZooKeeper tests, and those of repair,
+clean-up and takeover have new names, and still every number, wait, fault and assertion. `GateTest` and `LoaderTest` went with their classes; `SchedulerTest` and `StoppingWorkTest` cover the new scheduler.
+
+| cluster | commit, options of `audit run` | faults | runs acknowledged | broken promises |
+| --- | --- | --- | --- | --- |
+| 5 nodes | 4389044, `--seed 2101 --deck both`, before the new checks | 45 | 3,952 | bug 11 |
+| 4 nodes | 4389044, `--seed 2102`, four faults of the recovery deck | 4 | 795 | none; the protocol query above |
+
 ## The audit of release 1.0
 
 On the final code, **9471d6b**, by someone who wrote none of the product. The promises were listed afresh first, which added
