@@ -78,8 +78,8 @@ def run(options):
             with contextlib.suppress(lab.Stuck):
                 expiry.Expiry(hosts, api, options.seed).run(_history(folder))
     kept = figures.report([_history(folder)], timed=not options.short)
-    for logs in sorted(filter(Path.is_dir, folder.glob("protocol*"))):
-        kept = not protocol.check(options.cutcheck, logs) and kept
+    if logging and protocol.check(options.cutcheck, folder / "protocol"):
+        kept = False
     if kept:
         for machine in hosts.machines:
             machine.scrap()

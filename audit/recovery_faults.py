@@ -56,7 +56,7 @@ class RecoveryFaults(Faults):
         start = now()
         for server in self.lab.zookeeper_servers():
             shutil.rmtree(server.data / "keeper")
-        protocol.begin_anew(self.lab.folder / "protocol")
+        protocol.mark_catalog_loss(self.lab.folder / "protocol")
         if restored_on:
             sh("cp -a", restored_on.home / "old/keeper", restored_on.data)
         for machine in self.lab.machines:

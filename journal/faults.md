@@ -99,8 +99,8 @@ would catch starvation, and the benchmark in [sharing-a-node.md](sharing-a-node.
 - I first shuffled the loss of the catalog in among the other faults. But a rebuild brings back runs and jobs, and would hide what an earlier fault had lost.
   It is now a second phase, after the record has been judged once.
 - Across a restored catalog, the protocol query `needed_copy_removed` held. The old catalog had a job still open, did it again, got the same verdicts with other
-  `stats`, and removed the first report as superseded. Nothing was lost, so each catalog now has protocol logs of its own, and the query is unchanged.
-  That traces outlive the loss is checked from outside.
+  `stats`, and removed the first report as superseded. Nothing was lost. I first gave each catalog protocol logs of its own, and a reviewer pointed out
+  that this also hid a trace collected, or a verdict changed, across the loss. Now the logs are checked whole, and only the reports of an earlier catalog are excused.
 - With the rebuild after the five faults, the short form took seven minutes on a machine with three times as much work as cores. It is now two halves, side by side.
 
 The comparison of downloaded logs was replaced by a stricter one: the bytes of the upload that got the 201, where it was the decompressed logs of any upload that may have been stored.
@@ -112,6 +112,7 @@ clean-up and takeover have new names, and still every number, wait, fault and as
 | --- | --- | --- | --- | --- |
 | 5 nodes | 4389044, `--seed 2101 --deck both`, before the new checks | 45 | 3,952 | bug 11 |
 | 4 nodes | 4389044, `--seed 2102`, four faults of the recovery deck | 4 | 795 | none; the protocol query above |
+| 5 nodes on Ceph | just before the fix, `--seed 2103 --ceph --recovery`, with three other faults | 8 | 1,068 | none |
 
 ## The audit of release 1.0
 
