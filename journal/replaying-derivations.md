@@ -45,7 +45,7 @@ grid of its few changes, by mixed differences, needs no algebra on terms, and th
 
 ## The result
 
-Six yardstick runs on one core of an idle machine, start-up included, plain and certified in turn. All 192 verdicts were confirmed in full each time.
+Six yardstick runs on one core of a virtual machine that ran nothing else, start-up included, plain and certified in turn. All 192 verdicts were confirmed in full each time.
 
 | commit | `--no-certify` | default | ratio | resident MiB |
 | --- | --- | --- | --- | --- |
@@ -53,9 +53,12 @@ Six yardstick runs on one core of an idle machine, start-up included, plain and 
 | `742466c`, other seeds | 13.1, 13.2, 13.1 s | 23.2, 20.8, 20.2 s | 1.77, 1.58, 1.54 | 700; 1,520 to 1,610 |
 
 So the median is just inside the bar of 1.6, one timing of three is not, and the far goal of 1.25 is missed. Certifying also doubles the resident memory,
-which is mostly short-lived arrays of a run's length. On a busy machine about a fifth of the extra time was the compiler's.
+which is mostly short-lived arrays of a run's length. On a busy machine about a fifth of the extra time was the compiler's. Two settings that make the
+collector grow the heap less (`MinHeapFreeRatio`, a later start of marking) gained nothing that showed above the noise.
 
-All 34 questions of the flat payments run, all 10 of the hard sums and all 87 decided queries of the corpus are confirmed in full.
+All 34 questions of the flat payments run, all 10 of the hard sums and all 87 decided queries of the corpus are confirmed in full. So were all
+96,699 decided verdicts of 50 rounds of random queries with maps, history and skew on tiny runs. On 78 runs of up to 300,000 events, 11 of 14,387 were not:
+eight searches, and three that equate a `min` or `max` over messages in flight with a constant. I have not looked into those three.
 
 ## What went wrong
 
