@@ -2,7 +2,10 @@ package io.cutcheck.check;
 
 import io.cutcheck.query.Question;
 
-/** The independent checker refused what detection found. This is a bug, and never a verdict. */
+/**
+ * Thrown when the independent checker refuses the engine's evidence. This is a bug, and never a
+ * verdict.
+ */
 public final class Unconfirmed extends IllegalStateException {
   Unconfirmed(Question question, String method, String fault) {
     super(

@@ -25,7 +25,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** The main job from start to finish, by the very commands that a user would type. */
+/** Demonstrates checking on a small cluster, by running the commands that a user would type. */
 @Command(name = "demo", description = "Find a planted violation, on a three-node cluster.")
 final class DemoCommand implements Callable<Integer> {
   private static final int NODES = 3;

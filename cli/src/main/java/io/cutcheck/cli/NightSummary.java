@@ -6,7 +6,7 @@ import io.cutcheck.cluster.night.RunScore;
 import java.io.PrintWriter;
 import java.util.Locale;
 
-/** A night's record, for people and for the shell. */
+/** Summarises the record of a {@code cutcheck night} load test, as text and as an exit code. */
 final class NightSummary {
   private NightSummary() {}
 

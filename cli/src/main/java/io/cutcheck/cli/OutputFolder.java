@@ -5,7 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 
-/** Where a new run is written. Logs left from another run would silently become part of it. */
+/**
+ * Checks the folder to which a new run is written. Logs left from another run would silently become
+ * part of it.
+ */
 final class OutputFolder {
   private OutputFolder() {}
 

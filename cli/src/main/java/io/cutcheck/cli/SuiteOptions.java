@@ -9,7 +9,7 @@ import java.util.Optional;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** What to ask: a suite, or one query. */
+/** The options that give the questions: a suite, or one query. */
 final class SuiteOptions {
   @Option(names = "--suite", paramLabel = "FILE", description = "A TOML file of queries.")
   private Path file;

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** What a verdict that needs attention says beyond its status, as lines of text. */
+/** Formats the details that are printed under a verdict that needs attention. */
 final class VerdictText {
   /** A larger cut is only numbers to a reader; it is in the JSON. */
   private static final int LARGEST_CUT_SHOWN = 12;

@@ -29,7 +29,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** A cluster of one node, in this process and a temporary folder, so that there is one page. */
+/**
+ * Serves the web page for local runs. It starts a cluster of one node, in this process and a
+ * temporary folder, so that it can use the same page as a real cluster.
+ */
 @Command(
     name = "view",
     description = "Look at runs in a browser: verdicts, diagrams and a query box.",

@@ -5,7 +5,7 @@ import io.cutcheck.query.proof.Derivation;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** What detection found out, before the independent checker has seen it. */
+/** The engine's answer to a query, before the independent checker has confirmed it. */
 public sealed interface Decision {
   /** The names of the rules that answered, joined by "+". */
   String method();

@@ -22,7 +22,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** The contract's meaning, by visiting every consistent cut. For small lattices only. */
+/**
+ * The reference implementation of the query semantics: it visits every consistent cut. For small
+ * lattices only.
+ */
 public final class BruteForce {
   private static final int MOST_CUTS = 2_000_000;
 

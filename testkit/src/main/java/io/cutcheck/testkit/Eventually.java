@@ -3,7 +3,7 @@ package io.cutcheck.testkit;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 
-/** Waits for what real processes will do in their own time. */
+/** Polls until a condition is true, for tests that wait on real processes. */
 public final class Eventually {
   /** Ample on two busy cores. It is no measure of speed. */
   public static final Duration PATIENCE = Duration.ofMinutes(2);

@@ -1,6 +1,6 @@
 package io.cutcheck.testkit;
 
-/** The kinds of question that have a method of their own, and the rest. */
+/** The kinds of random query: those that a particular rule decides, and the rest. */
 public enum QueryClass {
   /** Possibly: about one process, or any one process. */
   LOCAL,

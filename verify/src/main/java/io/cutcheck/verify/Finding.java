@@ -1,7 +1,7 @@
 package io.cutcheck.verify;
 
 /**
- * What the checker makes of one verdict.
+ * The checker's result for one verdict.
  *
  * @param note what confirmed it, what was taken on trust, or what is wrong
  */

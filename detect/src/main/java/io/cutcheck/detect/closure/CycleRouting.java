@@ -5,7 +5,7 @@ import io.cutcheck.detect.order.EventOrder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
- * Adds flow within each group until one of its events has all its excess. A group is strongly
+ * Moves all the excess flow of each group of events to one event of the group. A group is strongly
  * connected, so surplus can go to that event along one breadth-first tree, and deficits be served
  * from it along another. Cost: linear.
  */

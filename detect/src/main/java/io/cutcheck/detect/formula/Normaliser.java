@@ -10,9 +10,10 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
- * Rewrites comparisons into what they mean. A count that can only mean "any" or "all" becomes that;
- * a comparison with {@code max}, {@code min}, {@code abs} or a conditional becomes a disjunction or
- * conjunction of comparisons without it. Every rewrite is an equivalence at every cut.
+ * Rewrites comparisons into simpler, equivalent forms. A count that can only mean "any" or "all"
+ * becomes that; a comparison with {@code max}, {@code min}, {@code abs} or a conditional becomes a
+ * disjunction or conjunction of comparisons without it. Every rewrite is an equivalence at every
+ * cut.
  */
 public final class Normaliser {
   /** What it costs to rewrite one part of a formula. */

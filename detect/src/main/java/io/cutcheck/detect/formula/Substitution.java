@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.function.Function;
 
 /**
- * Puts constants in the place of some terms, and folds what that settles. Wherever those terms have
- * those values, the result means the same as the original. Untouched parts keep their identity.
+ * Replaces some terms by constants, and simplifies the result. Wherever those terms have those
+ * values, the result means the same as the original. Untouched parts keep their identity.
  */
 public final class Substitution {
   private static final int WORK_PER_PART = 20;

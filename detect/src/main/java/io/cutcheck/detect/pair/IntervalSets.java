@@ -11,8 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The halves of two-sided cases, each as intervals that end on one process: the stretches in which
- * a guard is true and some values stay the same, or the messages on their way to that process.
+ * Builds the intervals for each side of a pair condition. Each set of them ends on one process: the
+ * stretches in which a guard is true and some values stay the same, or the messages on their way to
+ * that process.
  */
 final class IntervalSets {
   final Intervals intervals;

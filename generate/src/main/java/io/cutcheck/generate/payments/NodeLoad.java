@@ -4,9 +4,10 @@ import io.cutcheck.generate.log.LogWriter;
 import java.util.List;
 
 /**
- * Who is busy, and how long its queue is. Outside a storm, no cut has more than three quarters of
- * the nodes busy, all replicas busy, every queue backed up or a whole zone stalled. In timestamp
- * order, storm or not, nodes 0 and 1 are never busy together.
+ * Simulates which nodes of the payment cluster are busy, and how long their queues are. Outside a
+ * storm, no cut has more than three quarters of the nodes busy, all replicas busy, every queue
+ * backed up or a whole zone stalled. In timestamp order, storm or not, nodes 0 and 1 are never busy
+ * together.
  */
 final class NodeLoad {
   static final int LONGEST_QUEUE = 20;

@@ -5,9 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The 32 queries, each with its truth as the part that keeps its invariant saw it. The texts are
- * the same for any seed and any size from four nodes up. Where a {@code definitely} is said to be
- * avoidable and its part gives no other reason, the timestamp order avoids it.
+ * The payment cluster's 32 queries. Each one's expected verdict comes from the part of the
+ * simulation that maintains its invariant. The texts are the same for any seed and any size from
+ * four nodes up. Where a {@code definitely} is said to be avoidable and its part gives no other
+ * reason, the timestamp order avoids it.
  */
 final class PaymentSuite {
   private static final String REPLICAS = "for p in procs if p.role == \"replica\"";

@@ -6,7 +6,7 @@ import io.cutcheck.query.Rejection;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
 
-/** What became of an upload. */
+/** The result of an upload, as the client sees it. */
 public sealed interface UploadResult {
   /** For logs that could not even be packed. */
   static UploadResult rejected(String run, RejectedRun why) throws IOException {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
-/** The table of calls. It is filled before the server starts. */
+/** The table of HTTP routes. It is filled before the server starts. */
 public final class Routes {
   /** Answers a call. Any {@link IOException} becomes 503, since trying again may help. */
   public interface Handler {

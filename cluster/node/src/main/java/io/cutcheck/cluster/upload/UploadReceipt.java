@@ -7,7 +7,7 @@ import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
 
 /**
- * What became of an upload.
+ * A node's result for an upload.
  *
  * @param problems for a rejected one, the contract's list of them
  */

@@ -3,7 +3,7 @@ package io.cutcheck.cluster.peer;
 import java.net.URI;
 
 /**
- * A node, for the length of one ZooKeeper session.
+ * A node's membership of the cluster, which lasts for one ZooKeeper session.
  *
  * @param id the same after a restart, whatever became of the disk
  * @param incarnation the session's id: new after every restart or lost session, and the owner of

@@ -3,6 +3,8 @@ package io.cutcheck.cluster.store;
 import java.time.Duration;
 
 /**
+ * The settings of the file store.
+ *
  * @param copies how many nodes hold each run; a majority of that must confirm an upload
  * @param retention how long a run is kept after its last acknowledgement
  * @param repairAfter how long a node may be away before others take over its copies

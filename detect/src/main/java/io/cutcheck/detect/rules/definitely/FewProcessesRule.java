@@ -22,10 +22,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * A disjunction over many processes is often unavoidable because of two or three of them. Those
- * show themselves where a schedule gets stuck, as the ones whose disjuncts block the way on. A
- * short search of just their disjuncts is exact for them, and if no schedule avoids those, none
- * avoids the whole.
+ * Shows that a disjunction over many processes is unavoidable because of two or three of them. It
+ * picks those whose disjuncts block a schedule where it gets stuck. A short search of just their
+ * disjuncts is exact for them, and if no schedule avoids those, none avoids the whole.
  */
 public final class FewProcessesRule implements Rule<DefinitelyGoal> {
   private static final int MOST_PROCESSES = 8;

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
-/** Runs a unit: from one part of a frontier to the false cuts one step on. */
+/** Expands one part of a frontier: finds the false cuts that are one step further on. */
 final class LevelExpander {
   private static final int STEPS_PER_UNIT = 256;
   private static final int STEPS_PER_WORD = 16;

@@ -6,8 +6,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A unit: the cuts of a frontier from one row up to, but not including, another. The chunks hold
- * them all, some more than once, and a few of the neighbouring parts' too.
+ * One unit of work in the breadth-first search: the cuts of a frontier from one row up to, but not
+ * including, another. The chunks hold them all, some more than once, and a few of the neighbouring
+ * parts' too.
  */
 record LevelPart(long[] from, long[] until, List<PackedCuts> chunks) {
   static LevelPart of(byte[] unit, int words) {

@@ -11,10 +11,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The frontiers of all levels so far, as chunks on a shelf. The newest is divided into ranges of
- * rows, so that all repeats of a cut meet in one part, and most are made in one part too and never
- * leave it. No chunk is unpacked here, because this is the one thread that all workers wait for.
- * Earlier levels are kept for the way back.
+ * Stores the frontier of each level of a breadth-first search, as packed chunks of cuts. The newest
+ * is divided into ranges of rows, so that all repeats of a cut meet in one part, and most are made
+ * in one part too and never leave it. No chunk is unpacked here, because this is the one thread
+ * that all workers wait for. Earlier levels are kept for the way back.
  */
 final class LevelStore {
   private static final long MOST_WORDS_OUT_OF_A_PART = 1 << 20;

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Neighbouring rows in order, as they travel and are stored: their number, the last, and then each
- * as its difference from the one before. That is a byte or two for most, and a chunk can be placed
- * in a frontier without being unpacked.
+ * A sorted chunk of cuts, delta-encoded for storing and sending: their number, the last, and then
+ * each as its difference from the one before. That is a byte or two for most, and a chunk can be
+ * placed in a frontier without being unpacked.
  */
 record PackedCuts(int words, byte[] bytes) {
   private static final int MOST_WORDS = 1 << 11;

@@ -7,8 +7,9 @@ import java.util.Iterator;
 import java.util.List;
 
 /**
- * Finds how the last level was reached. A row does not say where it came from, which would take
- * many times its own size, so each level is read once more for a cut that leads on.
+ * Reconstructs the path of cuts by which the breadth-first search reached its last level. A row
+ * does not say where it came from, which would take many times its own size, so each level is read
+ * once more for a cut that leads on.
  */
 record PathRecovery(LevelStore frontiers, CutEncoding layout, FalseCutWalker stepper) {
   private record Move(long[] from, int lane) {}

@@ -1,8 +1,9 @@
 package io.cutcheck.detect.search.program;
 
 /**
- * Arithmetic on strides, which are never negative. 0 is that of a fixed value, and 1, which says
- * nothing, stands in for any that would overflow.
+ * Arithmetic on strides: a value with stride s varies only by multiples of s. Strides are never
+ * negative. 0 is that of a fixed value, and 1, which says nothing, stands in for any that would
+ * overflow.
  */
 final class Congruences {
   private Congruences() {}

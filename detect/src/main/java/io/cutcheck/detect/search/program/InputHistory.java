@@ -3,8 +3,9 @@ package io.cutcheck.detect.search.program;
 import java.util.Arrays;
 
 /**
- * What one lane adds to one input, at each position. A pyramid of minima and maxima gives the range
- * between any two positions in logarithmic time.
+ * The contribution of one process (a lane) to one input of the compiled formula, at each of its
+ * positions. A pyramid of minima and maxima gives the range between any two positions in
+ * logarithmic time.
  */
 final class InputHistory {
   private static final int FAN_OUT = 16;

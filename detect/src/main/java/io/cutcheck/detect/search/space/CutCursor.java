@@ -3,7 +3,7 @@ package io.cutcheck.detect.search.space;
 import io.cutcheck.detect.order.Edges;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
-/** A cut that moves, stays consistent, and keeps a trail by which to go back. */
+/** A consistent cut that can be advanced, with an undo log for backtracking. */
 public final class CutCursor {
   private final SearchSpace space;
   private final Edges needs;
