@@ -1,7 +1,4 @@
-import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
@@ -9,9 +6,12 @@ import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.RunTransaction;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
-import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.security.Credentials;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
@@ -36,13 +36,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The catalog at the size of the largest cluster, on one Linux machine. The ZooKeeper servers are real
- * processes, each held to one core and the heap of a 4 GiB machine. The nodes are real sessions
- * with the real records and watches, all in this process, and neither store nor check anything.
+ * The catalog at the size of the largest cluster, on one Linux machine. The ZooKeeper servers are
+ * real processes, each held to one core and the heap of a 4 GiB machine. The nodes are real
+ * sessions with the real records and watches, all in this process, and neither store nor check
+ * anything.
  *
- * <p>{@code java -Xmx8g -cp $JAR [-Dnodes=1000] [-Druns=280000] [-Dkeepers=5]
- * [-Drates=70,300] [-Dtls=true] [-DfirstCore=0] [-DkeeperJvm=FLAGS] bench/Catalogs.java
- * EMPTY_FOLDER}
+ * <p>{@code java -Xmx8g -cp $JAR [-Dnodes=1000] [-Druns=280000] [-Dkeepers=5] [-Drates=70,300]
+ * [-Dtls=true] [-DfirstCore=0] [-DkeeperJvm=FLAGS] bench/Catalogs.java EMPTY_FOLDER}
  */
 final class Catalogs {
   private static final int NODES = Integer.getInteger("nodes", 1000);

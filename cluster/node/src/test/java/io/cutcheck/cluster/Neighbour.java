@@ -42,7 +42,8 @@ public final class Neighbour implements AutoCloseable {
   private volatile BackgroundTasks.Task onCall = () -> {};
 
   /** Joins the cluster of the node that runs ZooKeeper. */
-  public Neighbour(LoneStore founder, Path folder, String id, long reserveBytes) throws IOException {
+  public Neighbour(LoneStore founder, Path folder, String id, long reserveBytes)
+      throws IOException {
     String servers =
         founder.coordination().curator().getZookeeperClient().getCurrentConnectionString();
     var flags = CoordinationFlags.parse("--id=" + id, "--no-keeper", "--keepers=" + servers);

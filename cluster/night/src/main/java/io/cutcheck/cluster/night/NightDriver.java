@@ -21,7 +21,10 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
-/** Runs one client's share of a load test: uploads its runs, waits for their reports and scores them. */
+/**
+ * Runs one client's share of a load test: uploads its runs, waits for their reports and scores
+ * them.
+ */
 public final class NightDriver implements AutoCloseable {
   private static final int OPEN_RUNS_A_CORE = 2;
   private static final int OPEN_RUNS_AT_A_SET_RATE = 512;

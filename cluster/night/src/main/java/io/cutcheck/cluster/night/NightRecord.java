@@ -6,7 +6,8 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * The results of a load test, from one client machine or merged from several. Merging trusts the machines' clocks to agree.
+ * The results of a load test, from one client machine or merged from several. Merging trusts the
+ * machines' clocks to agree.
  *
  * @param planned how many runs this record should have
  * @param nightRuns how many the whole night has

@@ -5,9 +5,9 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
- * The summary figures of a load test. {@code seconds} run from the first upload to the last verdict. A run counts as
- * decided only if all its verdicts are final and true; {@code wrong} and {@code incomplete} count
- * verdicts, the others runs.
+ * The summary figures of a load test. {@code seconds} run from the first upload to the last
+ * verdict. A run counts as decided only if all its verdicts are final and true; {@code wrong} and
+ * {@code incomplete} count verdicts, the others runs.
  */
 public record NightScore(
     long runs,

@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The times and the correctness of one run in a load test. Times are milliseconds of the Unix epoch.
+ * The times and the correctness of one run in a load test. Times are milliseconds of the Unix
+ * epoch.
  *
  * @param dueAt when its upload was meant to begin, so a client that falls behind hides no wait
  * @param fresh false if the cluster had the run already, from an earlier night or a lost reply

@@ -19,7 +19,8 @@ import java.util.Optional;
 import java.util.SequencedMap;
 
 /**
- * The totals of one suite's verdicts over the runs of a batch. It is made from the catalog alone, and opens no report.
+ * The totals of one suite's verdicts over the runs of a batch. It is made from the catalog alone,
+ * and opens no report.
  *
  * @param runs how many the batch has
  * @param finished how many of them have only final verdicts

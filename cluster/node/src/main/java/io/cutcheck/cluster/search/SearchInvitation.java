@@ -16,7 +16,8 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
- * A request to help with a search, with all that the helper needs to set up the same search. The budget is no part of it.
+ * A request to help with a search, with all that the helper needs to set up the same search. The
+ * budget is no part of it.
  *
  * @param fingerprint of the owner's task: a helper that rebuilds another, say because it runs
  *     another build, declines

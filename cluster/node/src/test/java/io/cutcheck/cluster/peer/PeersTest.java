@@ -61,7 +61,8 @@ class PeersTest {
   }
 
   private Coordination join() throws IOException {
-    String servers = node.coordination().curator().getZookeeperClient().getCurrentConnectionString();
+    String servers =
+        node.coordination().curator().getZookeeperClient().getCurrentConnectionString();
     var flags = CoordinationFlags.parse("--id=peer", "--no-keeper", "--keepers=" + servers);
     return Coordination.start(flags.resolve(folder, port.getAddress().getPort()));
   }
