@@ -93,6 +93,14 @@ final class ClusterCommand {
                 nodeArguments);
         LocalCluster cluster = LocalCluster.up(plan);
         out().println(cluster.urls().stream().map(URI::toString).collect(Collectors.joining(",")));
+        if (cluster.awaitsRebuild()) {
+          spec.commandLine()
+              .getErr()
+              .printf(
+                  "cutcheck: the nodes are running, but their catalog is lost; run \"cutcheck"
+                      + " cluster rebuild --server %s\"%n",
+                  cluster.urls().getFirst());
+        }
         return ExitCode.OK.number();
       } catch (IllegalArgumentException e) {
         throw new UsageError("cutcheck: " + e.getMessage());

@@ -98,6 +98,26 @@ class RecoveryTest {
     }
   }
 
+  @Test
+  void clusterUpLeavesNodesRunningThatAwaitARebuild() throws Exception {
+    Path home = folder.resolve("cluster");
+    try (var cluster = TestCluster.up(home, 1)) {
+      Sample run = Sample.of(folder, "run", 1).upload(cluster.api(0));
+      cluster.node(0).kill();
+      Files.move(cluster.node(0).data().resolve("keeper"), folder.resolve("lost"));
+
+      Ran up = cutcheck("cluster", "up", "--dir", home);
+
+      assertThat(up.exit()).as(up.err()).isZero();
+      assertThat(up.err()).contains("cluster rebuild --server " + cluster.url(0));
+      assertThat(cutcheck("cluster", "rebuild", "--server", cluster.servers()).exit()).isZero();
+      cluster.awaitReady(0);
+      run.assertIntact(cluster.api(0));
+    } finally {
+      cutcheck("cluster", "down", "--dir", home);
+    }
+  }
+
   /** Version 1.0 stored the same files, and no manifests. */
   @Test
   void filesWithoutManifestsComeBackFromABackupOrAsPlainRuns() throws Exception {

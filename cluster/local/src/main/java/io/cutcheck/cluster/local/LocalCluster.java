@@ -48,7 +48,7 @@ public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credent
   }
 
   /**
-   * Starts the nodes that aren't running, and returns once all are ready. A folder that holds a
+   * Starts the nodes that aren't running, and returns once each is ready or {@linkplain #awaitsRebuild awaits a rebuild}. A folder that holds a
    * cluster keeps its data and its ZooKeeper servers, and may be given more nodes.
    */
   public static LocalCluster up(ClusterSpec plan) throws IOException, InterruptedException {
@@ -119,6 +119,18 @@ public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credent
         : Optional.of(Credentials.read(Path.of(credentials)));
   }
 
+  /** Whether a node holds runs whose catalog was lost. The rebuild needs all nodes running. */
+  public boolean awaitsRebuild() throws IOException, InterruptedException {
+    try (ReadinessProbe probe = new ReadinessProbe(readCredentials())) {
+      for (URI node : urls()) {
+        if (probe.awaitsRebuild(node)) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
   /** Stops every node, also those that somebody else has restarted. The data stays. */
   public void down() throws IOException, InterruptedException {
     if (!stopWith(ProcessHandle::destroy) && !stopWith(ProcessHandle::destroyForcibly)) {
@@ -153,7 +165,7 @@ public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credent
     long deadline = System.nanoTime() + limit.toNanos();
     try (ReadinessProbe probe = new ReadinessProbe(readCredentials())) {
       for (LocalNode node : nodes) {
-        while (!probe.isReady(node.url())) {
+        while (!probe.isReady(node.url()) && !probe.awaitsRebuild(node.url())) {
           for (var entry : started.entrySet()) {
             if (!entry.getValue().isAlive()) {
               throw failure(nodes.get(entry.getKey()), "has ended");

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Optional;
@@ -25,11 +26,20 @@ public final class ReadinessProbe implements AutoCloseable {
   }
 
   public boolean isReady(URI node) throws InterruptedException {
+    return ask(node).filter(answer -> answer.statusCode() == 200).isPresent();
+  }
+
+  /** Whether the node says that it will not be ready until an operator rebuilds the catalog. */
+  public boolean awaitsRebuild(URI node) throws InterruptedException {
+    return ask(node).filter(answer -> answer.body().contains("cluster rebuild")).isPresent();
+  }
+
+  private Optional<HttpResponse<String>> ask(URI node) throws InterruptedException {
     HttpRequest request = HttpRequest.newBuilder(node.resolve("/readyz")).timeout(TIMEOUT).build();
     try {
-      return http.send(request, BodyHandlers.discarding()).statusCode() == 200;
+      return Optional.of(http.send(request, BodyHandlers.ofString()));
     } catch (IOException e) {
-      return false;
+      return Optional.empty();
     }
   }
 
