@@ -4,10 +4,7 @@ import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
-import io.cutcheck.query.SuiteError;
 import io.cutcheck.trace.RunSource;
-import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,23 +19,6 @@ final class InputFiles {
       throw new UsageError(folderOrTar + ": no such folder or tar");
     }
     return RunSource.of(folderOrTar);
-  }
-
-  static Suite suite(Path file) throws IOException {
-    return suite(file, Optional.empty());
-  }
-
-  static Suite suite(Path file, Optional<ClockSkew> skew) throws IOException {
-    if (!Files.exists(file) || Files.isDirectory(file)) {
-      throw new UsageError(file + ": no such suite file");
-    }
-    try {
-      return Suite.parse(Files.readString(file), skew);
-    } catch (SuiteError e) {
-      throw new UsageError(file + ": " + e.getMessage());
-    } catch (CharacterCodingException e) {
-      throw new UsageError(file + ": not UTF-8 text");
-    }
   }
 
   static Suite query(String text, Optional<ClockSkew> skew) {

@@ -14,10 +14,10 @@ import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.RunResult;
+import io.cutcheck.query.Suite;
 import io.cutcheck.trace.RunSource;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -118,6 +118,7 @@ final class SubmitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkUsage();
+    SuiteFile asked = SuiteFile.read(suiteFile, skew.skew());
     PrintWriter err = spec.commandLine().getErr();
     ExecutorService uploaders = null;
     ExecutorService readers = pool(REPORTS_AT_ONCE);
@@ -126,10 +127,10 @@ final class SubmitCommand implements Callable<Integer> {
       String stem = suiteFile.getFileName().toString().replaceFirst("\\.toml$", "");
       boolean usable =
           NameRule.isValid(stem) && stem.length() <= LONGEST_SUITE_NAME && !stem.contains("@v");
-      suite = cluster.addSuiteVersion(usable ? stem : "suite", suiteText());
+      suite = cluster.addSuiteVersion(usable ? stem : "suite", asked.toml());
       err.println("cutcheck: the suite is stored under the name \"" + suite + "\"");
       uploaders = pool(parallel > 0 ? parallel : usualParallel());
-      return print(runs.isEmpty() ? recheck(readers) : upload(uploaders, readers));
+      return print(asked.suite(), runs.isEmpty() ? recheck(readers) : upload(uploaders, readers));
     } catch (ClusterException e) {
       if (e.isRefusal()) {
         throw new UsageError("cutcheck: " + e.getMessage());
@@ -181,14 +182,13 @@ final class SubmitCommand implements Callable<Integer> {
     return items;
   }
 
-  private void checkUsage() throws IOException {
+  private void checkUsage() {
     if (runs.isEmpty() && batch == null) {
       throw new UsageError("cutcheck: give runs to upload, or the --batch to ask");
     }
     if (!tags.tags().isEmpty() && runs.isEmpty()) {
       throw new UsageError("cutcheck: --tag needs runs to upload");
     }
-    InputFiles.suite(suiteFile, skew.skew());
     var names =
         new ArrayList<>(
             runs.stream()
@@ -201,13 +201,6 @@ final class SubmitCommand implements Callable<Integer> {
         throw new UsageError(name + ": on a cluster, a name must match " + NameRule.RULE);
       }
     }
-  }
-
-  /** As it was written, with its comments, unless the command line changes it. */
-  private String suiteText() throws IOException {
-    return skew.skew().isEmpty()
-        ? Files.readString(suiteFile)
-        : InputFiles.suite(suiteFile, skew.skew()).toToml();
   }
 
   private int usualParallel() throws IOException, InterruptedException {
@@ -237,15 +230,11 @@ final class SubmitCommand implements Callable<Integer> {
   }
 
   /** In the order given, as check does. Lets go of each report, since a night has many. */
-  private int print(Queue<Item> items) throws IOException, InterruptedException {
+  private int print(Suite questions, Queue<Item> items) throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     ResultPrinter results =
         output.open(
-            out,
-            spec.commandLine().getErr(),
-            items.size(),
-            InputFiles.suite(suiteFile, skew.skew()),
-            TraceLoader.ADMITTED);
+            out, spec.commandLine().getErr(), items.size(), questions, TraceLoader.ADMITTED);
     while (!items.isEmpty()) {
       Item item = items.remove();
       try {

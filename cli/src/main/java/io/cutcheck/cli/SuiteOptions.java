@@ -1,9 +1,7 @@
 package io.cutcheck.cli;
 
-import io.cutcheck.query.Json;
 import io.cutcheck.query.Suite;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Mixin;
@@ -22,14 +20,12 @@ final class SuiteOptions {
   /** The same as TOML, for a node to store. Empty if neither option is given. */
   Optional<String> toml() throws IOException {
     if (file == null && query == null) {
+      if (skew.skew().isPresent()) {
+        throw new UsageError("cutcheck: --skew applies to --suite FILE or --query TEXT; give one");
+      }
       return Optional.empty();
     }
-    Suite suite = suite();
-    if (skew.skew().isPresent()) {
-      return Optional.of(suite.toToml());
-    }
-    return Optional.of(
-        file == null ? "[query]\nquery = " + Json.quote(query) : Files.readString(file));
+    return Optional.of(query == null ? SuiteFile.read(file, skew.skew()).toml() : suite().toToml());
   }
 
   Suite suite() throws IOException {
@@ -38,6 +34,6 @@ final class SuiteOptions {
     }
     return file == null
         ? InputFiles.query(query, skew.skew())
-        : InputFiles.suite(file, skew.skew());
+        : SuiteFile.read(file, skew.skew()).suite();
   }
 }

@@ -73,7 +73,7 @@ final class VerifyCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     Map<Level, Integer> counts = new EnumMap<>(Level.class);
     Optional<Suite> asked =
-        suite == null ? Optional.empty() : Optional.of(InputFiles.suite(suite, skew.skew()));
+        suite == null ? Optional.empty() : Optional.of(SuiteFile.read(suite, skew.skew()).suite());
     new ReportVerifier(run, asked, budget)
         .verify(
             Files.readAllBytes(report),

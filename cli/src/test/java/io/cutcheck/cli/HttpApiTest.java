@@ -236,6 +236,24 @@ class HttpApiTest {
   }
 
   @Test
+  void submitTakesItsSuiteFromAPipe() throws Exception {
+    Path logs = Files.createDirectory(folder.resolve("piped"));
+    Files.writeString(logs.resolve("a.jsonl"), "{}");
+    Path pipe = folder.resolve("piped.toml");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    // A second reader would find the pipe empty.
+    String script = "printf '[q]\\nquery = \"possibly false\"' >$0; while sleep 1; do : >$0; done";
+    Process writer = new ProcessBuilder("sh", "-c", script, pipe.toString()).start();
+    try {
+      Ran ran =
+          Ran.cutcheck("submit", logs, "--suite", pipe, "--wait", "--server", cluster.servers());
+      assertThat(ran.exit()).as(ran.err()).isZero();
+    } finally {
+      writer.destroy();
+    }
+  }
+
+  @Test
   void aSkewIsKeptExactBesideAQueryAndInSubmit() throws Exception {
     Path logs = Files.createDirectory(folder.resolve("timed"));
     Files.writeString(

@@ -50,6 +50,7 @@ class SkewOptionTest {
     Ran negative = Ran.cutcheck("explain", run, "--query", BOTH, "--skew=-1");
     assertThat(negative.exit()).isEqualTo(2);
     assertThat(negative.err()).contains("not negative");
+    assertThat(Ran.cutcheck("view", run, "--skew=1").err()).contains("--suite FILE or --query");
     Ran counting = Ran.cutcheck("cuts", run, "--skew", "0.5");
     assertThat(counting.exit()).isEqualTo(2);
     assertThat(counting.err()).contains("b.jsonl:1", "b.jsonl:2", "allows is 1");
