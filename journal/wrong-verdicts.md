@@ -1,6 +1,6 @@
 # Hunting for wrong verdicts
 
-A wrong `held` is stopped by the independent checker. A wrong `never_held` is not, unless the user asks for
+A wrong `held` is stopped by the independent checker. In 1.0 a wrong `never_held` was not, unless the user asked for
 `--certify`, so detection was read line by line by someone who had not written it, and then attacked where the
 existing random tests are blind. Those use tiny runs and values below 100.
 
@@ -73,8 +73,40 @@ Both were read and then attacked by someone who had not written them. No wrong o
 - Twelve bugs were planted to test the hunt itself. Four escaped at first, in `Relations` and `Shallow`. Generators were
   written for those shapes, and then all were caught.
 
+## A third hunt: joins, history and the new rules for sums
+
+Someone who had not written them read the join, the binder, the rules for projections, staircases, direct messages,
+cutting planes and factoring, the ticks of a skew, and the checker's join. Reading found nothing. Fuzzing found no wrong
+verdict, but two bugs in the checker. Both need one process with a huge value while the others have small ones, which
+no generator had: they scale all values alike, and then the query is simply `invalid`.
+
+**A process was multiplied with itself.** `p.x * q.x for p, q in pairs(procs)` fits if it does for every two different
+processes. The checker bound both names to one process, and did the arithmetic before it compared them. The check ended
+in an internal error. Comparisons of processes now go first.
+
+**A caught overflow left half a term behind.** If the difference of a comparison's sides passes 64 bits, the checker
+compares them directly. The pieces of the difference that it had built stayed in its scratch space and became the start
+of the next term. Only internal errors were seen, but a corrupt term could have confirmed a false verdict.
+
+What held up:
+
+- Over 80,000 predicates from a new grammar: integer and text keys mixed, `unset` names, hidden names, chains of `prev`,
+  empty domains, skew, and up to 18 processes in clusters. Conjuncts were added until each was just never true. Brute force
+  agreed with the join, the bound formula at every cut, the rules without the join, the checker's join and the published
+  verdict. A false `never_held` was never confirmed.
+- Most of those ran on a copy whose thresholds were 1 or 2, so that zones, slices, caches and trees are used on small runs.
+- 39,000 questions about sums, most at the exact edge, each also with random rules left out so that later ones get their
+  turn. The proof for one side of the edge was never accepted for the other.
+- 19,000 mutations of the [blind questions](blind-questions.md), on runs of 8,000 to 22,000 events with small budgets and
+  skews. The checker refused none.
+- 5,800 questions were cancelled at a random safe point. The same `Checker` then gave the bytes that a fresh one gives.
+- False alarms: leaving out `linear` or `slice` gives errors and wrong witnesses, since later rules assume that those have
+  taken the regular conjuncts. The order of the rule table is part of its soundness.
+
 ## Still open
 
+- The checker can still overflow on a binding that is no member, if it takes a third name to show that. With one huge
+  `x`, `not any(p.x * s.x < 0 and s.y == p.y for p, q in pairs(procs) for s in history(q))` ends in an internal error.
 - Aggregates are written out, so some end as `incomplete` whatever the budget: `pairs` with a body that reads both
   values at 4,096 processes, three nested process names at 512, and the spread (`max - min`) or a self-join of a message
   field with about a million different values. Scoring messages in the pair sweep, as states are, would fix the spread.

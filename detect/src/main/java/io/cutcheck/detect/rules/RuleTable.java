@@ -59,7 +59,11 @@ import io.cutcheck.detect.rules.text.TrialScheduleRule;
 import io.cutcheck.detect.rules.text.WriteOutRule;
 import java.util.List;
 
-/** All rules. A goal is offered to those for its type in this order, which is cheapest first. */
+/**
+ * All rules. A goal is offered to those for its type in this order, which is cheapest first. Not
+ * every order would be right: "slice" counts on "linear" having found that the slice has a cut, and
+ * the rules for conjunctions after it on there being no regular conjunct left.
+ */
 public final class RuleTable {
   private static final Class<SymbolicGoal> TEXT = SymbolicGoal.class;
   private static final Class<JoinGoal> JOIN = JoinGoal.class;
