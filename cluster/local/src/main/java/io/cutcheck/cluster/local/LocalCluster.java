@@ -48,8 +48,9 @@ public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credent
   }
 
   /**
-   * Starts the nodes that aren't running, and returns once each is ready or {@linkplain #awaitsRebuild awaits a rebuild}. A folder that holds a
-   * cluster keeps its data and its ZooKeeper servers, and may be given more nodes.
+   * Starts the nodes that aren't running, and returns once each is ready or {@linkplain
+   * #awaitsRebuild awaits a rebuild}. A folder that holds a cluster keeps its data and its
+   * ZooKeeper servers, and may be given more nodes.
    */
   public static LocalCluster up(ClusterSpec plan) throws IOException, InterruptedException {
     Path secrets = credentialsIn(Files.createDirectories(plan.folder()));
