@@ -47,7 +47,7 @@ class PageCallsTest {
   void everyNodeServesThePageAndTheSameDiagram() throws Exception {
     Api other = new Api(cluster.url(1));
     assertThat(other.get("/").is(200).header("Content-Security-Policy"))
-        .contains("default-src 'none'", "script-src 'self';")
+        .contains("default-src 'none'", "script-src 'self' 'sha256-")
         .doesNotContain("unsafe");
     JsonNode window = api.get(DIAGRAM + "?name=two_leases").is(200).json();
     assertThat(window.get("lanes").findValuesAsText("process")).containsExactly("a", "b", "server");

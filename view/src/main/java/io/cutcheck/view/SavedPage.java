@@ -132,7 +132,7 @@ public final class SavedPage {
     for (Kept kept : saved) {
       draw(kept);
     }
-    return PageAssets.standingAlone(JSON.writeValueAsString(answers));
+    return PageAssets.savedDocument(JSON.writeValueAsString(answers));
   }
 
   private void draw(Kept kept) throws IOException {

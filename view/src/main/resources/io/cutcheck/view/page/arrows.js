@@ -1,6 +1,6 @@
 // Draws the diagram's messages.
-import { svg } from './dom.js';
-import { CUT_GAP, GUTTER, clipped, pill, withTooltip } from './geometry.js';
+import { svg } from 'page/dom.js';
+import { CUT_GAP, GUTTER, clipped, pill, withTooltip } from 'page/geometry.js';
 
 /** A message to or from a folded process is a short stub, unless it is a deciding one. */
 function endpoints(message, space) {

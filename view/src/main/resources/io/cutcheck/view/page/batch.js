@@ -1,10 +1,10 @@
 // A batch against a suite: progress, then each query, with what needs attention first.
-import { poll, load, request, saved } from './api.js';
-import { isAsked, queryBox } from './query-box.js';
-import { cancelButton, resumeButton } from './cancel.js';
-import { button, copyButton, html, link, number, path, plural, refill, refresh, tile } from './dom.js';
-import { runChips, runFinder } from './home.js';
-import { badge, bar, severity, kindOf } from './status.js';
+import { poll, load, request, saved } from 'page/api.js';
+import { isAsked, queryBox } from 'page/query-box.js';
+import { cancelButton, resumeButton } from 'page/cancel.js';
+import { button, copyButton, html, link, number, path, plural, refill, refresh, tile } from 'page/dom.js';
+import { runChips, runFinder } from 'page/home.js';
+import { badge, bar, severity, kindOf } from 'page/status.js';
 
 const FEW_NAMES = 5;
 const MANY_NAMES = 500;

@@ -1,6 +1,6 @@
 // Buttons that stop a check or an ad-hoc query, and that resume a check.
-import { request, saved } from './api.js';
-import { button, errorNote } from './dom.js';
+import { request, saved } from 'page/api.js';
+import { button, errorNote } from 'page/dom.js';
 
 const callButton = (label, method, url, done) => !saved && button(label, async ({ currentTarget }) => {
   currentTarget.disabled = true;

@@ -1,8 +1,8 @@
 // The nodes, the copies, the queues and the searches that are running.
-import { poll, load } from './api.js';
-import { html, link, number, refresh, table, tile } from './dom.js';
-import { runChips } from './home.js';
-import { badge } from './status.js';
+import { poll, load } from 'page/api.js';
+import { html, link, number, refresh, table, tile } from 'page/dom.js';
+import { runChips } from 'page/home.js';
+import { badge } from 'page/status.js';
 
 const size = (bytes) =>
   bytes >= 2 ** 30 ? `${(bytes / 2 ** 30).toFixed(1)} GiB` : `${(bytes / 2 ** 20).toFixed(1)} MiB`;

@@ -1,10 +1,10 @@
 // The diagram's controls. It holds one window, a little wider than the view, and fetches another
 // when the view comes near its edge.
-import { saved } from './api.js';
-import { button, errorNote, html, number, refill } from './dom.js';
-import { drawWindow } from './drawing.js';
-import { GUTTER } from './geometry.js';
-import { tooltips } from './tooltips.js';
+import { saved } from 'page/api.js';
+import { button, errorNote, html, number, refill } from 'page/dom.js';
+import { drawWindow } from 'page/drawing.js';
+import { GUTTER } from 'page/geometry.js';
+import { tooltips } from 'page/tooltips.js';
 
 const LEAST_ZOOM = 6;
 const MOST_ZOOM = 160;

@@ -1,7 +1,7 @@
 // Draws a window of the diagram: a lane for each open process, time running to the right.
-import { arrow, messageLabels } from './arrows.js';
-import { number, plural, svg } from './dom.js';
-import { BAND, CHARACTER, GUTTER, clipped, geometry, pill, withTooltip } from './geometry.js';
+import { arrow, messageLabels } from 'page/arrows.js';
+import { number, plural, svg } from 'page/dom.js';
+import { BAND, CHARACTER, GUTTER, clipped, geometry, pill, withTooltip } from 'page/geometry.js';
 
 /** A variable's values along a lane. The stretch under the cut is what the predicate sees. */
 function bands(lane, variable, y, shown, space, decides) {

@@ -1,6 +1,6 @@
 // Where things lie in the diagram, and what its parts share.
 // Each thing that can be pointed at gets a `tip`, as [title, ...lines].
-import { svg } from './dom.js';
+import { svg } from 'page/dom.js';
 
 export const GUTTER = 132;
 const TOP = 34;

@@ -1,7 +1,7 @@
 // The first screen: the batches, newest first, and a way to any run.
-import { load } from './api.js';
-import { html, link, number, plural, table } from './dom.js';
-import { badge } from './status.js';
+import { load } from 'page/api.js';
+import { html, link, number, plural, table } from 'page/dom.js';
+import { badge } from 'page/status.js';
 
 export const runChips = (runs, target) =>
   html('span.chips', runs.map((run) =>

@@ -1,12 +1,12 @@
 // Picks the screen that the address names. The address holds all that a link needs.
-import { saved, setToken } from './api.js';
-import { batchScreen } from './batch.js';
-import { clusterScreen } from './cluster.js';
-import { button, errorNote, html, link, refill } from './dom.js';
-import { homeScreen } from './home.js';
-import { listenForKeys } from './keyboard.js';
-import { runScreen } from './run.js';
-import { verdictScreen } from './verdict.js';
+import { saved, setToken } from 'page/api.js';
+import { batchScreen } from 'page/batch.js';
+import { clusterScreen } from 'page/cluster.js';
+import { button, errorNote, html, link, refill } from 'page/dom.js';
+import { homeScreen } from 'page/home.js';
+import { listenForKeys } from 'page/keyboard.js';
+import { runScreen } from 'page/run.js';
+import { verdictScreen } from 'page/verdict.js';
 
 let leaving;
 

@@ -1,7 +1,7 @@
 // The query box. While the reader types it has a run plan the query, which also finds its errors.
-import { request, saved, setToken } from './api.js';
-import { button, errorNote, html, link, path, pointAt, refill } from './dom.js';
-import { warningNotes } from './status.js';
+import { request, saved, setToken } from 'page/api.js';
+import { button, errorNote, html, link, path, pointAt, refill } from 'page/dom.js';
+import { warningNotes } from 'page/status.js';
 
 const TYPING_MILLIS = 400;
 

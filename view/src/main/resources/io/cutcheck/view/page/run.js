@@ -1,10 +1,10 @@
 // One run: its verdicts against a suite, with what needs attention first.
-import { poll, load, saved } from './api.js';
-import { queryBox } from './query-box.js';
-import { firstSuite, suiteTabs } from './batch.js';
-import { cancelButton, resumeButton } from './cancel.js';
-import { html, link, path, plural, refresh } from './dom.js';
-import { severity, kindOf, verdictBadge, warningNotes } from './status.js';
+import { poll, load, saved } from 'page/api.js';
+import { queryBox } from 'page/query-box.js';
+import { firstSuite, suiteTabs } from 'page/batch.js';
+import { cancelButton, resumeButton } from 'page/cancel.js';
+import { html, link, path, plural, refresh } from 'page/dom.js';
+import { severity, kindOf, verdictBadge, warningNotes } from 'page/status.js';
 
 export const loadReport = (run, suite, signal) =>
   load(path('v1', 'runs', run, 'checks', suite), { key: `report/${run}`, signal });

@@ -1,5 +1,5 @@
 // How statuses look. Only a verdict that is as expected, with no warning, ever looks like a pass.
-import { html } from './dom.js';
+import { html } from 'page/dom.js';
 
 /** The most severe first, each with a sign, so that nothing depends on colour alone. */
 const SIGNS = {

@@ -1,5 +1,5 @@
 // Shows what the pointer, or the keyboard, has picked in the diagram.
-import { html, refill } from './dom.js';
+import { html, refill } from 'page/dom.js';
 
 export function tooltips(canvas) {
   const element = html('div.tip', { role: 'status', hidden: '' });

@@ -1,11 +1,11 @@
 // One verdict: the reason in words, the diagram, and the log lines that decide it.
-import { poll, load } from './api.js';
-import { queryBox } from './query-box.js';
-import { cancelButton } from './cancel.js';
-import { diagram } from './diagram.js';
-import { button, errorNote, copyButton, html, number, path, pointAt, refill, table } from './dom.js';
-import { aboutRun, loadReport } from './run.js';
-import { kindOf, partlyConfirmed, verdictBadge, warningNotes } from './status.js';
+import { poll, load } from 'page/api.js';
+import { queryBox } from 'page/query-box.js';
+import { cancelButton } from 'page/cancel.js';
+import { diagram } from 'page/diagram.js';
+import { button, errorNote, copyButton, html, number, path, pointAt, refill, table } from 'page/dom.js';
+import { aboutRun, loadReport } from 'page/run.js';
+import { kindOf, partlyConfirmed, verdictBadge, warningNotes } from 'page/status.js';
 
 function sentences(verdict) {
   switch (verdict.status) {

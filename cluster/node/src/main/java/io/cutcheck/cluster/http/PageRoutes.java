@@ -44,8 +44,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
   }
 
   private static void file(HttpCall call, String name) throws IOException {
-    PageAssets.File file =
-        PageAssets.file(name).orElseThrow(() -> HttpProblem.notFound("such file"));
+    PageAssets.Asset file = PageAssets.file(name).orElseThrow(() -> HttpProblem.notFound("such file"));
     call.header("Content-Security-Policy", PageAssets.POLICY)
         .header("Referrer-Policy", "no-referrer")
         .header("Cache-Control", "no-cache")
