@@ -53,4 +53,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [hot-node](hot-node.md) | when most uploads go to one node; what else a node spends, warm and cold |
 | | [scale](scale.md) | measurements on 12 to 1,000 machines |
 | showing | [page](page.md) | a diagram that stays readable at two million events |
+| | [scale](scale.md) | the climb from 12 machines to 1,000 |
+| showing | [page](page.md) | a picture that survives two million events |
+| | [finding the cause](finding-the-cause.md) | which events to draw, comparing nights, and libraries without a build step |
 | | [failure-keys](failure-keys.md) | group failures by the rarest event on the way |

@@ -68,6 +68,6 @@ The page polls the shared one. The Markdown digest is always made afresh.
 ## One page, three ways
 
 `cutcheck view` runs a real one-node cluster in a temporary folder. A second, smaller server (on paper) would start sooner and
-copy no logs, but would be a second implementation of every call. `--html` is the same scripts, joined, with the answers inside.
+copy no logs, but would be a second implementation of every call. `--html` is the same scripts with the answers inside.
 No framework: the page needs one helper that builds elements, and with no `innerHTML` anywhere the policy can require trusted
 types, so that the browser itself refuses to turn a log's text into markup.

@@ -17,14 +17,25 @@ abstract class ClientCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ServerOptions servers;
 
+  private ExitCode exit = ExitCode.OK;
+
   abstract void run(ClusterClient cluster, PrintWriter out)
       throws IOException, InterruptedException;
+
+  /** Makes the command end with this code, unless a graver one applies. */
+  final void exitWith(ExitCode code) {
+    exit = exit.and(code);
+  }
+
+  final PrintWriter err() {
+    return spec.commandLine().getErr();
+  }
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
     try (ClusterClient cluster = servers.connect(servers.urls(), PATIENCE)) {
       run(cluster, spec.commandLine().getOut());
-      return ExitCode.OK.number();
+      return exit.number();
     } catch (ClusterException e) {
       if (e.isRefusal()) {
         throw new UsageError("cutcheck: " + e.getMessage());

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -26,6 +27,8 @@ final class DigestCommand extends ClientCommand {
       description = "A stored suite (default: each that the batch was checked against).")
   private String suite;
 
+  @Mixin private NewFailureOptions newFailures;
+
   @Override
   void run(ClusterClient cluster, PrintWriter out) throws IOException, InterruptedException {
     var suites = suite == null ? cluster.suitesOf(batch) : List.of(suite);
@@ -33,7 +36,10 @@ final class DigestCommand extends ClientCommand {
       throw new UsageError("cutcheck: no run of " + batch + " is checked; name a --suite");
     }
     for (String name : suites) {
-      out.println(cluster.digest(batch, name));
+      if (newFailures.failOnNew()) {
+        exitWith(newFailures.judge(cluster, batch, name, err()));
+      }
+      out.println(cluster.digest(batch, name, newFailures.since()));
     }
   }
 }

@@ -40,6 +40,20 @@ enum ExitCode {
     };
   }
 
+  /** As {@link #of}, but a verdict that differs from its expect counts as one that does not. */
+  static ExitCode apartFromFailures(RunResult result, boolean strict) {
+    if (!(result instanceof Report report)) {
+      return of(result, strict);
+    }
+    boolean warned = report.verdicts().stream().anyMatch(verdict -> !verdict.warnings().isEmpty());
+    ExitCode rest =
+        of(
+            report.withVerdicts(
+                report.verdicts().stream().filter(it -> !it.isUnexpected()).toList()),
+            strict);
+    return strict && warned ? rest.and(INVALID) : rest;
+  }
+
   static ExitCode of(Verdict verdict, boolean strict) {
     ExitCode code =
         switch (verdict.status()) {

@@ -29,6 +29,7 @@ final class ResultPrinter implements Batch.Listener {
   private final PrintWriter err;
   private final ProgressLine progress;
   private ExitCode exit = ExitCode.OK;
+  private ExitCode apartFromFailures = ExitCode.OK;
 
   ResultPrinter(List<Sink> sinks, boolean strict, PrintWriter err, ProgressLine progress) {
     this.sinks = sinks;
@@ -54,6 +55,7 @@ final class ResultPrinter implements Batch.Listener {
 
   synchronized void add(RunResult result, Optional<RunSource> logs) throws IOException {
     exit = exit.and(ExitCode.of(result, strict));
+    apartFromFailures = apartFromFailures.and(ExitCode.apartFromFailures(result, strict));
     progress.hide();
     for (Sink sink : sinks) {
       sink.add(result, logs);
@@ -77,6 +79,11 @@ final class ResultPrinter implements Batch.Listener {
       sink.addFailure(run, failure);
     }
     progress.advance();
+  }
+
+  /** The code that the results would give if every decided verdict were as expected. */
+  synchronized ExitCode exitApartFromFailures() {
+    return apartFromFailures;
   }
 
   /** Ends every output, and returns the exit code. */

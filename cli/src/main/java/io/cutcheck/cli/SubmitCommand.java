@@ -93,6 +93,8 @@ final class SubmitCommand implements Callable<Integer> {
   @Option(names = "--wait", description = "Wait for the verdicts, and exit as check does.")
   private boolean await;
 
+  @Mixin private NewFailureOptions newFailures;
+
   @Mixin private ResultOptions output;
 
   @Option(names = "--proofs", description = "Add each verdict's full evidence to the JSON.")
@@ -189,6 +191,9 @@ final class SubmitCommand implements Callable<Integer> {
     if (!tags.tags().isEmpty() && runs.isEmpty()) {
       throw new UsageError("cutcheck: --tag needs runs to upload");
     }
+    if (newFailures.failOnNew() ? !await || batch == null : newFailures.since() != null) {
+      throw new UsageError("cutcheck: --since needs --fail-on-new, which needs --batch and --wait");
+    }
     var names =
         new ArrayList<>(
             runs.stream()
@@ -248,7 +253,14 @@ final class SubmitCommand implements Callable<Integer> {
         results.addFailure(item.name(), e);
       }
     }
-    return results.finish();
+    int exit = results.finish();
+    if (!newFailures.failOnNew() || exit != ExitCode.UNEXPECTED.number()) {
+      return exit;
+    }
+    return results
+        .exitApartFromFailures()
+        .and(newFailures.judge(cluster, batch, suite, spec.commandLine().getErr()))
+        .number();
   }
 
   private static ExecutorService pool(int threads) {

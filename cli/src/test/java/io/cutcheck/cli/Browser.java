@@ -1,16 +1,20 @@
 package io.cutcheck.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.cutcheck.testkit.Eventually;
 import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -69,6 +73,42 @@ final class Browser implements AutoCloseable {
     return driver.findElement(By.cssSelector(selector));
   }
 
+  /** The part of the first match that has this text. */
+  WebElement findByText(String selector, String text, String part) {
+    return driver.findElements(By.cssSelector(selector)).stream()
+        .filter(element -> element.getDomProperty("textContent").contains(text))
+        .findFirst()
+        .orElseThrow()
+        .findElement(By.cssSelector(part));
+  }
+
+  /** Of all that match now in the query editor, which has a shadow root. */
+  List<String> editorTexts(String selector) {
+    String script =
+        "return"
+            + " [...document.querySelector('.editor').shadowRoot.querySelectorAll(arguments[0])].map(e"
+            + " => e.textContent)";
+    return ((List<?>) driver.executeScript(script, selector))
+        .stream().map(Object::toString).toList();
+  }
+
+  /** The axe-core scan finds nothing against WCAG 2.1 AA or its own best practices. */
+  void assertAccessible() throws IOException {
+    try (InputStream axe =
+        Browser.class.getResourceAsStream(
+            "/META-INF/resources/webjars/axe-core/4.6.3/axe.min.js")) {
+      driver.executeScript(new String(axe.readAllBytes(), UTF_8));
+    }
+    Object violations =
+        driver.executeAsyncScript(
+            """
+            axe.run({preload: false}).then(found => found.violations.flatMap(
+                rule => rule.nodes.map(node => `${rule.id}: ${node.target} ${node.failureSummary}`)),
+                error => [String(error)]).then(arguments[0])
+            """);
+    assertThat((List<?>) violations).isEmpty();
+  }
+
   /** Of all that match now. */
   List<String> texts(String selector) {
     String script = "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)";
@@ -92,6 +132,10 @@ final class Browser implements AutoCloseable {
 
   void press(CharSequence... keys) {
     new Actions(driver).sendKeys(keys).perform();
+  }
+
+  void selectAll() {
+    new Actions(driver).keyDown(Keys.CONTROL).sendKeys("a").keyUp(Keys.CONTROL).perform();
   }
 
   Object evaluate(String expression) {

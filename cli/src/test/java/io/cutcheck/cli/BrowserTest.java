@@ -70,18 +70,39 @@ class BrowserTest {
 
     browser.find("a[href$='leases/checks/suite/two_leases']").click();
     browser.find(".cut.witness");
+    browser.awaitText(".diagnosis", "it did not happen");
     assertThat(browser.texts(".name.deciding text:not(.fold)")).containsExactly("a", "b");
     assertThat(browser.texts(".band.deciding"))
         .containsExactly("holds_lease = true", "holds_lease = true");
     assertThat(cutcheck("check", LEASES, "--suite", SUITE).out())
-        .contains(browser.texts(".sentence"))
+        .contains(browser.texts(".reason > .sentence"))
         .contains(browser.texts(".fact"))
         .contains(browser.texts("code.line"));
   }
 
   @Test
-  void aLinkKeepsTheLanesAndThePlace() {
+  void theDiagramGoesFromTheCausesToEverything() throws IOException {
     open("runs/leases/checks/suite/two_leases");
+    browser.find(".diagnosis button").click();
+    browser.awaitText(".diagnosis", "Its margin is 3");
+    browser.find(".cut.witness");
+    assertThat(browser.texts(".event")).hasSize(6).contains("lease timed out");
+    browser.find("#scope").click();
+    browser.find("[data-event='server:3']");
+    browser.find("[data-event='server:2'] .dot").click();
+    browser.find(".event.chosen");
+    assertThat(browser.texts(".event.concurrent")).hasSize(2);
+    browser.find("[name=variable]").sendKeys("nothing", Keys.ENTER);
+    browser.awaitText(".diagram .note", "no variable or key");
+    browser.find("[name=follow]").sendKeys("kind = grant", Keys.ENTER);
+    browser.awaitText(".tools .chip", "following kind = grant");
+    assertThat(browser.texts(".message")).hasSize(2);
+    browser.assertAccessible();
+  }
+
+  @Test
+  void aLinkKeepsTheLanesAndThePlace() {
+    open("runs/leases/checks/suite/two_leases?all=true");
     browser.find(".name:not(.deciding) .fold").click();
     browser.awaitText(".aside", "1 more process");
     browser.press("d", Keys.ARROW_RIGHT);
@@ -94,12 +115,20 @@ class BrowserTest {
   }
 
   @Test
-  void theQueryBoxPointsAtErrorsShowsThePlanAndAsks() {
+  void theQueryBoxPointsAtErrorsShowsThePlanAndAsks() throws IOException {
     open("runs/leases");
     browser.find("#query");
-    browser.press("/", "possibly any(p.hold_lease for p in procs)");
-    browser.awaitText(".answer mark", "hold_lease");
+    browser.press("/");
+    browser.find(".editor");
+    browser.press("possibly any(p.ho");
+    Eventually.holds(
+        "a completion", () -> browser.editorTexts(".cm-completionLabel").contains("holds_lease"));
+
+    type("possibly any(p.hold_lease for p in procs)");
     browser.awaitText(".answer .note", "did you mean");
+    assertThat(String.join("", browser.editorTexts(".cm-lintRange-error"))).contains("hold_lease");
+    assertThat(browser.editorTexts(".cm-line > span")).contains("possibly", "any", "procs");
+    browser.assertAccessible();
 
     type("possibly count(m.kind == \"grant\" for m in inflight) == 2");
     browser.awaitText(".plan", "Plan on leases");
@@ -111,6 +140,9 @@ class BrowserTest {
 
     type("definitely count(p.holds_lease for p in procs) == 2");
     browser.press(Keys.ENTER);
+    browser.find(".cut.miss");
+    browser.awaitText(".diagnosis", "comes closest");
+    browser.find("a[href$='schedule=true']").click();
     browser.find(".cut.schedule");
 
     browser.find(".ask button[title=night]").click();
@@ -147,6 +179,8 @@ class BrowserTest {
     assertThat(browser.find(".band.deciding rect").getCssValue("fill"))
         .isNotEqualTo("rgb(0, 0, 0)");
     assertThat(browser.evaluate("performance.getEntriesByType('resource').length")).isEqualTo(0L);
+    browser.find("#scope").click();
+    browser.awaitText("#scope", "only the causes");
   }
 
   @Test
@@ -155,6 +189,7 @@ class BrowserTest {
       signIn(Role.READ);
       open("cluster");
       browser.awaitText(".tile", "1nodes ready");
+      browser.assertAccessible();
       open("batches/night");
       type("possibly true");
       browser.press(Keys.ENTER);
@@ -189,9 +224,12 @@ class BrowserTest {
       browser.open(address + "/checks/suite/query");
       browser.find(".cut.witness");
       browser.awaitText(".heading", "512 processes, 2,000,000 events");
+      browser.find(".diagnosis .sentence");
       assertThat(browser.texts(".message-label")).isNotEmpty();
       assertThat(browser.bytesFetched()).isBetween(20_000L, 1_000_000L);
 
+      browser.find("#scope").click();
+      browser.awaitText("#scope", "only the causes");
       browser.drag(".canvas", -200);
       browser.press(Keys.END);
       browser.find(".event.later");
@@ -212,8 +250,10 @@ class BrowserTest {
   }
 
   private static void type(String query) {
-    browser.find("#query").clear();
-    browser.find("#query").sendKeys(query);
+    browser.find("#query").click();
+    browser.find(".editor");
+    browser.selectAll();
+    browser.press(query);
   }
 
   private static void open(String place) {

@@ -4,7 +4,11 @@ import static io.cutcheck.cli.Ran.cutcheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -98,6 +102,49 @@ class PageCallsTest {
         .contains("**1 failed**", "`holds_lease`")
         .contains("(" + cluster.url(0) + "/#/runs/leases/checks/suite/two_leases)");
     assertThat(cutcheck("digest", "none", "--server", cluster.url(0)).exit()).isEqualTo(2);
+  }
+
+  @Test
+  void aBuildCanFailOnNewFailuresOnly() throws Exception {
+    Path suite =
+        Files.writeString(
+            folder.resolve("limits.toml"),
+            "[over]\nquery = 'possibly any(p.x > 1 or p.y > 1 for p in procs)'\n");
+    assertThat(submitNight(suite, "mon", "{\"x\":2,\"y\":0}").exit()).isEqualTo(1);
+    Ran same = submitNight(suite, "tue", "{\"x\":3,\"y\":0}");
+    assertThat(same.exit()).as(same.err()).isZero();
+    Ran other = submitNight(suite, "wed", "{\"x\":0,\"y\":2}");
+    assertThat(other.exit()).isEqualTo(1);
+    assertThat(other.err()).contains("new failure of over, as in wed: y");
+    assertThat(submitNight(suite, "thu", "{\"x\":0,\"y\":2}", "{\"x\":\"text\"}").exit())
+        .as("an old failure does not excuse an invalid query")
+        .isEqualTo(2);
+
+    String server = "--server=" + cluster.servers();
+    assertThat(cutcheck("digest", "tue", server, "--fail-on-new").exit()).isZero();
+    assertThat(cutcheck("digest", "tue", server, "--fail-on-new", "--since=wed").exit())
+        .isEqualTo(1);
+    assertThat(cutcheck("digest", "tue", server, "--since=night").exit()).isEqualTo(2);
+    assertThat(cutcheck("digest", "wed", server).out())
+        .contains("Since `tue`: **1 new**, 0 still failing, 1 stopped failing");
+  }
+
+  private static Ran submitNight(Path suite, String batch, String... states) throws IOException {
+    List<Object> words =
+        new ArrayList<>(
+            List.of(
+                "submit",
+                "--server=" + cluster.servers(),
+                "--suite=" + suite,
+                "--batch=" + batch,
+                "--wait",
+                "--fail-on-new"));
+    for (int at = 0; at < states.length; at++) {
+      Path run = Files.createDirectory(folder.resolve(batch + (at == 0 ? "" : at)));
+      Files.writeString(run.resolve("a.jsonl"), "{\"set\":" + states[at] + "}\n{\"end\":1}\n");
+      words.add(run);
+    }
+    return cutcheck(words.toArray());
   }
 
   @Test

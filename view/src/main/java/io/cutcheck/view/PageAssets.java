@@ -3,6 +3,7 @@ package io.cutcheck.view;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.zip.GZIPOutputStream;
 
 /**
  * The page's static files. Scripts are plain ES modules, which find each other through an import
@@ -38,7 +40,16 @@ public final class PageAssets {
           + "; connect-src 'self'; frame-ancestors 'none'";
 
   /** A file's content, and its media type. */
-  public record Asset(String mediaType, byte[] bytes) {}
+  public record Asset(String mediaType, byte[] bytes) {
+    /** The content for {@code Content-Encoding: gzip}. */
+    public byte[] gzipped() throws IOException {
+      var packed = new ByteArrayOutputStream();
+      try (var out = new GZIPOutputStream(packed)) {
+        out.write(bytes);
+      }
+      return packed.toByteArray();
+    }
+  }
 
   private PageAssets() {}
 

@@ -8,7 +8,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
+import io.cutcheck.check.diagnosis.Diagnoser;
+import io.cutcheck.check.diagnosis.Diagnosis;
 import io.cutcheck.query.Outcome;
+import io.cutcheck.query.Question;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
@@ -20,10 +23,12 @@ import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
+import io.cutcheck.view.diagram.DiagramRequest;
 import io.cutcheck.view.diagram.DiagramWindow;
 import io.cutcheck.view.diagram.SpaceTimeDiagram;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.digest.DigestAccumulator;
+import io.cutcheck.view.digest.VerdictSummary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,6 +66,11 @@ public final class SavedPage {
   private final ObjectNode answers = JSON.createObjectNode();
   private long room = MOST_BYTES;
 
+  /** Windows with every event are large, so they get only the room that all else leaves. */
+  private final Map<String, String> fullWindows = new LinkedHashMap<>();
+
+  private long fullWindowBytes;
+
   public SavedPage(Suite suite, Limits limits) {
     this.suite = suite;
     this.limits = limits;
@@ -96,7 +106,7 @@ public final class SavedPage {
   private boolean isNovel(Report report) {
     boolean found = false;
     for (Verdict verdict : report.verdicts()) {
-      DigestAccumulator.VerdictSummary note = DigestAccumulator.VerdictSummary.of(verdict);
+      VerdictSummary note = VerdictSummary.of(verdict);
       found |= verdict.isUnexpected() && troubles.add(verdict.name() + "\n" + note.key());
     }
     return found;
@@ -122,7 +132,7 @@ public final class SavedPage {
 
   /** Reads again, one at a time, the runs that get diagrams. */
   public String html() throws IOException {
-    answers.putPOJO("digest", accumulator.digest("Results", "suite"));
+    answers.putPOJO("digest", accumulator.digest("Results", "suite", Optional.empty()));
     List<Kept> saved = new ArrayList<>();
     for (Kept kept : Stream.concat(novel.stream(), others.stream()).toList()) {
       if (room > MOST_BYTES / 2 && save("report/" + kept.report().run(), kept.report().toJson())) {
@@ -132,6 +142,7 @@ public final class SavedPage {
     for (Kept kept : saved) {
       draw(kept);
     }
+    fullWindows.forEach(this::save);
     return PageAssets.savedDocument(JSON.writeValueAsString(answers));
   }
 
@@ -143,26 +154,48 @@ public final class SavedPage {
     try {
       Trace trace = Traces.read(kept.logs().get(), limits);
       Checker checker = new Checker(trace);
+      Diagnoser diagnoser = new Diagnoser(trace, checker, CheckOptions.DEFAULT);
       // Witnesses first, since they say the most.
-      for (Status status : List.of(Status.HELD, Status.AVOIDABLE)) {
+      for (Status status : List.of(Status.HELD, Status.AVOIDABLE, Status.NEVER_HELD)) {
         for (int index = 0; index < verdicts.size() && room > 0; index++) {
           Verdict verdict = verdicts.get(index);
           if (verdict.isUnexpected() && verdict.status() == status) {
-            Verdict drawn =
-                status == Status.HELD
-                    ? verdict
-                    : checker.check(
-                        suite.questions().get(index), CheckOptions.DEFAULT.withProofs(true));
-            DiagramWindow window =
-                new SpaceTimeDiagram(trace, drawn)
-                    .window(DiagramWindow.Request.OPENING, kept.logs().get(), limits);
-            String key = "diagram/" + kept.report().run() + "/" + verdict.name();
-            save(key, JSON.writeValueAsString(window));
+            Question question = suite.questions().get(index);
+            String key = kept.report().run() + "/" + verdict.name();
+            Diagnosis diagnosis =
+                Diagnosis.in(verdict).orElseGet(() -> diagnoser.diagnose(question, status, false));
+            save("diagnosis/" + key, new String(diagnosis.toBytes(), UTF_8));
+            SpaceTimeDiagram diagram =
+                diagnosis
+                    .nearest()
+                    .map(miss -> SpaceTimeDiagram.ofNearMiss(trace, question.query(), miss))
+                    .orElseGet(
+                        () ->
+                            SpaceTimeDiagram.of(
+                                trace,
+                                status == Status.AVOIDABLE
+                                    ? checker.check(question, CheckOptions.DEFAULT.withProofs(true))
+                                    : verdict));
+            saveWindows(key, diagram, kept.logs().get());
           }
         }
       }
     } catch (RejectedRun e) {
       throw new IOException("the logs of " + kept.report().run() + " can't be read again", e);
+    }
+  }
+
+  /** The opening window, and the same lanes with all their events. */
+  private void saveWindows(String key, SpaceTimeDiagram diagram, RunSource logs)
+      throws IOException, RejectedRun {
+    DiagramWindow opening = diagram.window(DiagramRequest.OPENING, logs, limits);
+    if (save("diagram/" + key, JSON.writeValueAsString(opening))
+        && !opening.scope().equals("all")
+        && fullWindowBytes < room) {
+      var request = DiagramRequest.everything(List.of(), null, DiagramRequest.OPENING.columns());
+      String json = JSON.writeValueAsString(diagram.window(request, logs, limits));
+      fullWindows.put("diagram/" + key + "/all", json);
+      fullWindowBytes += json.length();
     }
   }
 

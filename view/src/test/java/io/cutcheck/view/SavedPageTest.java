@@ -40,7 +40,10 @@ class SavedPageTest {
     assertThat(html.getBytes(UTF_8).length)
         .isBetween(SavedPage.MOST_BYTES / 2, SavedPage.MOST_BYTES + 100_000);
     assertThat(html.contains("<<")).as("a raw <").isFalse();
-    for (String part : new String[] {"\"failed\":5001", "diagram/rare/q0", "report/usual (2)"}) {
+    for (String part :
+        new String[] {
+          "\"failed\":5001", "diagram/rare/q0", "diagram/usual (20)/q9", "report/usual (2)"
+        }) {
       assertThat(html.contains(part)).as(part).isTrue();
     }
   }

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.http.BatchRoutes;
 import io.cutcheck.cluster.http.CheckRoutes;
 import io.cutcheck.cluster.http.ClusterRoutes;
+import io.cutcheck.cluster.http.DigestRoutes;
 import io.cutcheck.cluster.http.DrainRoutes;
 import io.cutcheck.cluster.http.HttpServer;
 import io.cutcheck.cluster.http.NodeStatus;
@@ -132,7 +133,10 @@ public final class Node implements AutoCloseable {
         .addTo(routes);
     new CheckRoutes(lookup, jobs.submitter(), jobs.canceller(), jobs.reports()).addTo(routes);
     new BatchRoutes(lookup, jobs.submitter(), jobs.canceller(), housekeeping).addTo(routes);
-    new PageRoutes(lookup, jobs, settings.place().url()).addTo(routes);
+    new PageRoutes(lookup, jobs).addTo(routes);
+    new DigestRoutes(
+            lookup, jobs.digests(), jobs.recentDigests(), jobs.history(), settings.place().url())
+        .addTo(routes);
     new PeerRoutes(store, jobs).addTo(routes);
 
     new SearchRoutes(jobs.searches()).addTo(routes);

@@ -4,11 +4,11 @@ import io.cutcheck.check.Reason;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Query;
 import io.cutcheck.trace.Field;
-import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,21 +27,56 @@ final class DiagramFocus {
   private static final int MOST_VARIABLES = 3;
 
   private final Trace trace;
+  private final int[] cut;
   private final Set<String> variables = new LinkedHashSet<>();
   private final Set<Integer> named = new LinkedHashSet<>();
   private final Set<Integer> deciding = new LinkedHashSet<>();
   private final Set<Integer> events = new LinkedHashSet<>();
   private final Map<Integer, String> messages = new LinkedHashMap<>();
 
-  DiagramFocus(Trace trace, Query query, Optional<Reason> reason) {
+  private final Set<Integer> leadUp = new LinkedHashSet<>();
+  private final Set<Read> reads = new HashSet<>();
+  private final List<VariableTrack> tracks;
+
+  /** A value that the query read in one state of a process. */
+  private record Read(int process, String variable, int state) {}
+
+  DiagramFocus(Trace trace, int[] cut, Query query, Optional<Reason> reason) {
     this.trace = trace;
+    this.cut = cut;
     reason.ifPresent(
         found -> {
-          found.values().forEach(value -> add(value.since()));
-          found.values().forEach(value -> variables.add(value.variable()));
+          found.values().forEach(value -> add(value));
+          found.bindings().stream()
+              .filter(binding -> binding.kind().equals("state"))
+              .forEach(binding -> binding.place().ifPresent(this::add));
+          found.leadUp().stream()
+              .map(Reason.LeadUpEvent::place)
+              .forEach(
+                  place ->
+                      leadUp.add(
+                          trace
+                              .events()
+                              .event(trace.processNamed(place.process()), place.event())));
           found.messages().forEach(this::add);
         });
     visit(query.predicate());
+    tracks =
+        variables.stream()
+            .filter(
+                name -> !(trace.variables().get(name) instanceof Variable one) || isAssigned(one))
+            .flatMap(name -> VariableTrack.named(trace, name).stream())
+            .limit(MOST_VARIABLES)
+            .toList();
+  }
+
+  private void add(Reason.Value value) {
+    add(value.since());
+    variables.add(value.variable());
+    int process = trace.processNamed(value.since().process());
+    String name = VariableTrack.named(trace, value.variable()).map(VariableTrack::name).orElse("");
+    reads.add(new Read(process, name, value.state().orElse(cut[process])));
+    reads.add(new Read(process, name, value.since().event()));
   }
 
   private void visit(Expr expr) {
@@ -65,6 +100,7 @@ final class DiagramFocus {
 
   private void add(Reason.Message message) {
     add(message.sent());
+    message.received().ifPresent(this::add);
     int to = trace.processNamed(message.to());
     deciding.add(to);
     int sender = trace.processNamed(message.sent().process());
@@ -92,13 +128,55 @@ final class DiagramFocus {
 
   /** The query's variables, the deciding ones first, without those that no event assigns. */
   List<Variable> variables() {
-    int processes = trace.events().processCount();
     return variables.stream()
         .map(trace.variables()::get)
         .filter(Objects::nonNull)
-        .filter(one -> IntStream.range(0, one.first(processes)).anyMatch(at -> one.state(at) > 0))
+        .filter(this::isAssigned)
         .limit(MOST_VARIABLES)
         .toList();
+  }
+
+  private boolean isAssigned(Variable variable) {
+    return IntStream.range(0, variable.first(trace.events().processCount()))
+        .anyMatch(at -> variable.state(at) > 0);
+  }
+
+  /** The query's variables and map entries, the deciding ones first. */
+  List<VariableTrack> tracks() {
+    return tracks;
+  }
+
+  /** Whether the reason has the value that this variable has in this state. */
+  boolean reads(int process, String variable, int state) {
+    return reads.contains(new Read(process, variable, state));
+  }
+
+  /** On each deciding process, the first event after the cut that changes a deciding value. */
+  IntStream endings() {
+    return deciding.stream()
+        .flatMapToInt(
+            process -> {
+              List<VariableTrack> read =
+                  tracks.stream()
+                      .filter(track -> reads(process, track.name(), cut[process]))
+                      .toList();
+              return IntStream.rangeClosed(cut[process] + 1, trace.events().countOf(process))
+                  .filter(
+                      state ->
+                          read.stream()
+                              .anyMatch(
+                                  track ->
+                                      !track
+                                          .valueAt(process, state)
+                                          .equals(track.valueAt(process, cut[process]))))
+                  .limit(1)
+                  .map(state -> trace.events().event(process, state));
+            });
+  }
+
+  /** The events that the reason names as being on the way. */
+  Set<Integer> leadUp() {
+    return leadUp;
   }
 
   boolean decides(int process) {
@@ -115,16 +193,26 @@ final class DiagramFocus {
     return messages;
   }
 
-  /** The deciding processes, then those that they heard from, then the query's busiest. */
-  List<Integer> lanes() {
+  /** The processes with selected events, the deciding ones first. */
+  List<Integer> lanes(EventSelection selection) {
+    if (selection.isAll()) {
+      return lanesOfQuery();
+    }
+    Set<Integer> involved = new LinkedHashSet<>();
+    selection.chosen().stream().forEach(event -> involved.add(trace.events().processOf(event)));
+    Set<Integer> lanes = new LinkedHashSet<>(deciding);
+    leadUp.forEach(event -> lanes.add(trace.events().processOf(event)));
+    if (selection.scope().equals("transaction")) {
+      lanes.retainAll(involved);
+    }
+    lanes.addAll(involved);
+    return lanes.stream().limit(MOST_LANES).toList();
+  }
+
+  /** The deciding processes, those that the query names, and those that set its variables most. */
+  private List<Integer> lanesOfQuery() {
     Set<Integer> lanes = new LinkedHashSet<>(deciding);
     lanes.addAll(named);
-    Messages all = trace.messages();
-    for (int event : events) {
-      if (all.firstReceipt(event) < all.firstReceipt(event + 1)) {
-        lanes.add(trace.events().processOf(all.sendEvent(all.received(all.firstReceipt(event)))));
-      }
-    }
     int processes = trace.events().processCount();
     int wanted = processes <= FEW_LANES ? processes : lanes.size() > 1 ? 0 : FEW_LANES;
     List<Variable> shown = variables();

@@ -6,17 +6,19 @@ import java.util.Map;
 /**
  * A part of a space-time diagram, as the page draws it. Values are spelled as in a query.
  *
- * @param kind "witness", "schedule", or "run" where the verdict has neither
+ * @param kind "witness", "miss" for a nearest miss, "schedule", or "run" where there is none
+ * @param scope which events are shown: "causes", "transaction" or "all"
  * @param first the whole diagram's first column; {@code end} is one past its last
  * @param from this window's first column; {@code to} is one past its last
  * @param at the column in the middle
- * @param variables those of the query, which are drawn along each lane
+ * @param variables those of the query
  * @param folded the first names of the processes that have no lane
- * @param inFlight how many messages are in flight at the witness, drawn or not
+ * @param inFlight how many messages are in flight at the cut, drawn or not
  * @param marks the events that the verdict's reason names, wherever they lie
  */
 public record DiagramWindow(
     String kind,
+    String scope,
     int first,
     int end,
     int from,
@@ -34,18 +36,11 @@ public record DiagramWindow(
   public static final int MOST_EVENTS = 1500;
 
   /**
-   * What to show.
+   * One process.
    *
-   * @param lanes processes, from the top; empty for those that decide the verdict
-   * @param at the column in the middle; null for the cut, or else the first event of interest
-   */
-  public record Request(List<String> lanes, Integer at, int columns) {
-    public static final Request OPENING = new Request(List.of(), null, 120);
-  }
-
-  /**
-   * @param state how many of its events are in the witness, of {@code length}
+   * @param state how many of its events are in the cut, of {@code length}
    * @param values its variables at the window's left edge
+   * @param cone its part in the past and future of the chosen event; null if none is chosen
    */
   public record Lane(
       String process,
@@ -54,11 +49,36 @@ public record DiagramWindow(
       int state,
       int length,
       Map<String, String> values,
-      List<Event> events) {}
+      List<Event> events,
+      List<Band> bands,
+      ConeBounds cone) {}
 
-  /** {@code set} has the variables that it changes, and {@code text} the start of its log line. */
+  /**
+   * Events up to the number {@code past} are in the past, and from {@code future} in the future.
+   */
+  public record ConeBounds(int past, int future) {}
+
+  /** The values of one variable along a lane. */
+  public record Band(String variable, List<Segment> segments) {}
+
+  /** A value that lasts from this column to the next segment's. */
+  public record Segment(double column, String value, boolean deciding) {}
+
+  /**
+   * An event that is shown.
+   *
+   * @param text the start of its log line
+   * @param set the variables that differ from those at the event shown before it
+   * @param skipped how many events between that one and this are not shown
+   */
   public record Event(
-      int number, int column, long line, String label, String text, Map<String, String> set) {}
+      int number,
+      int column,
+      long line,
+      String label,
+      String text,
+      Map<String, String> set,
+      int skipped) {}
 
   /**
    * A message, between two columns. {@code received} is null if it is lost. {@code deciding} is
@@ -73,5 +93,6 @@ public record DiagramWindow(
       String deciding,
       String fields) {}
 
+  /** An event that the reason names, with the start of its log line. */
   public record Mark(String process, int event, double column, String text) {}
 }

@@ -12,7 +12,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -32,10 +31,17 @@ final class MessageSelector {
   private final int[] cut;
   private final DiagramFocus focus;
   private final TimeAxis columns;
+  private final EventSelection selection;
   private final BitSet open = new BitSet();
 
   MessageSelector(
-      Trace trace, int[] cut, DiagramFocus focus, TimeAxis columns, List<Integer> lanes) {
+      Trace trace,
+      int[] cut,
+      DiagramFocus focus,
+      TimeAxis columns,
+      List<Integer> lanes,
+      EventSelection selection) {
+    this.selection = selection;
     this.trace = trace;
     this.events = trace.events();
     this.messages = trace.messages();
@@ -49,20 +55,44 @@ final class MessageSelector {
     return (int) flying().count();
   }
 
-  List<DiagramWindow.Arrow> between(int from, int to) {
+  /**
+   * @param filter the only messages to draw, besides the deciding ones
+   * @param followed the messages of the transaction, where only its events are shown
+   */
+  List<DiagramWindow.Arrow> between(int from, int to, IntPredicate filter, IntPredicate followed) {
     Set<Integer> chosen = new LinkedHashSet<>();
-    chosen.addAll(focus.messages().keySet());
+    focus.messages().keySet().stream()
+        .filter(message -> selection.has(messages.sendEvent(message)))
+        .forEach(chosen::add);
     IntPredicate joinsLanes = message -> openEnds(message) == 2;
-    flying().filter(joinsLanes).limit(MOST_IN_FLIGHT).forEach(chosen::add);
     int[] shown = open.stream().flatMap(process -> eventsOf(process, from, to)).toArray();
+    if (!selection.isAll()) {
+      boolean isTransaction = selection.scope().equals("transaction");
+      IntStream.of(shown)
+          .flatMap(this::messagesOf)
+          .filter(filter)
+          .filter(isTransaction ? followed : joinsLanes.and(this::joinsShownEvents))
+          .distinct()
+          .limit(room(chosen))
+          .forEach(chosen::add);
+      return chosen.stream().map(this::arrow).toList();
+    }
+    flying().filter(joinsLanes).filter(filter).limit(MOST_IN_FLIGHT).forEach(chosen::add);
     for (int event : shown) {
-      messagesOf(event).filter(joinsLanes).limit(room(chosen)).forEach(chosen::add);
+      messagesOf(event).filter(joinsLanes).filter(filter).limit(room(chosen)).forEach(chosen::add);
     }
     for (int event : shown) {
       long most = Math.min(MOST_FOLDED_AN_EVENT, room(chosen));
-      messagesOf(event).filter(joinsLanes.negate()).limit(most).forEach(chosen::add);
+      messagesOf(event).filter(joinsLanes.negate()).filter(filter).limit(most).forEach(chosen::add);
     }
     return chosen.stream().map(this::arrow).toList();
+  }
+
+  private boolean joinsShownEvents(int message) {
+    int receive = messages.receiveEvent(message);
+    return receive != Messages.LOST
+        && selection.has(receive)
+        && selection.has(messages.sendEvent(message));
   }
 
   private static long room(Set<Integer> chosen) {
@@ -70,8 +100,8 @@ final class MessageSelector {
   }
 
   private IntStream eventsOf(int process, int from, int to) {
-    IntUnaryOperator first = column -> events.first(process) + columns.stateBefore(process, column);
-    return IntStream.range(first.applyAsInt(from), first.applyAsInt(to));
+    return selection.between(
+        events, process, columns.stateBefore(process, from), columns.stateBefore(process, to));
   }
 
   private IntStream messagesOf(int event) {
@@ -105,7 +135,7 @@ final class MessageSelector {
         columns.of(send),
         receive == Messages.LOST ? null : columns.of(receive),
         isInFlight(message),
-        isInFlight(message) ? focus.messages().get(message) : null,
+        focus.messages().get(message),
         fields(message));
   }
 

@@ -6,9 +6,9 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * The diagram's time axis: a column for each time at which an open lane has an event, so that the
- * folded processes leave no gaps. Column 0 is the first after the cut. The columns depend on the
- * lanes and not on the window, so nothing moves while the reader pans.
+ * The diagram's time axis: a column for each time at which an open lane shows an event, so that
+ * folded processes and hidden events leave no gaps. Column 0 is the first after the cut. The
+ * columns depend on the lanes and not on the window, so nothing moves while the reader pans.
  */
 final class TimeAxis {
   private final Events events;
@@ -16,15 +16,15 @@ final class TimeAxis {
   private final int[] used;
   private final int origin;
 
-  TimeAxis(Events events, int[] times, List<Integer> lanes) {
+  TimeAxis(Events events, int[] times, List<Integer> lanes, EventSelection shown) {
     this.events = events;
     this.times = times;
     int shift = times.length;
     BitSet seen = new BitSet();
     for (int process : lanes) {
-      for (int event = events.first(process); event < events.first(process + 1); event++) {
-        seen.set(times[event] + shift);
-      }
+      shown
+          .between(events, process, 0, events.countOf(process))
+          .forEach(event -> seen.set(times[event] + shift));
     }
     this.used = seen.stream().map(time -> time - shift).toArray();
     this.origin = seen.get(0, shift).cardinality();
@@ -50,11 +50,19 @@ final class TimeAxis {
 
   /** How many events an open lane has left of the column. */
   int stateBefore(int process, int column) {
-    if (column >= end()) {
+    if (column >= end() || used.length == 0) {
       return events.countOf(process);
     }
+    return stateBeforeTime(process, used[Math.max(0, column + origin)]);
+  }
+
+  /** How many events an open lane has up to and including the column, which must exist. */
+  int stateAfter(int process, int column) {
+    return stateBeforeTime(process, used[column + origin] + 1);
+  }
+
+  private int stateBeforeTime(int process, int time) {
     int first = events.first(process);
-    int time = used[Math.max(0, column + origin)];
     int found = Arrays.binarySearch(times, first, events.first(process + 1), time);
     return (found >= 0 ? found : -found - 1) - first;
   }

@@ -13,7 +13,9 @@ import java.util.Map;
  * @param doubtful how many others are rejected or unchecked, or have a warning or an invalid or
  *     incomplete verdict
  * @param passed how many have only verdicts as expected, and no warning
- * @param ungrouped how many verdicts are in groups without a key because it is not yet read
+ * @param ungrouped how many verdicts are in groups without a key because it is not yet read, here
+ *     or in the earlier batch
+ * @param since the earlier batch with which this one is compared, or null
  * @param notices what is wrong with whole runs
  * @param some the first of the runs, whatever their verdicts
  */
@@ -26,9 +28,13 @@ public record BatchDigest(
     int doubtful,
     int passed,
     int ungrouped,
+    String since,
     List<Group> notices,
     List<Row> queries,
     List<String> some) {
+
+  static final String NEW = "new";
+  static final String STILL_FAILING = "still_failing";
 
   /** The kinds of problem, the most severe first. */
   public enum Kind {
@@ -50,10 +56,35 @@ public record BatchDigest(
       String expect,
       Map<String, Integer> counts,
       int partlyConfirmed,
-      List<Group> groups) {}
+      List<Group> groups,
+      List<Stopped> stopped) {}
 
-  /** Runs with the same problem. {@code kind} is a {@link Kind}, in lower case. */
-  public record Group(String kind, String key, int count, List<String> runs) {}
+  /** A failure that so many runs of the earlier batch had, and that none has now. */
+  public record Stopped(String key, int before) {}
+
+  /** A tag that {@code runs} of a group have, but only {@code passingWith} of the passing runs. */
+  public record CommonTag(String tag, int runs, int passingWith, int passing) {}
+
+  /**
+   * Runs with the same problem.
+   *
+   * @param kind a {@link Kind}, in lower case
+   * @param runs the first of them, from the smallest
+   * @param fewestEvents the size of the smallest, or 0 where that is not known
+   * @param leadUp the sorts of event that lie on the way to the failure in most of them
+   * @param change "new" or "still_failing"; null if it is no failure, or was not compared
+   * @param before how many runs of the earlier batch failed like this
+   */
+  public record Group(
+      String kind,
+      String key,
+      int count,
+      List<String> runs,
+      int fewestEvents,
+      List<CommonTag> tags,
+      List<String> leadUp,
+      String change,
+      int before) {}
 
   /** For a chat or a ticket. Runs link to the page at {@code site}, unless that is empty. */
   public String markdown(String site) {

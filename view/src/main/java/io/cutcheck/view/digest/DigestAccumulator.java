@@ -1,13 +1,9 @@
 package io.cutcheck.view.digest;
 
-import io.cutcheck.check.Certification;
-import io.cutcheck.check.Reason;
-import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
-import io.cutcheck.query.Verdict;
 import io.cutcheck.view.digest.BatchDigest.Kind;
 import io.cutcheck.view.text.Truncation;
 import java.util.ArrayList;
@@ -16,53 +12,18 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Counts runs into a {@link BatchDigest}, keeping only a bounded number of names. */
+/** Counts runs into a {@link BatchDigest}, which names only a bounded number of them. */
 public final class DigestAccumulator {
-  private static final int LONGEST_KEY = 200;
   private static final int LONGEST_QUERY = 2000;
-
-  /**
-   * What a digest needs of a verdict.
-   *
-   * @param key what a verdict that needs attention is grouped by; null if it is not yet read
-   */
-  public record VerdictSummary(Status status, boolean warned, boolean partlyConfirmed, String key) {
-    public static VerdictSummary of(Verdict verdict) {
-      String warning = verdict.warnings().isEmpty() ? "" : verdict.warnings().getFirst();
-      String key =
-          switch (verdict.outcome()) {
-            case Outcome.Invalid invalid -> invalid.message();
-            case Outcome.Incomplete _ -> "the budget ran out";
-            case Outcome.Cancelled _ -> "cancelled";
-            case Outcome _ when !verdict.isUnexpected() -> warning;
-            case Outcome.Avoidable _ -> "some schedule avoids it";
-            case Outcome.NeverHeld _ -> "false at every consistent cut";
-            default -> Reason.in(verdict).map(Reason::key).orElse("held");
-          };
-      return new VerdictSummary(
-          verdict.status(),
-          !warning.isEmpty(),
-          Certification.isPartial(verdict),
-          Truncation.truncate(key, LONGEST_KEY));
-    }
-
-    /** Null if the verdict needs no attention, or is still running. */
-    public Kind problemKind(Status expect) {
-      return switch (status) {
-        case RUNNING -> null;
-        case INVALID -> Kind.INVALID;
-        case INCOMPLETE, CANCELLED -> Kind.INCOMPLETE;
-        default -> status != expect ? Kind.FAILED : warned ? Kind.WARNED : null;
-      };
-    }
-  }
 
   private final List<Question> questions;
   private final int mostNames;
   private final List<Map<Status, Integer>> counts = new ArrayList<>();
   private final List<RunGroups> groups = new ArrayList<>();
+  private final List<List<RunTraits>> passing = new ArrayList<>();
   private final int[] partlyConfirmed;
   private final RunGroups notices;
   private final List<String> some = new ArrayList<>();
@@ -82,37 +43,49 @@ public final class DigestAccumulator {
     for (Question _ : questions) {
       counts.add(new EnumMap<>(Status.class));
       groups.add(new RunGroups(mostNames));
+      passing.add(new ArrayList<>());
     }
   }
 
   public void add(Report report) {
     String warning = report.warnings().isEmpty() ? null : report.warnings().getFirst();
-    add(report.run(), report.verdicts().stream().map(VerdictSummary::of).toList(), warning);
+    add(
+        new RunTraits(report.run(), report.events(), List.of()),
+        report.verdicts().stream().map(VerdictSummary::of).toList(),
+        warning);
   }
 
-  /** A run with a note for each query. {@code warning} is the run's own, or null. */
-  public void add(String run, List<VerdictSummary> notes, String warning) {
+  /** A run with a summary for each query. {@code warning} is the run's own, or null. */
+  public void add(RunTraits run, List<VerdictSummary> verdicts, String warning) {
     boolean fails = false;
     boolean troubled = warning != null;
-    for (int index = 0; index < notes.size(); index++) {
-      VerdictSummary note = notes.get(index);
-      counts.get(index).merge(note.status(), 1, Integer::sum);
-      partlyConfirmed[index] += note.partlyConfirmed() ? 1 : 0;
-      Kind kind = note.problemKind(questions.get(index).expect());
+    for (int index = 0; index < verdicts.size(); index++) {
+      VerdictSummary verdict = verdicts.get(index);
+      counts.get(index).merge(verdict.status(), 1, Integer::sum);
+      partlyConfirmed[index] += verdict.partlyConfirmed() ? 1 : 0;
+      Kind kind = verdict.problemKind(questions.get(index).expect());
       if (kind != null) {
-        groups.get(index).add(kind, note.key() == null ? "" : note.key(), run);
-        ungrouped += note.key() == null ? 1 : 0;
+        groups
+            .get(index)
+            .add(
+                kind,
+                verdict.key() == null ? RunGroups.UNREAD : verdict.key(),
+                run,
+                verdict.leadUp());
+        ungrouped += verdict.key() == null ? 1 : 0;
         fails |= kind == Kind.FAILED;
         troubled = true;
+      } else if (verdict.status() != Status.RUNNING) {
+        passing.get(index).add(run);
       }
     }
     if (warning != null) {
-      notice(Kind.WARNED, warning, run);
+      notice(Kind.WARNED, warning, run.name());
     }
     if (some.size() < mostNames) {
-      some.add(run);
+      some.add(run.name());
     }
-    boolean runsOn = notes.stream().anyMatch(note -> note.status() == Status.RUNNING);
+    boolean runsOn = verdicts.stream().anyMatch(verdict -> verdict.status() == Status.RUNNING);
     runs++;
     running += runsOn ? 1 : 0;
     failed += fails ? 1 : 0;
@@ -129,15 +102,48 @@ public final class DigestAccumulator {
 
   /** Says something about a run that is counted already. */
   public void notice(Kind kind, String key, String run) {
-    notices.add(kind, Truncation.truncate(key, LONGEST_KEY), run);
+    notices.add(
+        kind,
+        Truncation.truncate(key, VerdictSummary.LONGEST_KEY),
+        RunTraits.named(run),
+        List.of());
   }
 
-  public BatchDigest digest(String batch, String suite) {
+  /** The counts, without the groups. */
+  public BatchResults results(String batch, String suite) {
+    List<BatchResults.QueryResult> queries =
+        IntStream.range(0, questions.size())
+            .mapToObj(
+                index ->
+                    new BatchResults.QueryResult(
+                        questions.get(index).name(), failedOf(index), decidedOf(index)))
+            .toList();
+    return new BatchResults(batch, suite, runs, running, failed, doubtful, passed, queries);
+  }
+
+  private int failedOf(int index) {
+    return groups.get(index).failures().values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  private int decidedOf(int index) {
+    return failedOf(index) + counts.get(index).getOrDefault(questions.get(index).expect(), 0);
+  }
+
+  /** The failures, for a later batch to be compared with. */
+  public Baseline baseline(String batch) {
+    Map<String, Map<String, Integer>> failures = new LinkedHashMap<>();
+    for (int index = 0; index < questions.size(); index++) {
+      failures.put(Baseline.identity(questions.get(index)), groups.get(index).failures());
+    }
+    return new Baseline(batch, failures, ungrouped, running);
+  }
+
+  public BatchDigest digest(String batch, String suite, Optional<Baseline> earlier) {
     List<BatchDigest.Row> rows =
         IntStream.range(0, questions.size())
             .boxed()
             .sorted(Comparator.comparing(groups::get, RunGroups.MOST_SEVERE_FIRST))
-            .map(this::row)
+            .map(index -> row(index, earlier))
             .toList();
     return new BatchDigest(
         batch,
@@ -147,14 +153,21 @@ public final class DigestAccumulator {
         failed,
         doubtful,
         passed,
-        ungrouped,
-        notices.list(),
+        ungrouped + earlier.map(Baseline::ungrouped).orElse(0),
+        earlier.map(Baseline::batch).orElse(null),
+        notices.list(List.of(), Optional.empty()),
         rows,
         some);
   }
 
-  private BatchDigest.Row row(int index) {
+  private BatchDigest.Row row(int index, Optional<Baseline> earlier) {
     Question question = questions.get(index);
+    Optional<Map<String, Integer>> before = earlier.map(baseline -> baseline.failuresOf(question));
+    // A failure has not stopped while a verdict that may show it is missing.
+    boolean allDecided =
+        decidedOf(index) > 0
+            && decidedOf(index)
+                == counts.get(index).values().stream().mapToInt(Integer::intValue).sum();
     Map<String, Integer> byWord = new LinkedHashMap<>();
     counts.get(index).forEach((status, count) -> byWord.put(status.word(), count));
     return new BatchDigest.Row(
@@ -163,6 +176,7 @@ public final class DigestAccumulator {
         question.expect().word(),
         byWord,
         partlyConfirmed[index],
-        groups.get(index).list());
+        groups.get(index).list(passing.get(index), before),
+        before.filter(_ -> allDecided).map(groups.get(index)::stopped).orElse(List.of()));
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.net.URLEncoder;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 
@@ -26,6 +27,9 @@ record DigestMarkdown(BatchDigest digest, String site) {
       text.append(
           "\nSome verdicts are counted but not yet grouped by reason; ask again for that.\n");
     }
+    if (digest.since() != null) {
+      text.append(changes());
+    }
     for (BatchDigest.Row row : digest.queries()) {
       if (!row.groups().isEmpty()) {
         text.append("\n## %s\n\n%s\n\n".formatted(code(row.name()), code(row.query())));
@@ -42,6 +46,54 @@ record DigestMarkdown(BatchDigest digest, String site) {
     if (!quiet.isEmpty()) {
       text.append(digest.running() > 0 ? "\n## No trouble so far\n\n" : "\n## No trouble\n\n");
       quiet.forEach(row -> text.append("- %s: %s\n".formatted(code(row.name()), counts(row))));
+    }
+    return text.toString();
+  }
+
+  private String changes() {
+    StringBuilder text = new StringBuilder();
+    List<String> changes =
+        digest.queries().stream()
+            .flatMap(row -> row.groups().stream())
+            .map(group -> String.valueOf(group.change()))
+            .toList();
+    text.append(
+        "\nSince %s: **%d new**, %d still failing, %d stopped failing.\n"
+            .formatted(
+                code(digest.since()),
+                Collections.frequency(changes, BatchDigest.NEW),
+                Collections.frequency(changes, BatchDigest.STILL_FAILING),
+                digest.queries().stream().mapToInt(row -> row.stopped().size()).sum()));
+    String heading = "\n## Stopped failing\n\n";
+    for (BatchDigest.Row row : digest.queries()) {
+      for (BatchDigest.Stopped stopped : row.stopped()) {
+        text.append(heading)
+            .append(
+                "- %s, %s: was in %s\n"
+                    .formatted(code(row.name()), code(stopped.key()), runs(stopped.before())));
+        heading = "";
+      }
+    }
+    return text.toString();
+  }
+
+  private static String traits(BatchDigest.Group group) {
+    StringBuilder text = new StringBuilder();
+    for (BatchDigest.CommonTag tag : group.tags()) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "  - %s: %,d of these, %,d of %,d passing runs\n",
+              code(tag.tag()),
+              tag.runs(),
+              tag.passingWith(),
+              tag.passing()));
+    }
+    if (!group.leadUp().isEmpty()) {
+      text.append(
+          group.leadUp().stream()
+              .map(DigestMarkdown::code)
+              .collect(joining(", ", "  - on the way: ", "\n")));
     }
     return text.toString();
   }
@@ -68,7 +120,15 @@ record DigestMarkdown(BatchDigest digest, String site) {
             .map(run -> linked ? link(run, query) : code(run))
             .collect(joining(", ", "", group.count() > group.runs().size() ? ", ..." : ""));
     String key = group.key().isEmpty() ? "" : ", " + code(group.key());
-    return "- **%s** in %s%s: %s\n".formatted(group.kind(), runs(group.count()), key, names);
+    String change =
+        switch (group.change()) {
+          case null -> "";
+          case BatchDigest.NEW -> " (**new**)";
+          default -> String.format(Locale.ROOT, " (was %,d)", group.before());
+        };
+    return "- **%s** in %s%s%s: %s\n"
+            .formatted(group.kind(), runs(group.count()), change, key, names)
+        + traits(group);
   }
 
   private String link(String run, String query) {

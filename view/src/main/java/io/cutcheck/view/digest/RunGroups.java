@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Groups runs by the kind of their problem and by its key. The rarest keys of a kind are listed as
@@ -19,58 +20,108 @@ final class RunGroups {
       Comparator.comparingInt(RunGroups::worstKind)
           .thenComparingInt(groups -> -groups.countOfWorstKind());
 
+  /** The key of verdicts whose reports are not yet read. */
+  static final String UNREAD = "";
+
   private static final String OTHERS = "other reasons";
   private static final int MOST_KEYS = 2048;
   private static final int MOST_LISTED = 8;
 
-  private final class Members {
-    private final List<String> names = new ArrayList<>();
-    private int count;
-
-    void add(int more, List<String> runs) {
-      count += more;
-      runs.stream().limit(mostNames - names.size()).forEach(names::add);
-    }
-  }
+  private record Member(RunTraits run, List<String> leadUp) {}
 
   private final int mostNames;
-  private final Map<Kind, Map<String, Members>> kinds = new EnumMap<>(Kind.class);
+  private final Map<Kind, Map<String, List<Member>>> kinds = new EnumMap<>(Kind.class);
 
   RunGroups(int mostNames) {
     this.mostNames = mostNames;
   }
 
-  void add(Kind kind, String key, String run) {
-    Map<String, Members> keys = kinds.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
+  void add(Kind kind, String key, RunTraits run, List<String> leadUp) {
+    Map<String, List<Member>> keys = kinds.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
     String kept = keys.size() < MOST_KEYS || keys.containsKey(key) ? key : OTHERS;
-    keys.computeIfAbsent(kept, _ -> new Members()).add(1, List.of(run));
+    keys.computeIfAbsent(kept, _ -> new ArrayList<>()).add(new Member(run, leadUp));
   }
 
-  List<BatchDigest.Group> list() {
+  /** How many runs failed with each key. */
+  Map<String, Integer> failures() {
+    Map<String, Integer> counts = new LinkedHashMap<>();
+    kinds.getOrDefault(Kind.FAILED, Map.of()).forEach((key, runs) -> counts.put(key, runs.size()));
+    return counts;
+  }
+
+  /**
+   * New failures first, so that a rare new one is never lost among the "other reasons".
+   *
+   * @param passing the runs that had no problem with the query
+   * @param earlier the {@link #failures} of the batch before, if there is one
+   */
+  List<BatchDigest.Group> list(List<RunTraits> passing, Optional<Map<String, Integer>> earlier) {
     List<BatchDigest.Group> groups = new ArrayList<>();
     kinds.forEach(
         (kind, keys) -> {
-          List<String> common = new ArrayList<>(keys.keySet());
-          common.sort(Comparator.comparingInt(key -> -keys.get(key).count));
-          Members others = new Members();
-          for (int rank = 0; rank < common.size(); rank++) {
-            String key = common.get(rank);
-            if (rank < MOST_LISTED && !key.equals(OTHERS)) {
-              groups.add(group(kind, key, keys.get(key)));
-            } else {
-              others.add(keys.get(key).count, keys.get(key).names);
-            }
-          }
-          if (others.count > 0) {
-            groups.add(group(kind, OTHERS, others));
+          Optional<Map<String, Integer>> compared = earlier.filter(_ -> kind == Kind.FAILED);
+          List<String> ranked = new ArrayList<>(keys.keySet());
+          ranked.sort(
+              Comparator.<String, Boolean>comparing(key -> !isNew(key, compared))
+                  .thenComparingInt(key -> -keys.get(key).size()));
+          List<String> listed =
+              ranked.stream().filter(key -> !key.equals(OTHERS)).limit(MOST_LISTED).toList();
+          listed.forEach(key -> groups.add(group(kind, key, List.of(key), passing, compared)));
+          ranked.removeAll(listed);
+          if (!ranked.isEmpty()) {
+            groups.add(group(kind, OTHERS, ranked, List.of(), compared));
           }
         });
     return groups;
   }
 
-  private static BatchDigest.Group group(Kind kind, String key, Members members) {
+  /** Keys beyond the limit can't be told apart, so they count as new. */
+  private static boolean isNew(String key, Optional<Map<String, Integer>> earlier) {
+    return earlier.isPresent() && (key.equals(OTHERS) || !earlier.get().containsKey(key));
+  }
+
+  private BatchDigest.Group group(
+      Kind kind,
+      String title,
+      List<String> keys,
+      List<RunTraits> passing,
+      Optional<Map<String, Integer>> earlier) {
+    List<Member> members = keys.stream().flatMap(key -> kinds.get(kind).get(key).stream()).toList();
+    List<RunTraits> runs =
+        members.stream()
+            .map(Member::run)
+            .sorted(Comparator.comparingInt(RunTraits::events))
+            .toList();
+    boolean anyNew = keys.stream().anyMatch(key -> isNew(key, earlier));
+    boolean unknown =
+        earlier.isEmpty()
+            || !earlier.get().isEmpty()
+                && (title.equals(UNREAD) || anyNew && earlier.get().containsKey(UNREAD));
     return new BatchDigest.Group(
-        kind.name().toLowerCase(Locale.ROOT), key, members.count, List.copyOf(members.names));
+        kind.name().toLowerCase(Locale.ROOT),
+        title,
+        runs.size(),
+        runs.stream().limit(mostNames).map(RunTraits::name).toList(),
+        runs.getFirst().events(),
+        CommonTraits.tags(runs, passing),
+        CommonTraits.events(members.stream().map(Member::leadUp).toList()),
+        unknown ? null : anyNew ? BatchDigest.NEW : BatchDigest.STILL_FAILING,
+        keys.stream().mapToInt(key -> earlier.orElse(Map.of()).getOrDefault(key, 0)).sum());
+  }
+
+  /** The earlier failures that no run has now, the commonest first. */
+  List<BatchDigest.Stopped> stopped(Map<String, Integer> earlier) {
+    Map<String, Integer> now = failures();
+    if (now.containsKey(UNREAD) || now.containsKey(OTHERS)) {
+      return List.of();
+    }
+    return earlier.keySet().stream()
+        .filter(key -> !now.containsKey(key))
+        .filter(key -> now.isEmpty() || !key.equals(UNREAD) && !key.equals(OTHERS))
+        .sorted(Comparator.comparingInt(key -> -earlier.get(key)))
+        .limit(MOST_LISTED)
+        .map(key -> new BatchDigest.Stopped(key, earlier.get(key)))
+        .toList();
   }
 
   private int worstKind() {
@@ -81,7 +132,7 @@ final class RunGroups {
     return kinds.values().stream()
         .limit(1)
         .flatMap(keys -> keys.values().stream())
-        .mapToInt(members -> members.count)
+        .mapToInt(List::size)
         .sum();
   }
 }

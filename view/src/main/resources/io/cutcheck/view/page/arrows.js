@@ -1,6 +1,6 @@
 // Draws the diagram's messages.
 import { svg } from 'page/dom.js';
-import { CUT_GAP, GUTTER, clipped, pill, withTooltip } from 'page/geometry.js';
+import { GUTTER, clipped, pill, withTooltip } from 'page/geometry.js';
 
 /** A message to or from a folded process is a short stub, unless it is a deciding one. */
 function endpoints(message, space) {
@@ -25,8 +25,11 @@ export function arrow(message, space) {
   if (!found) return null;
   const { x1, y1, x2, y2, stub, leaves, loop } = found;
   const lost = message.received === null;
-  const angle = loop ? 30 : (Math.atan2(y2 - y1, x2 - x1) * 180) / Math.PI;
-  const line = `M${x1} ${y1}${loop ? `Q${(x1 + x2) / 2} ${y1 - Math.min(44, x2 - x1)}` : 'L'} ${x2} ${y2}`;
+  // A straight line might run through an event of a lane in between, and seem to end there.
+  const bend = !loop && !stub && message.deciding === null && space.touchesEvent(found) ? 44 : 0;
+  const [xc, yc] = [(x1 + x2) / 2 + bend, loop ? y1 - Math.min(44, x2 - x1) : (y1 + y2) / 2];
+  const angle = loop ? 30 : (Math.atan2(y2 - yc, x2 - xc) * 180) / Math.PI;
+  const line = `M${x1} ${y1}Q${xc} ${yc} ${x2} ${y2}`;
   const look = message.deciding !== null ? 'deciding' : message.in_flight ? 'flying' : '';
   return withTooltip(svg(`g.message.${look}.${stub ? 'stub' : ''}.${lost ? 'lost' : ''}`,
     svg('path.target', { d: line }), svg('path.line', { d: line }),
@@ -42,11 +45,11 @@ export function arrow(message, space) {
 export function messageLabels(messages, space) {
   const cut = space.x(-0.5);
   const taken = [];
-  return space.shows(cut) && messages.filter((message) => message.deciding).map((message) => {
+  return space.shows(cut) && messages.filter((message) => message.deciding && message.in_flight).map((message) => {
     const { x1, y1, x2, y2, loop } = endpoints(message, space);
     const y = loop ? y1 - 18 : y1 + ((y2 - y1) * (cut - x1)) / (x2 - x1);
     if (taken.some((other) => Math.abs(other - y) < 17)) return null;
     taken.push(y);
-    return svg('g.message-label', pill(cut, y, clipped(message.deciding, 2 * CUT_GAP), 16));
+    return svg('g.message-label', pill(cut, y, clipped(message.deciding, 2 * space.gap), 16));
   });
 }

@@ -1,29 +1,18 @@
 // A batch against a suite: progress, then each query, with what needs attention first.
 import { poll, load, request, saved } from 'page/api.js';
-import { isAsked, queryBox } from 'page/query-box.js';
+import { firstSuite, queryBox } from 'page/query-box.js';
 import { cancelButton, resumeButton } from 'page/cancel.js';
-import { button, copyButton, html, link, number, path, plural, refill, refresh, tile } from 'page/dom.js';
+import { copyButton, html, link, number, path, plural, refill, refresh, tile } from 'page/dom.js';
+import { groupRow } from 'page/groups.js';
 import { runChips, runFinder } from 'page/home.js';
 import { badge, bar, severity, kindOf } from 'page/status.js';
 
 const FEW_NAMES = 5;
 const MANY_NAMES = 500;
 
-export const firstSuite = (suites) => suites.find((suite) => !isAsked(suite)) ?? suites[0];
-
 export const suiteTabs = (suites, current, target) =>
   suites.length > 1 && html('nav.tabs', { 'aria-label': 'Suites' }, suites.map((suite) =>
     html('a', { href: target(suite), 'aria-current': suite === current && 'page' }, suite)));
-
-function groupRow(group, target, expand) {
-  const hidden = group.count - group.runs.length;
-  const more = `${number(hidden)} more`;
-  return html('li',
-    badge(group.kind, `${number(group.count)} ${group.kind}`),
-    html('span.key', group.key || html('i.quiet', 'being grouped…')),
-    html('span.chips', runChips(group.runs, group.kind !== 'rejected' && target),
-      hidden > 0 && (expand ? button(more, expand) : html('span.quiet', more))));
-}
 
 function queryCard(row, digest, expand) {
   const warned = row.groups.reduce((sum, g) => sum + (g.kind === 'warned' ? g.count : 0), 0);
@@ -46,6 +35,24 @@ function queryCard(row, digest, expand) {
     row.groups.length > 0 && html('ul.groups', row.groups.map((g) => groupRow(g, target, expand))));
 }
 
+/** What is new, what still fails and what has stopped, since the batch before. */
+function changes({ since, queries, suite, ungrouped }) {
+  const failures = (change) => queries.flatMap((row) => row.groups
+    .filter((group) => group.change === change).map((group) => ({ ...group, name: row.name })));
+  const stopped = queries.flatMap((row) => row.stopped.map((one) => ({ ...one, name: row.name })));
+  const column = (kind, words, items, count) => html(`div.${items.length ? kind : ''}`,
+    html('h3', `${items.length} ${words}`),
+    html('ul', items.map((item) => html('li',
+      item.runs ? html('a', { href: link('runs', item.runs[0], 'checks', suite, item.name) }, item.name) : item.name,
+      html('span.quiet', ` ${count(item)}`)))));
+  return [html('h2', 'Causes of failure since ', html('a', { href: link('batches', since) }, since),
+    ungrouped > 0 && html('span.quiet', ' (still being grouped)')),
+  html('section.card.changes',
+    column('failed', 'new', failures('new'), ({ count }) => `in ${plural(count, 'run')}`),
+    column('warned', 'still failing', failures('still_failing'), ({ before, count }) => `${number(before)} → ${plural(count, 'run')}`),
+    column('passed', 'stopped failing', stopped, ({ before, key }) => `was in ${plural(before, 'run')}: ${key}`))];
+}
+
 function overview(digest, expand) {
   const { runs, failed, passed, running } = digest;
   const troubled = digest.queries.filter((row) => row.groups.length);
@@ -62,6 +69,7 @@ function overview(digest, expand) {
       html('progress', { max: runs, value: runs - running, 'aria-label': 'Progress' }),
       `${number(runs - running)} of ${plural(runs, 'run')} finished`, cancelButton(check)),
     !running && digest.queries.some((row) => row.counts.cancelled) && html('p', resumeButton(check)),
+    digest.since && changes(digest),
     (troubled.length > 0 || digest.notices.length > 0) && html('h2', 'Needs attention'),
     cards(troubled.filter(fails)),
     digest.notices.length > 0 && html(`section.card.tally.${digest.notices[0].kind}`,
@@ -78,7 +86,7 @@ function overview(digest, expand) {
 export async function batchScreen({ show, signal }, batch, wanted) {
   const about = saved
     ? { suites: [saved.digest.suite], runs: [], rejected: [] }
-    : await load(path('v1', 'batches', batch), { signal });
+    : await load(`${path('v1', 'batches', batch)}?limit=${MANY_NAMES}`, { signal });
   const suite = wanted ?? firstSuite(about.suites);
   const body = html('div');
   const url = path('v1', 'batches', batch, 'checks', suite, 'digest');
@@ -97,11 +105,11 @@ export async function batchScreen({ show, signal }, batch, wanted) {
   if (suite) {
     await poll(signal, update);
   } else {
-    const rejected = about.rejected.slice(0, MANY_NAMES).map(({ run, problem }) =>
+    const rejected = about.rejected.map(({ run, problem }) =>
       groupRow({ kind: 'rejected', key: problem.message, count: 1, runs: [run] }));
     refill(body, html('p.note.unchecked', 'No run of this batch has been checked.'),
       html('ul.groups', rejected),
-      runChips(about.runs.slice(0, MANY_NAMES), (run) => link('runs', run)));
+      runChips(about.runs, (run) => link('runs', run)));
   }
   show([[batch, link('batches', batch)]],
     html('div.heading', html('h1', batch), !saved && html('span.quiet', suite && `against ${suite}`),

@@ -44,7 +44,7 @@ export async function clusterScreen({ show, signal }) {
       html('h2', 'Long searches'),
       searches.length ? table(['Run', 'Suite', 'Owner'], searches) : html('p.quiet', 'None now.'),
       html('h2', 'Nodes'),
-      table(['Node', 'State', 'Role', 'Zone', 'Cores', 'Running', 'Queued', 'Copies', 'Stored', 'Free', ''],
+      table(['Node', 'State', 'Role', 'Zone', 'Cores', 'Running', 'Queued', 'Copies', 'Stored', 'Free', 'Disk'],
         nodes.toSorted((a, b) => a.ready - b.ready).map(nodeRow)));
     // Each look asks every node.
     return Math.max(2, nodes.length / 50);

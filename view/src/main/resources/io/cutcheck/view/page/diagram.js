@@ -1,65 +1,93 @@
-// The diagram's controls. It holds one window, a little wider than the view, and fetches another
-// when the view comes near its edge.
+// The diagram's viewport. It holds one window, a little wider than the view, and fetches another
+// when the view comes near its edge or the reader asks for something else.
 import { saved } from 'page/api.js';
-import { button, errorNote, html, number, refill } from 'page/dom.js';
+import { diagramTools, legend } from 'page/diagram-tools.js';
+import { button, errorNote, html, refill } from 'page/dom.js';
 import { drawWindow } from 'page/drawing.js';
-import { GUTTER } from 'page/geometry.js';
+import { GUTTER, cutGap, hasCut } from 'page/geometry.js';
 import { tooltips } from 'page/tooltips.js';
 
 const LEAST_ZOOM = 6;
+const LEAST_LABELLED_ZOOM = 24;
 const MOST_ZOOM = 160;
 const SETTLE_MILLIS = 120;
 
-const legend = ({ kind, in_flight: flying }) => ({
-  witness: [['deciding', 'makes it true'], ['future', 'not yet happened'],
-    ...(flying ? [['flying', `in flight at the cut (${number(flying)})`], ['lost', 'lost']] : [])],
-  schedule: [['current', 'the state at one step of an avoiding schedule; pan to step through it']],
-  run: [['plain', 'the run in causal order; there is no witness or schedule to draw']],
-})[kind].map(([look, words]) => html(`span.${look}`, words));
+/** The parameters of a request that the address keeps. The first three decide the columns. */
+const PARAMETERS = ['lanes', 'all', 'follow', 'messages', 'variables', 'event'];
+const AXIS = PARAMETERS.slice(0, 3);
 
 const within = (value, least, most) => Math.max(least, Math.min(most, value));
+const withoutBlanks = (entries) => Object.fromEntries(entries.filter(([, value]) => value));
 
 /** `source` fetches a window. `options` are the address's, and are kept up to date in it. */
-export async function diagram(source, reason, options, signal) {
-  const wanted = Object.fromEntries([...options].filter(([name]) => ['lanes', 'at'].includes(name)));
-  let shown = await source(wanted);
-  let lanes = wanted.lanes;
-  const home = wanted.at ? 0 : shown.at;
-  const view = { at: shown.at, zoom: within(Number(options.get('zoom')), 0, MOST_ZOOM), width: 0 };
-  const canvas = html('div.canvas', { tabindex: 0, 'aria-label': 'Diagram; press ? for its keys' });
-  const trouble = html('div');
-  const names = html('datalist', { id: 'folded' });
+export async function diagram({ source, run, reason, options, signal }) {
+  let asked = withoutBlanks(PARAMETERS.map((name) => [name, options.get(name)]));
+  const place = options.has('at') && { at: Math.round(options.get('at')) || 0 };
+  let shown = await source({ ...asked, ...place });
+  const view = { at: shown.at, zoom: within(Number(options.get('zoom')) || 0, 0, MOST_ZOOM), width: 0 };
+  let home = place ? 0 : shown.at;
+  const canvas = html('div.canvas', { tabindex: 0, role: 'group', 'aria-label': 'Diagram; press ? for its keys' });
+  const [key, switches, detail, trouble] = ['span.legend', 'span.chips', 'div.detail', 'div'].map((spec) => html(spec));
   const slider = html('input', {
     type: 'range', 'aria-label': 'Place in the run', oninput: () => move(Number(slider.value)),
   });
   const tips = tooltips(canvas);
+  const tools = diagramTools({ run, reason, current: () => ({ shown, asked }), change });
   let timer;
   let fetching = Promise.resolve();
 
   const reach = () => (view.width - GUTTER) / view.zoom / 2;
   const limits = () => (saved ? [shown.from, shown.to] : [shown.first, shown.end]);
-  const open = () => shown.lanes.map((lane) => lane.process);
 
   function render() {
-    const fold = !saved && ((name) => setLanes(open().filter((other) => other !== name)));
-    refill(canvas, drawWindow(shown, view, reason, fold));
+    const fold = !saved && ((name) => change({
+      lanes: shown.lanes.map((lane) => lane.process).filter((other) => other !== name).join(','),
+    }));
+    refill(canvas, drawWindow(shown, view, { fold, choose }));
     [slider.min, slider.max] = limits();
     slider.value = view.at;
     tips.hide();
   }
 
-  async function fetchWindow(newLanes) {
+  function renderTools() {
+    const focused = switches.contains(document.activeElement);
+    refill(key, legend(shown));
+    refill(switches, tools.switches());
+    if (focused) switches.querySelector('button')?.focus();
+  }
+
+  /** Shows the causes whole if their labels can still be read; otherwise what is near the cut. */
+  function fit() {
+    const room = view.width - GUTTER - 2 * cutGap(shown);
+    if (shown.scope !== 'all') {
+      view.zoom = within((room - 170) / Math.max(1, shown.end - shown.first), LEAST_LABELLED_ZOOM, MOST_ZOOM);
+      const centre = (shown.first + shown.end) / 2;
+      const latest = hasCut(shown) && shown.scope === 'causes' ? shown.end - (room / 2 - 60) / view.zoom : -Infinity;
+      view.at = Math.max(Math.min(centre, shown.first + (room / 2 - 60) / view.zoom), latest);
+    } else {
+      const near = shown.marks.map((mark) => Math.abs(mark.column)).filter((far) => far < 30);
+      const span = Math.min(Math.max(12, ...near), Math.max(shown.at - shown.first, shown.end - shown.at));
+      view.zoom = within((room - 60) / (2 * span + 1), LEAST_ZOOM, 110);
+      // With no cut to put in the middle, half a screen of nothing would be a waste.
+      view.at = hasCut(shown) ? 0 : Math.max(shown.at, Math.floor(Math.min(reach() - 1, shown.end / 2)));
+    }
+    home = view.at;
+  }
+
+  async function fetchWindow(changes) {
     const [from, to] = [Math.max(shown.first, view.at - reach()), Math.min(shown.end, view.at + reach())];
-    if (!newLanes && (saved || (shown.from <= from && to <= shown.to))) return;
-    const chosen = newLanes ?? lanes;
-    const columns = Math.ceil(4 * reach()) + 8;
+    if (!changes && (saved || (shown.from <= from && to <= shown.to))) return;
+    const next = withoutBlanks(Object.entries({ ...asked, ...changes }));
+    const newAxis = AXIS.some((name) => next[name] !== asked[name]);
     try {
-      shown = await source({ at: Math.round(view.at), columns, ...(chosen && { lanes: chosen }) });
-      lanes = chosen;
-      if (newLanes) view.at = shown.at;
-      refill(names, shown.folded.map((name) => html('option', { value: name })));
+      shown = await source(newAxis ? next : { ...next, at: Math.round(view.at), columns: Math.ceil(4 * reach()) + 8 });
+      asked = next;
+      if (newAxis) fit();
+      if (!asked.event && !saved) refill(detail);
       refill(trouble);
       render();
+      renderTools();
+      if (newAxis) await fetchWindow();
     } catch (error) {
       refill(trouble, errorNote(error));
     }
@@ -67,24 +95,27 @@ export async function diagram(source, reason, options, signal) {
 
   function remember() {
     if (signal.aborted) return;
-    const kept = { at: Math.round(view.at), zoom: Math.round(view.zoom), ...(lanes && { lanes }) };
+    const kept = { ...(options.has('schedule') && { schedule: true }), ...asked, at: Math.round(view.at), zoom: Math.round(view.zoom) };
     history.replaceState(null, '', `${location.hash.split('?')[0]}?${new URLSearchParams(kept)}`);
   }
 
   /** One fetch at a time, so that a slow node gets no queue of windows that nobody wants. */
-  const settle = (newLanes) => (fetching = fetching.then(() => fetchWindow(newLanes)).then(remember));
+  function change(changes) {
+    fetching = fetching.then(() => fetchWindow(changes)).then(remember);
+  }
 
   function move(at, zoom = view.zoom) {
     Object.assign(view, { at: within(at, ...limits()), zoom: within(zoom, LEAST_ZOOM, MOST_ZOOM) });
     render();
     clearTimeout(timer);
-    timer = setTimeout(settle, SETTLE_MILLIS);
+    timer = setTimeout(change, SETTLE_MILLIS);
   }
 
-  /** Other lanes mean other columns. Only the cut, and the run's ends, stay where they are. */
-  function setLanes(processes) {
-    if (shown.kind === 'witness') view.at = 0;
-    settle(processes.join(','));
+  /** Shows an event's log line, and marks its past and future. */
+  function choose(lane, event) {
+    const mark = shown.marks.find((one) => one.process === lane.process && one.event === event.number);
+    refill(detail, html('b', `${lane.file}:${event.line}`), html('code', (mark ?? event).text));
+    if (!saved) change({ event: `${lane.process}:${event.number}` });
   }
 
   const zoomBy = (factor) => move(view.at, view.zoom * factor);
@@ -94,6 +125,8 @@ export async function diagram(source, reason, options, signal) {
     '+': () => zoomBy(1.3), '=': () => zoomBy(1.3), '-': () => zoomBy(1 / 1.3),
     0: () => move(home), Home: () => move(-Infinity), End: () => move(Infinity),
     n: () => tips.step(1), p: () => tips.step(-1), Escape: () => tips.hide(),
+    a: () => switches.querySelector('#scope')?.click(),
+    Enter: () => canvas.querySelector('.picked')?.dispatchEvent(new Event('click')),
   }));
   canvas.addEventListener('keydown', (event) => {
     if (!keys.has(event.key) || event.ctrlKey || event.metaKey || event.altKey) return;
@@ -117,36 +150,27 @@ export async function diagram(source, reason, options, signal) {
 
   const resized = new ResizeObserver(() => {
     if (!canvas.clientWidth || canvas.clientWidth === view.width) return;
+    const kept = { ...(view.zoom && { zoom: view.zoom }), ...((place || view.width) && { at: view.at }) };
     view.width = canvas.clientWidth;
-    // Open wide enough to show the deciding events, unless they are too far to read.
-    const near = shown.marks.map((mark) => Math.abs(mark.column)).filter((far) => far < 30);
-    const span = Math.min(Math.max(12, ...near), Math.max(shown.at - shown.first, shown.end - shown.at));
-    view.zoom = within(view.zoom || (view.width - GUTTER - 200) / (2 * span + 1), LEAST_ZOOM, 110);
-    // With no cut to put in the middle, half a screen of nothing would be a waste.
-    if (shown.kind !== 'witness' && !wanted.at && view.at === shown.at) {
-      view.at = Math.max(view.at, Math.floor(Math.min(reach() - 1, shown.end / 2)));
-    }
+    fit();
+    Object.assign(view, kept);
     render();
     fetching = fetching.then(() => fetchWindow());
   });
   resized.observe(canvas);
   signal.addEventListener('abort', () => (resized.disconnect(), clearTimeout(timer)));
-  refill(names, shown.folded.map((name) => html('option', { value: name })));
+  renderTools();
 
-  const unfold = html('input', {
-    list: 'folded', placeholder: 'Unfold a process', 'aria-label': 'Unfold a process',
-    onchange: () => (unfold.value && setLanes([...open(), unfold.value.trim()]), (unfold.value = '')),
-  });
-  const element = html('section.card.diagram',
-    html('div.row.tools',
-      html('span.legend', legend(shown)),
-      !saved && shown.processes > 1 && [unfold, names], slider,
+  const element = html(`section.card.diagram.${shown.kind}`,
+    html('div.row.tools', switches, key, slider,
       button('−', () => zoomBy(1 / 1.3), { 'aria-label': 'Zoom out' }),
       button('+', () => zoomBy(1.3), { 'aria-label': 'Zoom in' }),
-      shown.kind === 'witness' && button('To the cut', () => move(0))),
-    canvas, tips.element, trouble);
-  const goTo = ({ process, event }) => {
-    move(shown.marks.find((mark) => mark.process === process && mark.event === event).column);
+      hasCut(shown) && button('Reset', () => (fit(), move(view.at)))),
+    trouble, canvas, detail, tools.fields && html('div.row.tools.fields', tools.fields), tips.element);
+  const goTo = ({ process, event, file, line }) => {
+    const { column } = shown.marks.find((mark) => mark.process === process && mark.event === event);
+    if (Math.abs(column - view.at) > reach() - 2) move(column);
+    choose({ process, file }, { number: event, line });
     canvas.focus();
   };
   return { element, marks: shown.marks, goTo };

@@ -44,7 +44,7 @@ export const button = (text, onclick, more = {}) =>
   html('button', { type: 'button', onclick }, more, text);
 
 export const table = (headings, rows) =>
-  html('div.scroll', html('table',
+  html('div.scroll', { tabindex: 0 }, html('table',
     html('thead', html('tr', headings.map((heading) => html('th', { scope: 'col' }, heading)))),
     html('tbody', rows.map((cells) => html('tr', cells.map((cell) => html('td', cell)))))));
 

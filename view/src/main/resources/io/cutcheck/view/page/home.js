@@ -1,7 +1,12 @@
-// The first screen: the batches, newest first, and a way to any run.
-import { load } from 'page/api.js';
-import { html, link, number, plural, table } from 'page/dom.js';
-import { badge } from 'page/status.js';
+// The first screen: each batch's results, newest first; each query's trend; and a way to any run.
+import { load, poll } from 'page/api.js';
+import { errorNote, html, link, number, path, plural, refill, table } from 'page/dom.js';
+import { firstSuite } from 'page/query-box.js';
+import { badge, bar } from 'page/status.js';
+
+/** Counting a batch reads a record for each of its runs, so older ones are only listed. */
+const MOST_COUNTED = 14;
+const MOST_LISTED = 200;
 
 export const runChips = (runs, target) =>
   html('span.chips', runs.map((run) =>
@@ -14,19 +19,52 @@ export const runFinder = () => html('input', {
   },
 });
 
+async function resultsOf(batch, signal) {
+  const suite = firstSuite((await load(`${path('v1', 'batches', batch)}?limit=1`, { signal })).suites);
+  return suite && load(path('v1', 'batches', batch, 'checks', suite, 'results'), { signal });
+}
+
+const resultsCell = ({ failed, doubtful, running, passed }) => html('div.results',
+  bar([['failed', failed], ['warned', doubtful], ['running', running], ['passed', passed]]),
+  [['failed', failed, 'failed'], ['warned', doubtful, 'in doubt'], ['running', running, 'running'], ['passed', passed, 'passed']]
+    .map(([kind, count, words]) => count > 0 && badge(kind, `${number(count)} ${words}`)));
+
+/** Fills each row as its counts come, newest first, and then draws the trends. */
+async function count(rows, trends, signal) {
+  let drawn;
+  await poll(signal, async () => {
+    for (const row of rows.filter(({ results }) => !results || results.running)) {
+      row.results = await resultsOf(row.name, signal).catch((error) => {
+        if (error.status !== 404) throw error;
+      });
+      refill(row.cell, row.results ? resultsCell(row.results) : html('span.quiet', 'not checked'));
+    }
+    const counted = rows.map((row) => row.results).filter(Boolean).reverse();
+    if (counted.length > 1 && drawn !== (drawn = JSON.stringify(counted))) {
+      (await import('page/trends.js')).drawTrends(trends, counted, signal);
+    }
+    return counted.some((results) => results.running) && 5;
+  });
+}
+
 export async function homeScreen({ show, signal }) {
-  const [{ batches }, stored] = await Promise.all(
-    [load('/v1/batches', { signal }), load('/v1/runs?limit=40', { signal })]);
-  show([], html('h1', 'Batches'),
-    batches.length
-      ? table(['Batch', 'Started', 'Runs', ''], batches.map((batch) => [
-        html('a.name', { href: link('batches', batch.name) }, batch.name),
-        new Date(batch.created).toLocaleString(),
-        number(batch.runs),
-        batch.rejected > 0 && badge('rejected', `${number(batch.rejected)} rejected`),
-      ]))
-      : html('p.card', 'None yet. Make one with ',
-        html('code', 'cutcheck submit RUN… --server URL --suite FILE --batch NAME')),
-    html('div.heading', html('h2', plural(stored.count, 'stored run')), runFinder()),
-    runChips(stored.runs, (run) => link('runs', run)));
+  const { batches } = await load(`/v1/batches?limit=${MOST_LISTED}`, { signal });
+  const rows = batches.map((batch, at) => ({ ...batch, cell: html('div', at < MOST_COUNTED && html('span.quiet', 'counting…')) }));
+  const [trends, stored] = [html('div'), html('div')];
+  show([], html('div.heading', html('h1', 'Batches'), runFinder()),
+    html('div.home',
+      batches.length
+        ? table(['Batch', 'Started', 'Runs', 'Results'], rows.map((batch) => [
+          html('a.name', { href: link('batches', batch.name) }, batch.name),
+          new Date(batch.created).toLocaleString([], { dateStyle: 'medium', timeStyle: 'short' }),
+          number(batch.runs), batch.cell,
+        ]))
+        : html('p.card', 'None yet. Make one with ',
+          html('code', 'cutcheck submit RUN… --server URL --suite FILE --batch NAME')),
+      trends),
+    stored);
+  load('/v1/runs?limit=40', { signal })
+    .then(({ count: all, runs }) => refill(stored, html('h2', plural(all, 'stored run')), runChips(runs, (run) => link('runs', run))))
+    .catch((error) => refill(stored, errorNote(error)));
+  count(rows.slice(0, MOST_COUNTED), trends, signal).catch((error) => refill(trends, errorNote(error)));
 }

@@ -39,8 +39,8 @@ export function listenForKeys() {
   document.getElementById('keys').addEventListener('click', () => help.showModal());
   help.querySelector('button').addEventListener('click', () => help.close());
   addEventListener('keydown', (event) => {
-    if (event.target.matches('input, textarea')) {
-      if (event.key === 'Escape') event.target.blur();
+    if (event.target.matches('input, textarea, .editor')) {
+      if (event.key === 'Escape' && !event.defaultPrevented) event.target.blur();
     } else if (actions.has(event.key) && !event.ctrlKey && !event.metaKey && !event.altKey) {
       event.preventDefault();
       actions.get(event.key)();

@@ -1,12 +1,25 @@
 // The query box. While the reader types it has a run plan the query, which also finds its errors.
-import { request, saved, setToken } from 'page/api.js';
+import { load, request, saved, setToken } from 'page/api.js';
 import { button, errorNote, html, link, path, pointAt, refill } from 'page/dom.js';
 import { warningNotes } from 'page/status.js';
 
 const TYPING_MILLIS = 400;
 
 /** Suites that the page has made of one query each. */
-export const isAsked = (suite) => suite.startsWith('asked-');
+const isAsked = (suite) => suite.startsWith('asked-');
+
+export const firstSuite = (suites) => suites.find((suite) => !isAsked(suite)) ?? suites[0];
+
+const vocabularies = new Map();
+const NO_WORDS = { variables: [], maps: [], fields: [], kinds: [], labels: [], processes: [] };
+
+/** The run's own names and values, fetched once. Without them there is only less to suggest. */
+export function loadVocabulary(run) {
+  if (!vocabularies.has(run)) {
+    vocabularies.set(run, load(path('v1', 'runs', run, 'vocabulary')).catch(() => (vocabularies.delete(run), NO_WORDS)));
+  }
+  return vocabularies.get(run);
+}
 
 async function askRun(run, query) {
   const body = JSON.stringify({ query });
@@ -35,28 +48,34 @@ export function queryBox({ run, batch, whole, query = '', signal }) {
   }, query);
   let timer;
   let planning = Promise.resolve();
+  // The plain field does the job until the editor has loaded.
+  let editor = { text: () => field.value, mark: () => {} };
 
-  const refuse = (text, error) => refill(answer, errorNote(error),
-    error.error && html('pre.query', pointAt(text, error.error)),
-    error.status === 403 && button('Use another token', () => (setToken(''), location.reload())));
+  function refuse(text, error) {
+    if (text === editor.text()) editor.mark(error.error);
+    refill(answer, errorNote(error),
+      error.error && field.isConnected && html('pre.query', pointAt(text, error.error)),
+      error.status === 403 && button('Use another token', () => (setToken(''), location.reload())));
+  }
 
   async function plan() {
-    const text = field.value;
+    const text = editor.text();
     if (!text.trim()) return refill(answer);
     try {
       const body = JSON.stringify({ query: text });
       const response = await request('POST', path('v1', 'runs', run, 'plans'), { body, signal });
       const found = await response.json();
-      if (text !== field.value) return;
+      if (text !== editor.text()) return;
+      editor.mark(null);
       refill(answer, html('pre.plan', html('b', `Plan on ${run}\n`), found.plan.join('\n')),
         warningNotes(found.warnings));
     } catch (error) {
-      if (text === field.value) refuse(text, error);
+      if (text === editor.text()) refuse(text, error);
     }
   }
 
   async function ask(ofBatch) {
-    const text = field.value;
+    const text = editor.text();
     clearTimeout(timer);
     refill(answer, html('p.quiet', 'Asking…'));
     try {
@@ -68,10 +87,17 @@ export function queryBox({ run, batch, whole, query = '', signal }) {
     }
   }
 
-  field.addEventListener('input', () => {
+  function onChange() {
     clearTimeout(timer);
     timer = setTimeout(() => (planning = planning.then(plan)), TYPING_MILLIS);
-  });
+  }
+
+  field.addEventListener('input', onChange);
+  field.addEventListener('focus', async () => {
+    const vocabulary = loadVocabulary(run);
+    const { replaceWithEditor } = await import('page/editor.js');
+    editor = replaceWithEditor(field, { vocabulary, onChange, onSubmit: () => ask(whole) });
+  }, { once: true });
   field.addEventListener('keydown', (event) => {
     if (event.key !== 'Enter' || event.shiftKey) return;
     event.preventDefault();

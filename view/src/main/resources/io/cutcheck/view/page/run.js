@@ -1,7 +1,7 @@
 // One run: its verdicts against a suite, with what needs attention first.
 import { poll, load, saved } from 'page/api.js';
-import { queryBox } from 'page/query-box.js';
-import { firstSuite, suiteTabs } from 'page/batch.js';
+import { firstSuite, queryBox } from 'page/query-box.js';
+import { suiteTabs } from 'page/batch.js';
 import { cancelButton, resumeButton } from 'page/cancel.js';
 import { html, link, path, plural, refresh } from 'page/dom.js';
 import { severity, kindOf, verdictBadge, warningNotes } from 'page/status.js';
@@ -51,7 +51,7 @@ export async function runScreen({ show, signal }, run, wanted) {
       const url = path('v1', 'runs', run, 'checks', suite);
       if (last !== (last = JSON.stringify(verdicts))) {
         refresh(body, html('p', any('running') ? cancelButton(url) : any('cancelled') && resumeButton(url)),
-          warningNotes(warnings), cards(false), html('div.brief', cards(true)));
+          warningNotes(warnings), html('h2', 'Verdicts'), cards(false), html('div.brief', cards(true)));
       }
       return any('running') && 1;
     });

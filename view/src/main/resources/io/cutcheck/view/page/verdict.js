@@ -1,7 +1,8 @@
-// One verdict: the reason in words, the diagram, and the log lines that decide it.
-import { poll, load } from 'page/api.js';
+// One verdict: the reason in words, its diagnosis, the diagram, and the log lines that decide it.
+import { load, poll, saved } from 'page/api.js';
 import { queryBox } from 'page/query-box.js';
 import { cancelButton } from 'page/cancel.js';
+import { diagnosisPanel } from 'page/diagnosis.js';
 import { diagram } from 'page/diagram.js';
 import { button, errorNote, copyButton, html, number, path, pointAt, refill, table } from 'page/dom.js';
 import { aboutRun, loadReport } from 'page/run.js';
@@ -40,7 +41,7 @@ function facts({ bindings = [], values, messages, lead_up: leadUp = [] }, marks 
     const mark = marks.find((one) => one.process === process && one.event === event);
     const place = event === 0 ? 'from the start' : `${file}:${line}`;
     return [html('code.fact', fact),
-      mark ? button(place, () => goTo(mark), { class: 'plain' }) : html('span.quiet', place),
+      mark ? button(place, () => goTo({ process, event, file, line }), { class: 'plain' }) : html('span.quiet', place),
       html('code.line', mark?.text)];
   });
   return rows.length > 0 && table(['At the cut', 'Since', 'Log line'], rows);
@@ -53,14 +54,22 @@ export async function verdictScreen({ show, signal, options }, run, { suite, nam
   const body = html('div');
   let verdict;
 
-  async function draw(figure, evidence) {
-    const source = (parameters) => load(
-      `${url}/diagram?${new URLSearchParams({ ...(name && { name }), ...parameters })}`,
-      { key: `diagram/${run}/${name}`, signal });
+  const source = (kind, fixed) => (parameters) => load(
+    `${url}/${kind}?${new URLSearchParams({ ...(name && { name }), ...fixed, ...parameters })}`,
+    { key: `${kind}/${run}/${name}${parameters.all ? '/all' : ''}`, signal });
+
+  /** Around the nearest miss if there is one, unless the address asks for the whole schedule. */
+  async function draw(figure, evidence, miss) {
+    const atMiss = miss && !options.has('schedule');
+    const reason = atMiss ? miss.reason : verdict.reason;
+    const other = miss && !saved && verdict.status === 'avoidable' && html('p',
+      html('a', { href: location.hash.split('?')[0] + (atMiss ? '?schedule=true' : '') },
+        atMiss ? 'Step through a schedule that avoids it' : 'Go to where it comes closest'));
     try {
-      const { element, marks, goTo } = await diagram(source, verdict.reason, options, signal);
-      refill(figure, element);
-      if (verdict.reason) refill(evidence, facts(verdict.reason, marks, goTo));
+      const { element, marks, goTo } = await diagram(
+        { source: source('diagram', atMiss && { miss: true }), run, reason, options, signal });
+      refill(figure, element, other);
+      if (reason) refill(evidence, facts(reason, marks, goTo));
     } catch (error) {
       refill(figure, errorNote(error));
     }
@@ -82,10 +91,10 @@ export async function verdictScreen({ show, signal, options }, run, { suite, nam
         running && cancelButton(url), copyButton('Copy link', () => location.href)),
       html(`section.card.tally.reason.${kindOf(verdict)}`,
         html('pre.query', verdict.error ? pointAt(verdict.query, verdict.error) : verdict.query),
-        sentences(verdict).map((sentence) => html('p.sentence', sentence))),
+        sentences(verdict).map((sentence) => html('p.sentence', sentence)),
+        !running && diagnosisPanel(verdict, source('diagnosis'), (found) => draw(figure, evidence, found?.nearest_miss))),
       partlyConfirmed(verdict) && html('p.note.warned', `The independent checker: ${verdict.certified}`),
       warningNotes(report.warnings), warningNotes(verdict.warnings), figure, evidence);
-    if (!running) draw(figure, evidence);
     return running && 1;
   });
   show([...about.crumbs(suite), [name ?? 'query', location.hash]], body,

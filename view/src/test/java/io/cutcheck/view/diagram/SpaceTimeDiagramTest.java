@@ -38,9 +38,9 @@ class SpaceTimeDiagramTest {
       Trace trace = run.trace();
       Question question = Question.adHoc(new RandomQueries(seed).next());
       Verdict verdict = new Checker(trace).check(question, CheckOptions.DEFAULT.withProofs(true));
-      var all = new DiagramWindow.Request(trace.processNames(), 0, DiagramWindow.MOST_COLUMNS);
+      var all = DiagramRequest.everything(trace.processNames(), 0, DiagramWindow.MOST_COLUMNS);
       DiagramWindow window =
-          new SpaceTimeDiagram(trace, verdict).window(all, run.source(), Limits.DEFAULT);
+          SpaceTimeDiagram.of(trace, verdict).window(all, run.source(), Limits.DEFAULT);
       String repeat = run + ", " + question.query().text();
       kinds.add(window.kind());
 
@@ -68,13 +68,13 @@ class SpaceTimeDiagramTest {
       RandomRun run = RandomRuns.of(seed, 12, 600);
       Trace trace = run.trace();
       SpaceTimeDiagram diagram =
-          new SpaceTimeDiagram(trace, verdict(trace, "possibly count(true for m in inflight) > 2"));
+          SpaceTimeDiagram.of(trace, verdict(trace, "possibly count(true for m in inflight) > 2"));
       List<String> lanes = trace.processNames().subList(0, 3);
       DiagramWindow whole =
-          diagram.window(new DiagramWindow.Request(lanes, 0, 2), run.source(), Limits.DEFAULT);
+          diagram.window(DiagramRequest.everything(lanes, 0, 2), run.source(), Limits.DEFAULT);
       List<Integer> numbers = new ArrayList<>();
       for (int at = whole.first(); at - 5 < whole.end(); at += 10) {
-        var request = new DiagramWindow.Request(lanes, at, 10);
+        var request = DiagramRequest.everything(lanes, at, 10);
         DiagramWindow window = diagram.window(request, run.source(), Limits.DEFAULT);
         assertMessagesGoForward(window, run.toString());
         DiagramWindow.Lane lane = window.lanes().getFirst();
@@ -117,10 +117,9 @@ class SpaceTimeDiagramTest {
     RunSource source = RunSource.ofLogs("crowd", logs);
     Trace trace = Traces.read(source);
     DiagramWindow window =
-        new SpaceTimeDiagram(
-                trace, verdict(trace, "possibly count(true for m in inflight) > 30000"))
+        SpaceTimeDiagram.of(trace, verdict(trace, "possibly count(true for m in inflight) > 30000"))
             .window(
-                new DiagramWindow.Request(trace.processNames(), 0, 1 << 30),
+                DiagramRequest.everything(trace.processNames(), 0, 1 << 30),
                 source,
                 Limits.DEFAULT);
     assertThat(window.lanes().stream().flatMap(lane -> lane.events().stream()))
@@ -140,8 +139,8 @@ class SpaceTimeDiagramTest {
     RunSource source = RunSource.ofLogs("twins", Map.of("a.jsonl", sends, "b.jsonl", "{}\n"));
     Trace trace = Traces.read(source);
     DiagramWindow window =
-        new SpaceTimeDiagram(trace, verdict(trace, "possibly any(m.n == 10 for m in inflight)"))
-            .window(DiagramWindow.Request.OPENING, source, Limits.DEFAULT);
+        SpaceTimeDiagram.of(trace, verdict(trace, "possibly any(m.n == 10 for m in inflight)"))
+            .window(DiagramRequest.OPENING, source, Limits.DEFAULT);
     assertThat(window.messages())
         .filteredOn(message -> message.deciding() != null)
         .extracting(DiagramWindow.Arrow::fields)

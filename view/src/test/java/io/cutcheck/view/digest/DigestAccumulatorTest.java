@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
-import io.cutcheck.view.digest.DigestAccumulator.VerdictSummary;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DigestAccumulatorTest {
   private static final VerdictSummary FINE =
-      new VerdictSummary(Status.NEVER_HELD, false, false, "");
+      new VerdictSummary(Status.NEVER_HELD, false, false, "", List.of());
 
   private final DigestAccumulator accumulator;
 
@@ -22,23 +24,31 @@ class DigestAccumulatorTest {
 
   @Test
   void onlyARunWithNothingTheMatterPasses() {
-    accumulator.add("fine", List.of(FINE, FINE), null);
-    accumulator.add("unsealed", List.of(FINE, FINE), "unsealed");
+    accumulator.add(RunTraits.named("fine"), List.of(FINE, FINE), null);
+    accumulator.add(RunTraits.named("unsealed"), List.of(FINE, FINE), "unsealed");
     accumulator.add(
-        "warned", List.of(new VerdictSummary(Status.NEVER_HELD, true, false, "typo?"), FINE), null);
-    accumulator.add(
-        "incomplete",
-        List.of(new VerdictSummary(Status.INCOMPLETE, false, false, "budget"), FINE),
+        RunTraits.named("warned"),
+        List.of(new VerdictSummary(Status.NEVER_HELD, true, false, "typo?", List.of()), FINE),
         null);
     accumulator.add(
-        "invalid", List.of(new VerdictSummary(Status.INVALID, false, false, "no x"), FINE), null);
+        RunTraits.named("incomplete"),
+        List.of(new VerdictSummary(Status.INCOMPLETE, false, false, "budget", List.of()), FINE),
+        null);
     accumulator.add(
-        "running", List.of(new VerdictSummary(Status.RUNNING, false, false, null), FINE), null);
+        RunTraits.named("invalid"),
+        List.of(new VerdictSummary(Status.INVALID, false, false, "no x", List.of()), FINE),
+        null);
     accumulator.add(
-        "failed", List.of(FINE, new VerdictSummary(Status.HELD, false, false, "x on a")), null);
+        RunTraits.named("running"),
+        List.of(new VerdictSummary(Status.RUNNING, false, false, null, List.of()), FINE),
+        null);
+    accumulator.add(
+        RunTraits.named("failed"),
+        List.of(FINE, new VerdictSummary(Status.HELD, false, false, "x on a", List.of())),
+        null);
     accumulator.addWithout(BatchDigest.Kind.REJECTED, "malformed", "rejected");
 
-    BatchDigest digest = accumulator.digest("b", "s");
+    BatchDigest digest = accumulator.digest("b", "s", Optional.empty());
     assertThat(List.of(digest.runs(), digest.failed(), digest.doubtful(), digest.running()))
         .containsExactly(8, 1, 5, 1);
     assertThat(digest.passed()).isEqualTo(1);
@@ -55,19 +65,86 @@ class DigestAccumulatorTest {
     for (int run = 0; run < 20_000; run++) {
       String key = run % 4 == 3 ? "the usual" : "x on n" + run;
       accumulator.add(
-          "r" + run, List.of(new VerdictSummary(Status.HELD, false, false, key), FINE), null);
+          RunTraits.named("r" + run),
+          List.of(new VerdictSummary(Status.HELD, false, false, key, List.of()), FINE),
+          null);
     }
-    List<BatchDigest.Group> groups = accumulator.digest("b", "s").queries().getFirst().groups();
+    List<BatchDigest.Group> groups =
+        accumulator.digest("b", "s", Optional.empty()).queries().getFirst().groups();
     assertThat(groups.getFirst())
-        .isEqualTo(new BatchDigest.Group("failed", "the usual", 5000, List.of("r3", "r7", "r11")));
+        .isEqualTo(
+            new BatchDigest.Group(
+                "failed",
+                "the usual",
+                5000,
+                List.of("r3", "r7", "r11"),
+                0,
+                List.of(),
+                List.of(),
+                null,
+                0));
     assertThat(groups.stream().mapToInt(BatchDigest.Group::count).sum()).isEqualTo(20_000);
-    assertThat(accumulator.digest("b", "s").markdown("http://a")).hasSizeLessThan(3000);
+    assertThat(accumulator.digest("b", "s", Optional.empty()).markdown("http://a"))
+        .hasSizeLessThan(3000);
+  }
+
+  @Test
+  void aGroupStartsWithItsSmallestRunAndNamesWhatPassingRunsLack() {
+    for (int run = 0; run < 100; run++) {
+      boolean fails = run % 10 == 0;
+      var tags =
+          List.of("os=linux", "seed=" + run, fails || run % 10 == 1 ? "disk=slow" : "disk=fast");
+      var failure =
+          new VerdictSummary(Status.HELD, false, false, "x", List.of("crash", "step " + run));
+      accumulator.add(
+          new RunTraits("r" + run, 1000 - run, tags), List.of(fails ? failure : FINE, FINE), null);
+    }
+    BatchDigest.Group group =
+        accumulator.digest("b", "s", Optional.empty()).queries().getFirst().groups().getFirst();
+    assertThat(group.runs()).containsExactly("r90", "r80", "r70");
+    assertThat(group.tags()).containsExactly(new BatchDigest.CommonTag("disk=slow", 10, 10, 90));
+    assertThat(group.leadUp()).containsExactly("crash");
+  }
+
+  @Test
+  void aRareNewFailureComesFirstAndNothingIsClaimedOfUnreadOnes() throws SuiteError {
+    List<String> old = IntStream.range(0, 40).mapToObj(run -> "old " + run % 20).toList();
+    Baseline before = failing(Stream.concat(old.stream(), Stream.of("fixed"))).baseline("then");
+    BatchDigest.Row row = compared(Stream.concat(old.stream(), Stream.of("rare")), before);
+    assertThat(row.groups().getFirst().key()).isEqualTo("rare");
+    assertThat(row.groups())
+        .extracting(BatchDigest.Group::change)
+        .startsWith("new")
+        .containsOnlyOnce("new")
+        .doesNotContainNull();
+    assertThat(row.stopped()).containsExactly(new BatchDigest.Stopped("fixed", 1));
+
+    BatchDigest.Row unread = compared(Stream.of((String) null), before);
+    assertThat(unread.groups().getFirst().change()).isNull();
+    assertThat(unread.stopped()).isEmpty();
+    Baseline partly = failing(Stream.of("old", null)).baseline("then");
+    assertThat(compared(Stream.of("other"), partly).groups().getFirst().change()).isNull();
+  }
+
+  private static BatchDigest.Row compared(Stream<String> keys, Baseline before) throws SuiteError {
+    return failing(keys).digest("now", "s", Optional.of(before)).queries().getFirst();
+  }
+
+  private static DigestAccumulator failing(Stream<String> keys) throws SuiteError {
+    var batch = new DigestAccumulator(Suite.parse("[q]\nquery = 'possibly false'"), 3);
+    keys.forEach(
+        key ->
+            batch.add(
+                RunTraits.named("r"),
+                List.of(new VerdictSummary(Status.HELD, false, false, key, List.of())),
+                null));
+    return batch;
   }
 
   @Test
   void textFromLogsCannotLeaveItsCodeSpan() {
     accumulator.addWithout(BatchDigest.Kind.REJECTED, "`\n\n# <img src=x> @all\u001b[2J", "r");
-    assertThat(accumulator.digest("b", "s").markdown(""))
+    assertThat(accumulator.digest("b", "s", Optional.empty()).markdown(""))
         .contains("`' # <img src=x> @all [2J`: `r`\n");
   }
 
@@ -75,10 +152,13 @@ class DigestAccumulatorTest {
   void verdictsThatWereConfirmedOnlyInPartAreCounted() throws Exception {
     DigestAccumulator accumulator =
         new DigestAccumulator(Suite.parse("[q]\nquery = 'possibly false'"), 10);
-    accumulator.add("whole", List.of(FINE), null);
-    accumulator.add("part", List.of(new VerdictSummary(Status.NEVER_HELD, false, true, "")), null);
+    accumulator.add(RunTraits.named("whole"), List.of(FINE), null);
+    accumulator.add(
+        RunTraits.named("part"),
+        List.of(new VerdictSummary(Status.NEVER_HELD, false, true, "", List.of())),
+        null);
 
-    assertThat(accumulator.digest("batch", "suite").markdown(""))
+    assertThat(accumulator.digest("batch", "suite", Optional.empty()).markdown(""))
         .contains("2 never_held (1 confirmed only in part)");
   }
 }

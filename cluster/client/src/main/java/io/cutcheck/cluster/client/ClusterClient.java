@@ -182,9 +182,33 @@ public final class ClusterClient implements AutoCloseable {
     return suites.valueStream().map(JsonNode::asText).toList();
   }
 
-  /** What failed in the batch, as Markdown. */
-  public String digest(String batch, String suite) throws IOException, InterruptedException {
-    var response = servers.send("GET", batchPath(batch, suite) + "/digest.md", noBody());
+  /**
+   * The batch's digest, asked for again for as long as that groups more of its failures.
+   *
+   * @param since the batch to compare with, or null for the one before
+   */
+  public JsonNode groupedDigest(String batch, String suite, String since)
+      throws IOException, InterruptedException {
+    String path = batchPath(batch, suite) + "/digest" + new QueryString().add("since", since);
+    int before = Integer.MAX_VALUE;
+    while (true) {
+      JsonNode digest = get(path);
+      int ungrouped = digest.path("ungrouped").asInt();
+      if (ungrouped == 0 || ungrouped >= before) {
+        return digest;
+      }
+      before = ungrouped;
+    }
+  }
+
+  /** What failed in the batch, as Markdown. {@code since} is as for {@link #groupedDigest}. */
+  public String digest(String batch, String suite, String since)
+      throws IOException, InterruptedException {
+    var response =
+        servers.send(
+            "GET",
+            batchPath(batch, suite) + "/digest.md" + new QueryString().add("since", since),
+            noBody());
     return new String(body(response), UTF_8);
   }
 

@@ -59,6 +59,7 @@ public record BatchRoutes(
   private void describe(HttpCall call) throws IOException {
     Batch batch = lookup.batch(call);
     List<String> runs = batches().runs(batch.name());
+    int limit = call.limit(Integer.MAX_VALUE);
     var suites = new ArrayList<String>();
     for (String stored : lookup.catalog().checks().suitesOfSome(runs)) {
       suites.add(lookup.versions().displayName(stored));
@@ -70,8 +71,9 @@ public record BatchRoutes(
             .put("batch", batch.name())
             .put("created", batch.created())
             .putPOJO("suites", suites)
-            .putPOJO("runs", runs)
-            .putPOJO("rejected", batches().rejected(batch.name(), runs)));
+            .putPOJO("runs", runs.stream().limit(limit).toList())
+            .putPOJO(
+                "rejected", batches().rejected(batch.name(), runs).stream().limit(limit).toList()));
   }
 
   private void delete(HttpCall call) throws IOException {

@@ -1,29 +1,22 @@
 package io.cutcheck.cluster.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.reports.NamedSuite;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.view.PageAssets;
+import io.cutcheck.view.diagram.DiagramRequest;
 import io.cutcheck.view.diagram.DiagramWindow;
-import io.cutcheck.view.digest.BatchDigest;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 
-/** The web page, and the calls that exist for people rather than for tools. */
-public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
-  private static final int USUAL_NAMES = 10;
-  private static final int MOST_NAMES = 500;
-  private static final Duration LONGEST_GROUPING = Duration.ofSeconds(15);
+/** The web page, and the calls with which it looks into one run. */
+public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
 
   public void addTo(Routes routes) {
     // The files are the same for everybody. All that they show is fetched with a token.
@@ -38,30 +31,43 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
     routes.get(
         "/v1/runs/{run}/queries/{query}/diagnosis",
         call -> diagnosis(call, CheckId.adHoc(call.name("run"), call.name("query"))));
+    routes.get(
+        "/v1/runs/{run}/vocabulary",
+        call -> call.reply(200, jobs.views().vocabulary(lookup.run(call), call::clientHasGone)));
     routes.add("POST", "/v1/runs/{run}/plans", Role.READ, this::plan);
-    routes.get("/v1/batches/{batch}/checks/{suite}/digest", call -> call.reply(200, digest(call)));
-    routes.get("/v1/batches/{batch}/checks/{suite}/digest.md", this::markdown);
   }
 
   private static void file(HttpCall call, String name) throws IOException {
-    PageAssets.Asset file = PageAssets.file(name).orElseThrow(() -> HttpProblem.notFound("such file"));
-    call.header("Content-Security-Policy", PageAssets.POLICY)
+    PageAssets.Asset file =
+        PageAssets.file(name).orElseThrow(() -> HttpProblem.notFound("such file"));
+    boolean gzip = call.requestHeader("Accept-Encoding").orElse("").contains("gzip");
+    if (gzip) {
+      call.header("Content-Encoding", "gzip");
+    }
+    call.header("Vary", "Accept-Encoding")
+        .header("Content-Security-Policy", PageAssets.POLICY)
         .header("Referrer-Policy", "no-referrer")
         .header("Cache-Control", "no-cache")
-        .reply(200, file.mediaType(), file.bytes());
+        .reply(200, file.mediaType(), gzip ? file.gzipped() : file.bytes());
   }
 
   private void diagram(HttpCall call, CheckId id) throws IOException, InterruptedException {
-    DiagramWindow.Request request = request(call);
+    DiagramRequest request = request(call);
     RunEntry run = lookup.run(call);
     AnsweredQuestion asked = answeredQuestion(call, id);
     try {
       call.reply(
           200,
           jobs.views()
-              .window(run, asked.question(), asked.verdict(), request, call::clientHasGone));
-    } catch (IllegalArgumentException lanes) {
-      throw new HttpProblem(400, lanes.getMessage());
+              .window(
+                  run,
+                  asked.question(),
+                  asked.verdict(),
+                  call.flag("miss"),
+                  request,
+                  call::clientHasGone));
+    } catch (IllegalArgumentException e) {
+      throw new HttpProblem(400, e.getMessage());
     }
   }
 
@@ -72,8 +78,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
     call.reply(
         200,
         jobs.views()
-            .diagnosis(
-                run, asked.question(), asked.verdict().status(), withMargin, call::clientHasGone));
+            .diagnosis(run, asked.question(), asked.verdict(), withMargin, call::clientHasGone));
   }
 
   private record AnsweredQuestion(Question question, Verdict verdict) {}
@@ -94,16 +99,23 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
     return new AnsweredQuestion(questions.get(index), verdict);
   }
 
-  private static DiagramWindow.Request request(HttpCall call) {
+  private static DiagramRequest request(HttpCall call) {
     String at = call.parameter("at").orElse(null);
     if (at != null && !at.matches("-?[0-9]{1,9}")) {
       throw new HttpProblem(400, "at must be a column's number");
     }
-    long columns = call.number("columns", DiagramWindow.Request.OPENING.columns());
-    return new DiagramWindow.Request(
+    long columns = call.number("columns", DiagramRequest.OPENING.columns());
+    return new DiagramRequest(
         call.parameter("lanes").map(names -> List.of(names.split(","))).orElse(List.of()),
         at == null ? null : Integer.valueOf(at),
-        (int) Math.min(columns, DiagramWindow.MOST_COLUMNS));
+        (int) Math.min(columns, DiagramWindow.MOST_COLUMNS),
+        call.flag("all"),
+        call.parameter("follow").orElse(""),
+        call.parameter("messages").orElse(""),
+        call.parameter("variables")
+            .map(names -> List.of(names.split(",(?![^\\[]*])")))
+            .orElse(List.of()),
+        call.parameter("event").orElse(""));
   }
 
   private void plan(HttpCall call) throws IOException, InterruptedException {
@@ -113,22 +125,5 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs, URI self) {
     } catch (QueryError e) {
       throw HttpProblem.pointingAt(e);
     }
-  }
-
-  private void markdown(HttpCall call) throws IOException, InterruptedException {
-    String text = digest(call).markdown(self.toString().replaceFirst("/$", ""));
-    call.reply(200, "text/markdown; charset=utf-8", text.getBytes(UTF_8));
-  }
-
-  private BatchDigest digest(HttpCall call) throws IOException, InterruptedException {
-    int names = Math.min(MOST_NAMES, call.limit(USUAL_NAMES));
-    boolean hurried =
-        call.parameter("wait").isPresent() && call.waitTime().compareTo(LONGEST_GROUPING) < 0;
-    Duration patience = hurried ? call.waitTime() : LONGEST_GROUPING;
-    String batch = lookup.batch(call).name();
-    NamedSuite suite = lookup.suiteOfBatch(batch, call.name("suite"));
-    return call.flag("recent")
-        ? jobs.recentDigests().of(batch, suite, names)
-        : jobs.digests().of(batch, suite, names, patience);
   }
 }

@@ -73,10 +73,15 @@ public record ResourceLookup(
         Stream.concat(candidates.stream().filter(asked::contains), candidates.stream())
             .findFirst()
             .orElseThrow(() -> noSuite(name));
+    return storedSuite(stored);
+  }
+
+  /** The version with this name in the catalog. */
+  public NamedSuite storedSuite(String stored) throws Unavailable {
     return new NamedSuite(
         stored,
         versions.displayName(stored),
-        questions.suite(stored).orElseThrow(() -> noSuite(name)));
+        questions.suite(stored).orElseThrow(() -> noSuite(stored)));
   }
 
   /** The checks of these runs against every version that the name may stand for. */

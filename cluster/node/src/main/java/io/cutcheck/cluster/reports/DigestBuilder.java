@@ -17,10 +17,12 @@ import io.cutcheck.cluster.jobs.VerdictPublisher;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
+import io.cutcheck.view.digest.Baseline;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.digest.BatchDigest.Kind;
 import io.cutcheck.view.digest.DigestAccumulator;
-import io.cutcheck.view.digest.DigestAccumulator.VerdictSummary;
+import io.cutcheck.view.digest.RunTraits;
+import io.cutcheck.view.digest.VerdictSummary;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -44,11 +46,18 @@ public final class DigestBuilder {
   private static final long CACHED_BYTES = 24 << 20;
 
   /** What a report's verdicts are grouped by, where they have anything, and its first warning. */
-  private record Keys(Map<Integer, String> verdicts, String warning) {
+  private record Keys(Map<Integer, VerdictSummary> verdicts, String warning) {
     static final Keys UNREAD = new Keys(Map.of(), "see the report");
 
+    Optional<VerdictSummary> of(int index) {
+      return Optional.ofNullable(verdicts.get(index));
+    }
+
     int bytes() {
-      return 400 + verdicts.values().stream().mapToInt(key -> 64 + key.length()).sum();
+      return 400
+          + verdicts.values().stream()
+              .mapToInt(verdict -> 96 + 8 * verdict.leadUp().size() + verdict.key().length())
+              .sum();
     }
   }
 
@@ -73,7 +82,19 @@ public final class DigestBuilder {
   }
 
   /** Opens reports for at most {@code patience}, and names {@code limit} runs in each group. */
-  public BatchDigest of(String batch, NamedSuite named, int limit, Duration patience)
+  public BatchDigest of(
+      String batch, NamedSuite named, int limit, Duration patience, Optional<Baseline> earlier)
+      throws Unavailable, InterruptedException {
+    return accumulate(batch, named, limit, patience).digest(batch, named.displayName(), earlier);
+  }
+
+  /** Counts and groups the batch, without names, sizes or tags. */
+  DigestAccumulator count(String batch, NamedSuite named, Duration patience)
+      throws Unavailable, InterruptedException {
+    return accumulate(batch, named, 0, patience);
+  }
+
+  private DigestAccumulator accumulate(String batch, NamedSuite named, int limit, Duration patience)
       throws Unavailable, InterruptedException {
     if (!clock.await(LONGEST_WAIT, making::tryAcquire)) {
       throw new Unavailable("this node is making too many digests");
@@ -85,12 +106,19 @@ public final class DigestBuilder {
           catalog
               .checks()
               .readAll(runs.stream().map(run -> new CheckId(run, named.storedName())).toList());
+      Map<String, RunTraits> traits = limit == 0 ? Map.of() : traits(runs);
       long deadline = clock.nanoTime() + patience.toNanos();
       DigestAccumulator accumulator = new DigestAccumulator(suite, limit);
       checks.stream()
           .flatMap(Optional::stream)
           .gather(Gatherers.mapConcurrent(OPENED_AT_ONCE, check -> read(check, suite, deadline)))
-          .forEachOrdered(run -> count(run, suite, accumulator));
+          .forEachOrdered(
+              run ->
+                  add(
+                      run,
+                      traits.getOrDefault(run.name(), RunTraits.named(run.name())),
+                      suite,
+                      accumulator));
       IntStream.range(0, runs.size())
           .filter(at -> checks.get(at).isEmpty())
           .forEach(
@@ -98,10 +126,24 @@ public final class DigestBuilder {
       for (Rejected rejected : catalog.batches().rejected(batch, runs)) {
         accumulator.addWithout(Kind.REJECTED, inWords(rejected), rejected.run());
       }
-      return accumulator.digest(batch, named.displayName());
+      return accumulator;
     } finally {
       making.release();
     }
+  }
+
+  private Map<String, RunTraits> traits(List<String> runs) throws Unavailable {
+    Map<String, RunTraits> traits = new HashMap<>();
+    for (RunEntry run : catalog.runs().readAll(runs)) {
+      if (run.exists()) {
+        List<String> tags =
+            run.record().annotations().tags().entrySet().stream()
+                .map(tag -> tag.getKey() + "=" + tag.getValue())
+                .toList();
+        traits.put(run.name(), new RunTraits(run.name(), run.record().events(), tags));
+      }
+    }
+    return traits;
   }
 
   private static String inWords(Rejected rejected) {
@@ -111,9 +153,9 @@ public final class DigestBuilder {
     return place + problem.path("message").asText() + " (" + problem.path("code").asText() + ")";
   }
 
-  private static void count(Run run, Suite suite, DigestAccumulator accumulator) {
+  private static void add(Run run, RunTraits traits, Suite suite, DigestAccumulator accumulator) {
     String warning = run.record().warned() ? run.keys().warning() : null;
-    accumulator.add(run.name(), notes(run.record(), suite, run.keys()), warning);
+    accumulator.add(traits, notes(run.record(), suite, run.keys()), warning);
     if (RetryPolicy.isSetAside(run.record().claim())) {
       accumulator.notice(Kind.UNCHECKED, "set aside, because its job keeps failing", run.name());
     }
@@ -130,7 +172,8 @@ public final class DigestBuilder {
                     record.partlyConfirmed().contains(at),
                     StatusLetters.status(letters, at) == Status.CANCELLED
                         ? "cancelled"
-                        : keys.verdicts().get(at)))
+                        : keys.of(at).map(VerdictSummary::key).orElse(null),
+                    keys.of(at).map(VerdictSummary::leadUp).orElse(List.of())))
         .toList();
   }
 
@@ -156,11 +199,11 @@ public final class DigestBuilder {
         return Keys.UNREAD;
       }
       Report report = publisher.stored(run, check).orElseThrow();
-      Map<Integer, String> verdicts = new HashMap<>();
+      Map<Integer, VerdictSummary> verdicts = new HashMap<>();
       for (int at = 0; at < report.verdicts().size(); at++) {
-        verdicts.put(at, VerdictSummary.of(report.verdicts().get(at)).key());
+        verdicts.put(at, VerdictSummary.of(report.verdicts().get(at)));
       }
-      verdicts.values().removeIf(String::isEmpty);
+      verdicts.values().removeIf(verdict -> verdict.key().isEmpty());
       Keys keys = new Keys(Map.copyOf(verdicts), report.warnings().stream().findFirst().orElse(""));
       cache.put(check.record().file(), keys);
       return keys;

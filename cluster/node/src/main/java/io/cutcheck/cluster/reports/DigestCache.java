@@ -6,7 +6,9 @@ import com.github.benmanes.caffeine.cache.Expiry;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.view.digest.BatchDigest;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -18,13 +20,17 @@ import java.util.concurrent.locks.ReentrantLock;
 public final class DigestCache {
   private static final int MOST_KEPT = 16;
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
-  private static final Duration GROUPING = Duration.ofSeconds(1);
 
-  private record Key(String batch, String suite, int limit) {}
+  /** All that a digest depends on, besides the catalog. */
+  public record Key(String batch, String suite, int limit, Optional<String> since) {}
+
+  /** Makes a fresh digest. */
+  public interface Source {
+    BatchDigest make() throws IOException, InterruptedException;
+  }
 
   private record Made(BatchDigest digest, Duration took) {}
 
-  private final DigestBuilder digests;
   private final Clock clock;
   private final Lock making = new ReentrantLock(true);
   private final Cache<Key, Made> recent =
@@ -34,15 +40,13 @@ public final class DigestCache {
           .expireAfter(Expiry.<Key, Made>writing((_, made) -> made.took().multipliedBy(2)))
           .build();
 
-  public DigestCache(DigestBuilder digests, Clock clock) {
+  public DigestCache(Clock clock) {
     this.clock = clock;
-    this.digests = digests;
   }
 
-  /** As {@link DigestBuilder#of}, but perhaps a few seconds old. */
-  public BatchDigest of(String batch, NamedSuite suite, int limit)
-      throws Unavailable, InterruptedException {
-    Key key = new Key(batch, suite.displayName(), limit);
+  /** The digest that the source makes, or one that it made a few seconds ago. */
+  public BatchDigest of(Key key, Source source) throws IOException, InterruptedException {
+
     if (recent.getIfPresent(key) instanceof Made made) {
       return made.digest();
     }
@@ -54,7 +58,7 @@ public final class DigestCache {
         return meanwhile.digest();
       }
       long start = clock.nanoTime();
-      BatchDigest digest = digests.of(batch, suite, limit, GROUPING);
+      BatchDigest digest = source.make();
       recent.put(key, new Made(digest, clock.since(start)));
       return digest;
     } finally {

@@ -13,17 +13,24 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.view.RunVocabulary;
+import io.cutcheck.view.diagram.DiagramRequest;
 import io.cutcheck.view.diagram.DiagramWindow;
 import io.cutcheck.view.diagram.SpaceTimeDiagram;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
-/** Diagrams and plans of stored runs. */
+/** Diagrams, diagnoses, vocabularies and plans of stored runs. */
 public final class OnDemandViews {
   private static final int MOST_DIAGRAMS = 8;
 
-  private record Key(Blob trace, Verdict verdict) {}
+  private static final int MOST_DIAGNOSES = 64;
+
+  private record Key(Blob trace, Verdict verdict, boolean aroundNearMiss) {}
+
+  private record DiagnosisKey(Blob trace, Verdict verdict, boolean withMargin) {}
 
   private final OnDemandWork work;
 
@@ -36,6 +43,15 @@ public final class OnDemandViews {
           .executor(Runnable::run)
           .build();
 
+  /** The page asks for a diagnosis and then for the diagram around its nearest miss. */
+  private final Cache<DiagnosisKey, Diagnosis> diagnoses =
+      Caffeine.newBuilder()
+          .softValues()
+          .maximumSize(MOST_DIAGNOSES)
+          .expireAfterWrite(Duration.ofMinutes(5))
+          .executor(Runnable::run)
+          .build();
+
   public OnDemandViews(OnDemandWork work) {
     this.work = work;
   }
@@ -45,16 +61,25 @@ public final class OnDemandViews {
       RunEntry run,
       Question question,
       Verdict verdict,
-      DiagramWindow.Request request,
+      boolean aroundNearMiss,
+      DiagramRequest request,
       BooleanSupplier clientGone)
       throws IOException, InterruptedException {
-    Key key = new Key(run.record().trace(), verdict.withoutStats());
+    Key key = new Key(run.record().trace(), verdict.withoutStats(), aroundNearMiss);
+    Optional<Diagnosis.NearMiss> miss =
+        aroundNearMiss
+            ? diagnosis(run, question, verdict, false, clientGone).nearest()
+            : Optional.empty();
     return work.call(
         run,
         clientGone,
         trace -> {
           SpaceTimeDiagram cached = diagrams.getIfPresent(key);
-          SpaceTimeDiagram diagram = cached == null ? draw(trace, question, verdict) : cached;
+          SpaceTimeDiagram diagram =
+              cached != null
+                  ? cached
+                  : miss.map(found -> SpaceTimeDiagram.ofNearMiss(trace, question.query(), found))
+                      .orElseGet(() -> draw(trace, question, verdict));
           diagrams.put(key, diagram);
           return work.loader()
               .read(run, logs -> diagram.window(request, logs, TraceLoader.ADMITTED));
@@ -67,10 +92,10 @@ public final class OnDemandViews {
    */
   private SpaceTimeDiagram draw(Trace trace, Question question, Verdict verdict) {
     if (verdict.status() != Status.AVOIDABLE) {
-      return new SpaceTimeDiagram(trace, verdict);
+      return SpaceTimeDiagram.of(trace, verdict);
     }
     long budget = Math.min(question.budget().orElse(Long.MAX_VALUE), CheckOptions.DEFAULT_BUDGET);
-    return new SpaceTimeDiagram(
+    return SpaceTimeDiagram.of(
         trace,
         new Checker(trace).check(question.withBudget(budget), work.options().withProofs(true)));
   }
@@ -79,16 +104,29 @@ public final class OnDemandViews {
   public Diagnosis diagnosis(
       RunEntry run,
       Question question,
-      Status status,
+      Verdict verdict,
       boolean withMargin,
       BooleanSupplier clientGone)
       throws IOException, InterruptedException {
-    return work.call(
-        run,
-        clientGone,
-        trace ->
-            new Diagnoser(trace, new Checker(trace), work.options())
-                .diagnose(question, status, withMargin));
+    var key = new DiagnosisKey(run.record().trace(), verdict.withoutStats(), withMargin);
+    Diagnosis diagnosis = diagnoses.getIfPresent(key);
+    if (diagnosis == null) {
+      diagnosis =
+          work.call(
+              run,
+              clientGone,
+              trace ->
+                  new Diagnoser(trace, new Checker(trace), work.options())
+                      .diagnose(question, verdict.status(), withMargin));
+      diagnoses.put(key, diagnosis);
+    }
+    return diagnosis;
+  }
+
+  /** See {@link RunVocabulary}. */
+  public RunVocabulary vocabulary(RunEntry run, BooleanSupplier clientGone)
+      throws IOException, InterruptedException {
+    return work.call(run, clientGone, RunVocabulary::of);
   }
 
   /** See {@link Checker#explain}. */

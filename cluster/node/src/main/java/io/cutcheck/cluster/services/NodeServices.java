@@ -15,6 +15,7 @@ import io.cutcheck.cluster.jobs.SuiteCache;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.jobs.VerdictPublisher;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.reports.BatchHistory;
 import io.cutcheck.cluster.reports.DigestBuilder;
 import io.cutcheck.cluster.reports.DigestCache;
 import io.cutcheck.cluster.reports.OnDemandViews;
@@ -50,7 +51,8 @@ public record NodeServices(
     ReportReader reports,
     OnDemandViews views,
     DigestBuilder digests,
-    DigestCache recentDigests) {
+    DigestCache recentDigests,
+    BatchHistory history) {
 
   public static NodeServices create(
       CheckingSettings settings,
@@ -104,7 +106,8 @@ public record NodeServices(
         new ReportReader(catalog, peers, publisher, suites, executor, proofs, clock),
         new OnDemandViews(onDemand),
         digests,
-        new DigestCache(digests, clock));
+        new DigestCache(clock),
+        new BatchHistory(catalog, digests, clock));
   }
 
   /** Starts on this node's queue. Closing the result ends the watch on it. */

@@ -1,0 +1,99 @@
+package io.cutcheck.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.testkit.Eventually;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A morning in Chromium, with 14 nights in the catalog. They are small, since uploading 280,000
+ * runs takes a quarter of an hour. For nights of full size, fill a cluster with {@code
+ * bench/page-nights 14 20000 URL}, and run this with {@code -Dnights.url=URL}.
+ */
+class NightsBrowserTest {
+  private static final long MOST_BYTES = 1_000_000;
+
+  @TempDir private static Path folder;
+  private static Browser browser;
+  private static TestCluster cluster;
+  private static URI url;
+
+  @BeforeAll
+  static void start() throws Exception {
+    browser = new Browser();
+    if (System.getProperty("nights.url") instanceof String filled) {
+      url = URI.create(filled);
+      return;
+    }
+    cluster = TestCluster.up(folder.resolve("cluster"), 1);
+    url = cluster.url(0);
+    Path log = folder.resolve("nights.log");
+    Process filling =
+        new ProcessBuilder(
+                Ran.REPOSITORY.resolve("bench/page-nights").toString(), "14", "40", url.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    assertThat(filling.waitFor()).as(Files.readString(log)).isZero();
+    Eventually.holds(
+        "the checks to end",
+        () -> cluster.api(0).get("/v1/cluster").json().get("jobs").asInt() == 0);
+  }
+
+  @AfterAll
+  static void stop() {
+    if (browser != null) {
+      browser.close();
+    }
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"light", "dark"})
+  void threeClicksLeadFromTheHomePageToTheGuiltyLogLine(String theme) throws Exception {
+    browser.open(url);
+    browser.evaluate("localStorage.setItem('theme', '" + theme + "')");
+    browser.open(url);
+    browser.find(".trend .uplot");
+    assertThat(browser.texts(".results")).hasSize(14).allMatch(text -> text.contains("passed"));
+    assertThat(browser.texts(".trend h3")).first().isEqualTo("two_leaders");
+    long fetched = assertSmallAndAccessible("home", 0);
+
+    browser.find("a.name").click();
+    browser.awaitText(".changes h3", "1 still failing");
+    browser.awaitText(".trait", "disk=slow");
+    Eventually.holds(
+        "both nights to be grouped",
+        () -> browser.texts("h2").stream().noneMatch(text -> text.contains("being grouped")));
+    fetched = assertSmallAndAccessible("batch", fetched);
+
+    browser.find(".groups li:not(:has(.new)) .smallest").click();
+    browser.find(".cut.witness");
+    assertThat(browser.texts(".event[data-event^='n3:'] .label"))
+        .containsExactly("on request_vote", "crash", "on request_vote");
+
+    browser.findByText("tr:has(button)", "\"crash\"", "button").click();
+    browser.awaitText(
+        ".detail", "n3.jsonl:3{\"label\": \"crash\", \"set\": {\"voted_for\": \"\"}}");
+    browser.find(".event.chosen");
+    assertSmallAndAccessible("verdict", fetched);
+    browser.assertNoErrors();
+  }
+
+  private static long assertSmallAndAccessible(String screen, long before) throws Exception {
+    long fetched = browser.bytesFetched();
+    System.out.printf("%s screen: %,d bytes%n", screen, fetched - before);
+    assertThat(fetched - before).as(screen).isBetween(1L, MOST_BYTES);
+    browser.assertAccessible();
+    return fetched;
+  }
+}

@@ -1,0 +1,20 @@
+package io.cutcheck.view.digest;
+
+import java.util.List;
+
+/**
+ * A batch's counts alone, which need no report: one point of the trends on the home page. The
+ * counts of runs are those of a {@link BatchDigest}.
+ */
+public record BatchResults(
+    String batch,
+    String suite,
+    int runs,
+    int running,
+    int failed,
+    int doubtful,
+    int passed,
+    List<QueryResult> queries) {
+  /** How many runs failed one query, of those that have a final verdict for it. */
+  public record QueryResult(String name, int failed, int decided) {}
+}
