@@ -151,6 +151,16 @@ class BrowserTest {
   }
 
   @Test
+  void aQueryIsAskedUnderTheSkewThatIsShown() {
+    open("runs/leases/checks/suite/two_leases");
+    browser.find(".skew").sendKeys("2");
+    browser.find(".ask .primary").click();
+    browser.awaitText("h1", "Your query");
+    browser.awaitText(".heading .badge", "✓never_held");
+    assertThat(browser.find(".skew").getDomProperty("value")).isEqualTo("2");
+  }
+
+  @Test
   void aBatchFollowsNewRunsByItself() throws IOException {
     submit("live", LEASES);
     open("batches/live");

@@ -13,9 +13,14 @@ import java.util.Optional;
  */
 public record Baseline(
     String batch, Map<String, Map<String, Integer>> failures, int ungrouped, int running) {
-  /** A query is the same one only while its name, text and expected status all are. */
+  /** A query is the same one only while its name, text, expected status and skew all are. */
   static String identity(Question question) {
-    return String.join("\n", question.name(), question.query().text(), question.expect().word());
+    return String.join(
+        "\n",
+        question.name(),
+        question.query().text(),
+        question.expect().word(),
+        question.skew().toString());
   }
 
   Map<String, Integer> failuresOf(Question question) {

@@ -21,31 +21,36 @@ export function loadVocabulary(run) {
   return vocabularies.get(run);
 }
 
-async function askRun(run, query) {
-  const body = JSON.stringify({ query });
+async function askRun(run, question) {
+  const body = JSON.stringify(question);
   const response = await request('POST', `${path('v1', 'runs', run, 'queries')}?wait=1`, { body });
   return link('runs', run, 'queries', response.headers.get('Location').split('/').pop());
 }
 
 /** The suite is named after its text, by FNV-1a, so that asking twice checks once. */
-async function askBatch(batch, query) {
-  const hash = new TextEncoder().encode(query).reduce(
+async function askBatch(batch, { query, skew }) {
+  const body = `[query]\nquery = ${JSON.stringify(query)}\n${skew ? `skew = ${skew}\n` : ''}`;
+  const hash = new TextEncoder().encode(body).reduce(
     (sum, byte) => BigInt.asUintN(64, (sum ^ BigInt(byte)) * 0x100000001b3n), 0xcbf29ce484222325n);
   const suite = `asked-${hash.toString(36)}`;
-  const body = `[query]\nquery = ${JSON.stringify(query)}\n`;
   await request('PUT', path('v1', 'suites', suite), { body });
   await request('PUT', path('v1', 'batches', batch, 'checks', suite));
   return link('batches', batch, 'checks', suite);
 }
 
 /** With `whole`, Enter asks the batch, and the run is only a sample to plan on. */
-export function queryBox({ run, batch, whole, query = '', signal }) {
+export function queryBox({ run, batch, whole, query = '', skew = '', signal }) {
   if (saved || !run) return null;
   const answer = html('div.answer', { 'aria-live': 'polite' });
   const field = html('textarea', {
     id: 'query', rows: 1, spellcheck: 'false', 'aria-label': 'Query',
     placeholder: 'Ask something, as in: possibly count(p.holds_lease for p in procs) >= 2',
   }, query);
+  const bound = html('input.skew', {
+    type: 'number', min: 0, step: 'any', value: skew, placeholder: 'any skew',
+    'aria-label': 'Bound on clock skew', title: 'A bound on clock skew, in the unit of ts', oninput: onChange,
+  });
+  const question = (text) => ({ query: text, ...(bound.value && { skew: bound.value }) });
   let timer;
   let planning = Promise.resolve();
   // The plain field does the job until the editor has loaded.
@@ -62,7 +67,7 @@ export function queryBox({ run, batch, whole, query = '', signal }) {
     const text = editor.text();
     if (!text.trim()) return refill(answer);
     try {
-      const body = JSON.stringify({ query: text });
+      const body = JSON.stringify(question(text));
       const response = await request('POST', path('v1', 'runs', run, 'plans'), { body, signal });
       const found = await response.json();
       if (text !== editor.text()) return;
@@ -79,7 +84,7 @@ export function queryBox({ run, batch, whole, query = '', signal }) {
     clearTimeout(timer);
     refill(answer, html('p.quiet', 'Asking…'));
     try {
-      location.hash = await (ofBatch ? askBatch(batch, text) : askRun(run, text));
+      location.hash = await (ofBatch ? askBatch(batch, question(text)) : askRun(run, question(text)));
       refill(answer);
     } catch (error) {
       // A refused suite names no place in the query; a refused plan does.
@@ -103,7 +108,7 @@ export function queryBox({ run, batch, whole, query = '', signal }) {
     event.preventDefault();
     ask(whole);
   });
-  return html('section.card.ask', html('div.row', field,
+  return html('section.card.ask', html('div.row', field, bound,
     !whole && button('Ask this run', () => ask(false), { class: 'primary' }),
     batch && button('Ask the batch', () => ask(true), { class: whole && 'primary', title: batch })),
   answer);

@@ -40,9 +40,11 @@ export async function runScreen({ show, signal }, run, wanted) {
   const suite = wanted ?? firstSuite(about.suites);
   const body = html('div', html('p.note.unchecked', 'This run has not been checked against a suite.'));
   let last;
+  let skew;
   if (suite) {
     await poll(signal, async () => {
       const { verdicts, warnings } = await loadReport(run, suite, signal);
+      skew = verdicts.every((verdict) => verdict.skew === verdicts[0].skew) ? verdicts[0]?.skew : undefined;
       const cards = (passed) => verdicts
         .filter((verdict) => (kindOf(verdict) === 'passed') === passed)
         .sort((a, b) => severity(kindOf(a)) - severity(kindOf(b)))
@@ -58,5 +60,5 @@ export async function runScreen({ show, signal }, run, wanted) {
   }
   show(about.crumbs(suite), html('div.heading', html('h1', run), html('span.quiet', about.size)),
     suiteTabs(about.suites, suite, (name) => link('runs', run, 'checks', name)),
-    queryBox({ run, batch: about.batch, signal }), body);
+    queryBox({ run, batch: about.batch, skew, signal }), body);
 }

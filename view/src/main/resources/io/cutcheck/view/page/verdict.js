@@ -98,5 +98,5 @@ export async function verdictScreen({ show, signal, options }, run, { suite, nam
     return running && 1;
   });
   show([...about.crumbs(suite), [name ?? 'query', location.hash]], body,
-    queryBox({ run, batch: about.batch, query: verdict.query, signal }));
+    queryBox({ run, batch: about.batch, query: verdict.query, skew: verdict.skew, signal }));
 }
