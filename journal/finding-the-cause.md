@@ -53,6 +53,9 @@ With 14 nights of 20,000 small runs (`bench/page-nights`):
 | the home page, to its first row | 0.6 s | 0.5 s | |
 | the home page, to its plots | 7.8 s | 1.7 s | |
 
+`NightsBrowserTest` passes against that catalog, light and dark, with no finding by axe-core: the home page fetches 250 KB unpacked, scripts
+included, the batch 11 to 13 KB more, and the verdict 13 KB more. Filling the catalog took 14 minutes, so CI runs it with 40 runs a night.
+
 The page asks for one night at a time, newest first, so that last night does not wait for the other 13. It used to fetch the names of
 all of a batch's runs to find one to plan on; it now asks for a few.
 
