@@ -87,3 +87,15 @@ now does that. The longest question then takes 3.4 s, and nothing divides one qu
 
 Of the corpus's 90 queries, on a yardstick run, 1.0 decides 87 and this version those and one more, all 88 confirmed in full. Left are a threshold
 between what a bottleneck and a schedule can show, and "everyone has work or mail".
+
+## Against exact answers
+
+On the code with both fixes, the contract's fuzzer agreed on all 500,000 verdicts of 250 rounds. The mid-size oracle agreed on 24,776 statuses of 143 new runs,
+and all 6,988 verdicts that went through `verify` were confirmed in full. Its own script then failed, so the 500 runs that were asked for were not reached; the 420
+above were before the fixes. These rules answered there:
+
+bounds 7,660; ends 3,917; local 2,844; linear 2,329; sum 1,636; interval 1,570; project 1,542; join 1,391; pair 1,382; slice 942; schedule 747; blend 638;
+search 628; gate 325; pivot 188; chain 166; crossing 144; weaken 76; first 56; direct 26; span 13; valley 13; staircase 2; factor 1; few 1.
+
+`shallow` was never reached, and the last three hardly. `RuleCoverageTest` has queries for those. Of 2,713 bugs planted in `detect`, 488 gave a wrong verdict
+without the checker, and none with it.
