@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 
 /**
@@ -61,8 +62,19 @@ public record Batch(
     int ownThreads = Math.max(1, threads / Math.max(1, runs.size()));
     long heap = Runtime.getRuntime().maxMemory();
     Deque<Job> started = new ArrayDeque<>();
-    ExecutorService pool =
-        Executors.newFixedThreadPool(threads, Thread.ofPlatform().daemon().factory());
+    // On a full heap a worker can die before it has completed its job, which then never ends.
+    Thread caller = Thread.currentThread();
+    Error[] fatal = new Error[1];
+    ThreadFactory workers =
+        Thread.ofPlatform()
+            .daemon()
+            .uncaughtExceptionHandler(
+                (_, failure) -> {
+                  fatal[0] = failure instanceof Error error ? error : null;
+                  caller.interrupt();
+                })
+            .factory();
+    ExecutorService pool = Executors.newFixedThreadPool(threads, workers);
     try {
       for (RunSource run : runs) {
         // A result keeps its run's share of the memory until it is delivered: proofs are large.
@@ -78,6 +90,11 @@ public record Batch(
       while (!started.isEmpty()) {
         deliverFirst(started, shared, pool, listener);
       }
+    } catch (InterruptedException e) {
+      if (fatal[0] != null) {
+        throw fatal[0];
+      }
+      throw e;
     } finally {
       pool.shutdownNow();
     }

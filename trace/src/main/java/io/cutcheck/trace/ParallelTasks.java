@@ -14,6 +14,8 @@ record ParallelTasks(int threads) {
   void run(List<Runnable> tasks) {
     var next = new AtomicInteger();
     var failure = new AtomicReference<Throwable>();
+    failure.compareAndSet(
+        null, null); // The first call allocates, so it is made while there is room.
     Runnable worker =
         () -> {
           try {
@@ -25,12 +27,20 @@ record ParallelTasks(int threads) {
             failure.compareAndSet(null, e);
           }
         };
-    var started = new ArrayList<Thread>();
-    while (started.size() + 1 < Math.min(threads, tasks.size())) {
-      started.add(Thread.ofPlatform().daemon().name("log-reader").start(worker));
+    var started = new ArrayList<Thread>(threads);
+    try {
+      while (started.size() + 1 < Math.min(threads, tasks.size())) {
+        started.add(Thread.ofPlatform().daemon().name("log-reader").start(worker));
+      }
+    } catch (OutOfMemoryError e) {
+      // Those already started must end first, or they would keep the heap full.
+      failure.compareAndSet(null, e);
     }
     worker.run();
-    started.forEach(ParallelTasks::join);
+    // Neither a method reference nor an iterator: both allocate, and the heap may be full.
+    for (int i = 0; i < started.size(); i++) {
+      join(started.get(i));
+    }
     if (failure.get() instanceof Error error) {
       throw error;
     } else if (failure.get() instanceof RuntimeException exception) {
