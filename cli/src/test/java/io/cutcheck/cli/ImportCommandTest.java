@@ -34,7 +34,11 @@ class ImportCommandTest {
   @Test
   void anImportedLogAnswersQuestionsButWarnsOfThoseAboutMessages() throws Exception {
     Path run = scratch.resolve("run");
-    assertThat(importLog(LOG, PATTERN, run).exit()).isZero();
+    Path log = Files.writeString(scratch.resolve("locks.log"), LOG);
+    Ran imported =
+        cutcheck(
+            "import", "shiviz", log, "--pattern", PATTERN, "--init", "event=idle", "--out", run);
+    assertThat(imported.exit()).isZero();
     assertThat(cutcheck("cuts", run).out()).isEqualToIgnoringNewLines("5");
     assertThat(
             cutcheck(
