@@ -113,6 +113,11 @@ clean-up and takeover have new names, and still every number, wait, fault and as
 | 5 nodes | 4389044, `--seed 2101 --deck both`, before the new checks | 45 | 3,952 | bug 11 |
 | 4 nodes | 4389044, `--seed 2102`, four faults of the recovery deck | 4 | 795 | none; the protocol query above |
 | 5 nodes on Ceph | just before the fix, `--seed 2103 --ceph --recovery`, with three other faults | 8 | 1,068 | none |
+| 5 nodes | b22669f, `--seed 2104 --deck both --faults 24 --recovery --expiry --pace 1.5` | 36 | 2,405 | none; one protocol query, below |
+
+The last still had separate protocol logs for each catalog, and `never_held_with_a_unit_uncovered` held: a search had gone on from a checkpoint of the restored catalog,
+and its earlier units were in the previous logs. Over all three sets of logs, none of the 62 searches that ended in `never_held` has a gap.
+With one machine down, an upload was acknowledged within 4.9 s at worst. The slowest surviving node once took 15.1 s, on an overloaded test machine; that was not looked into.
 
 ## The audit of release 1.0
 
