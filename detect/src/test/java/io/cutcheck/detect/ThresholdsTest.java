@@ -60,10 +60,12 @@ class ThresholdsTest {
               Trace trace = run.trace();
               BruteForce truth = new BruteForce(trace);
               Detector detector = Detectors.withoutJoins(trace);
+              Detector withJoins = new Detector(trace);
               for (int threshold = 0; threshold < THRESHOLDS; threshold++) {
                 Query query = Queries.parse(template.replace("#", Integer.toString(threshold)));
                 try {
                   DetectorTest.count(DetectorTest.compare(detector, truth, query), counts);
+                  DetectorTest.compare(withJoins, truth, query);
                 } catch (RuntimeException | AssertionError failure) {
                   throw new AssertionError(run + ": " + query.text() + ": " + failure, failure);
                 }
