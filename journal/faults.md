@@ -243,3 +243,12 @@ one of 29 s at one node: a new leader that had acknowledged nothing for 9 s when
 - It guessed a peers' call that doesn't exist, and took the 405 for a way in. Now it tries the calls that the metrics name.
 - It knew three paths that need no token; the page's files have been added to the promise, and to the audit.
 - `ip netns exec` copies the mounts, so one node kept another's dead file system alive through its power loss.
+
+After the last fixes, `e59ab4d` was audited once more on each store, and broke no promise.
+
+| cluster | options | faults | runs acknowledged | checks kept |
+| --- | --- | --- | --- | --- |
+| 5 nodes, disks | `--seed 2105 --deck both --faults 28 --recovery --pace 1.5` | 34 | 2,753 | 33 of 33 |
+| 4 nodes, Ceph | `--seed 2106 --ceph --faults 22 --recovery --pace 2` | 28 | 1,071 | 31 of 31 |
+
+These runs did not try expiry, the overload limits, zones, five ZooKeeper servers or separate machines.
