@@ -244,6 +244,8 @@ one of 29 s at one node: a new leader that had acknowledged nothing for 9 s when
 - It knew three paths that need no token; the page's files have been added to the promise, and to the audit.
 - `ip netns exec` copies the mounts, so one node kept another's dead file system alive through its power loss.
 
+## The latest audit
+
 After the last fixes, `e59ab4d` was audited once more on each store, and broke no promise.
 
 | cluster | options | faults | runs acknowledged | checks kept |
