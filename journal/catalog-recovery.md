@@ -46,3 +46,15 @@ upgraded one by one. All 140 runs were decided rightly, and every replica had it
 the rebuild took 2 s and gave the same batch summary, byte for byte. No rebuild of a full catalog has been timed.
 
 Two relatives turned up later. A node kept a suite's old text in its cache through a restore, and a pin that a restore had lost was not noticed.
+
+## A rebuild must leave manifests behind
+
+An outside check lost the catalog twice in a row. The first rebuild restored a pin and a verdict, and let go of the set-aside manifest because
+*the catalog* now covered it. The manifest in use was still the old one, until the next scan, and the second rebuild forgot both. The catalog is
+the one thing that this design may not rely on, so a set-aside manifest now goes only once the manifest *on the same disk* covers it.
+
+Looking for relatives found two. What came from a backup, or from another node, reached no manifest at all, on either store: a rebuild now has
+a step that renews them. And two set-aside manifests that differed only in pins or tags had one file name.
+
+Writing the manifest after each of the rebuild's transactions, as an upload does, would not do. A run with many checks is restored in several,
+and a replica takes a manifest that has less than its own for a sign that the catalog went back.

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
@@ -30,12 +31,13 @@ public final class SimulatedCluster {
   private final SimulatedNetwork network = new SimulatedNetwork(this);
   private final SortedMap<String, SimulatedNode> nodes = new TreeMap<>();
   private final BackgroundTasks clients;
-  private Throwable firstBug;
+  private final AtomicReference<Throwable> firstBug;
 
   private SimulatedCluster(long seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
     scheduler = new VirtualTimeScheduler(random);
     zooKeeper = new SimulatedZooKeeper(scheduler);
+    firstBug = new AtomicReference<>();
     clients =
         new BackgroundTasks(
             scheduler,
@@ -43,6 +45,14 @@ public final class SimulatedCluster {
                 .uncaughtExceptionHandler(this::reportBug)
                 .factory(),
             random);
+  }
+
+  private SimulatedCluster(SimulatedCluster sameHistory) {
+    random = sameHistory.random;
+    scheduler = sameHistory.scheduler;
+    zooKeeper = new SimulatedZooKeeper(scheduler);
+    firstBug = sameHistory.firstBug;
+    clients = sameHistory.clients;
   }
 
   /**
@@ -67,10 +77,9 @@ public final class SimulatedCluster {
       Thread.currentThread().interrupt();
       cluster.reportBug(null, e);
     }
-    if (cluster.firstBug != null) {
+    if (cluster.firstBug.get() instanceof Throwable bug) {
       throw new AssertionError(
-          "repeat this history with -Dseed=" + seed + " -Dhistories=1: " + cluster.firstBug,
-          cluster.firstBug);
+          "repeat this history with -Dseed=" + seed + " -Dhistories=1: " + bug, bug);
     }
   }
 
@@ -98,6 +107,14 @@ public final class SimulatedCluster {
     if (story.isDone()) {
       story.get();
     }
+  }
+
+  /**
+   * A second cluster in the same history, with a ZooKeeper and a network of its own. The scenario
+   * kills its nodes.
+   */
+  public SimulatedCluster another() {
+    return new SimulatedCluster(this);
   }
 
   /** Starts a process, after killing any earlier one of that node. It has a session at once. */
@@ -144,11 +161,10 @@ public final class SimulatedCluster {
   }
 
   void reportBug(Thread thread, Throwable failure) {
-    if (firstBug == null) {
-      firstBug =
-          thread == null
-              ? failure
-              : new AssertionError(thread.getName() + " failed: " + failure, failure);
-    }
+    firstBug.compareAndSet(
+        null,
+        thread == null
+            ? failure
+            : new AssertionError(thread.getName() + " failed: " + failure, failure));
   }
 }

@@ -29,6 +29,7 @@ public final class CatalogRebuilder {
     MANIFESTS_IN_USE,
     MANIFESTS_SET_ASIDE,
     LOGS_ALONE,
+    RENEW_MANIFESTS,
     FINISH
   }
 
@@ -71,7 +72,10 @@ public final class CatalogRebuilder {
       }
       catalog.archive().restore(backup.get().sharedRecords());
     }
-    return report.plus(onEach(nodes, Step.LOGS_ALONE)).plus(onEach(nodes, Step.FINISH));
+    return report
+        .plus(onEach(nodes, Step.LOGS_ALONE))
+        .plus(onEach(nodes, Step.RENEW_MANIFESTS))
+        .plus(onEach(nodes, Step.FINISH));
   }
 
   private RebuildReport onEach(List<Member> nodes, Step step) {
@@ -106,6 +110,10 @@ public final class CatalogRebuilder {
   private RebuildReport importRun(String run, Step step) throws IOException, InterruptedException {
     if (step == Step.LOGS_ALONE) {
       return importer.fromLogsAlone(run);
+    }
+    if (step == Step.RENEW_MANIFESTS) {
+      source.renewManifest(run);
+      return RebuildReport.NOTHING;
     }
     RebuildReport report = RebuildReport.NOTHING;
     for (RunManifest manifest : source.manifests(run, step == Step.MANIFESTS_SET_ASIDE)) {

@@ -81,6 +81,15 @@ record DiskRebuildSource(
   }
 
   @Override
+  public void renewManifest(String run) throws IOException {
+    // A manifest beside other logs of that name would pass them off as superseded files.
+    if (catalog.archive().manifest(run).orElse(null) instanceof RunManifest current
+        && disk.replicas().files(run).contains(current.record().trace())) {
+      disk.manifests().replaceIfCovered(current);
+    }
+  }
+
+  @Override
   public Optional<SharedRecords> sharedRecords() throws IOException {
     return DurableFiles.read(disk.sharedRecords(), SharedRecords.class);
   }

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
@@ -102,28 +103,37 @@ final class GarbageCollector {
     long now = catalog.clock().now();
     Optional<RunManifest> current = catalog.archive().manifest(run);
     requireOwnCatalog();
+    List<RunManifest> aside = setAside.manifests(run);
+    boolean traceIsKnown =
+        current.isPresent() && setAside.files(run).containsKey(current.get().record().trace());
+    boolean isKnown =
+        traceIsKnown
+            || current.isPresent() && aside.stream().anyMatch(m -> m.isCoveredBy(current.get()));
+    // The catalog may be lost again, so it is the manifest on this disk that must cover the others.
+    Optional<RunManifest> stored = isKnown && takeBack(current.get()) ? current : Optional.empty();
     var kept = new ArrayList<RunManifest>();
-    for (RunManifest manifest : setAside.manifests(run)) {
-      if (current.filter(manifest::isCoveredBy).isEmpty()
+    for (RunManifest manifest : aside) {
+      if (stored.filter(manifest::isCoveredBy).isEmpty()
           && !catalog.tombstones().contains(manifest)
           && !retention.isDue(manifest.record(), now)) {
         kept.add(manifest);
       }
     }
-    boolean traceIsKnown =
-        current.isPresent() && setAside.files(run).containsKey(current.get().record().trace());
-    if (traceIsKnown) {
-      // They may be the only copies. If they are not needed here, the usual collection finds that.
-      for (Blob file : current.get().files()) {
-        setAside.restore(run, file);
-      }
-      if (manifests.read(run).isEmpty()) {
-        manifests.write(current.get());
-      }
-    }
     boolean waiting =
         setAside.undescribedSince(run).filter(since -> !retention.isOver(since, now)).isPresent();
     setAside.retainOnly(run, kept, waiting && !traceIsKnown);
+  }
+
+  /**
+   * Puts the run's files back in use, since they may be the only copies. If they are not needed
+   * here, the usual collection finds that. Returns whether the manifest was stored too.
+   */
+  private boolean takeBack(RunManifest current) throws IOException {
+    replicas.track(current.run());
+    for (Blob file : current.files()) {
+      setAside.restore(current.run(), file);
+    }
+    return manifests.replaceIfCovered(current);
   }
 
   private void setAsideWhatTheCatalogLacks(String run, Optional<RunManifest> current)

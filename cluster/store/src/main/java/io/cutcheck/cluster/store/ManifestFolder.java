@@ -41,6 +41,26 @@ final class ManifestFolder {
     DurableFiles.write(file(manifest.run()), manifest);
   }
 
+  /**
+   * Writes it, unless the present one has something that it lacks. Returns whether it is stored.
+   */
+  boolean replaceIfCovered(RunManifest manifest) throws IOException {
+    ReentrantLock lock = lock(manifest.run());
+    lock.lock();
+    try {
+      Optional<RunManifest> local = read(manifest.run());
+      if (local.isPresent() && !local.get().isCoveredBy(manifest)) {
+        return false;
+      }
+      if (!local.equals(Optional.of(manifest))) {
+        write(manifest);
+      }
+      return true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
   void delete(String run) throws IOException {
     Files.deleteIfExists(file(run));
   }

@@ -77,12 +77,12 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
       if (disk.replicas().stamp(run) < 0) {
         return false;
       }
-      if (!replaceIfCovered(manifest)) {
+      if (!disk.manifests().replaceIfCovered(manifest)) {
         // Most likely it was overtaken on its way. If not, the run was deleted or the catalog
         // restored.
         catalog.catchUp();
         Optional<RunManifest> current = catalog.archive().manifest(run);
-        if (current.isEmpty() || !replaceIfCovered(current.get())) {
+        if (current.isEmpty() || !disk.manifests().replaceIfCovered(current.get())) {
           collector.collect(run, false);
         }
       }
@@ -97,17 +97,6 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     if (catalog.archive().manifest(run).orElse(null) instanceof RunManifest manifest) {
       accept(manifest);
     }
-  }
-
-  private boolean replaceIfCovered(RunManifest manifest) throws IOException {
-    Optional<RunManifest> local = disk.manifests().read(manifest.run());
-    if (local.isPresent() && !local.get().isCoveredBy(manifest)) {
-      return false;
-    }
-    if (!local.equals(Optional.of(manifest))) {
-      disk.manifests().write(manifest);
-    }
-    return true;
   }
 
   @Override

@@ -31,6 +31,12 @@ public interface RebuildSource {
    */
   Optional<List<String>> secure(RunManifest manifest) throws IOException, InterruptedException;
 
+  /**
+   * Makes the stored manifest of the run say all that the catalog now says, which may have come
+   * from a backup or from another node. It removes nothing.
+   */
+  void renewManifest(String run) throws IOException;
+
   Optional<SharedRecords> sharedRecords() throws IOException;
 
   /** Declares that the files belong to the present catalog from now on. */

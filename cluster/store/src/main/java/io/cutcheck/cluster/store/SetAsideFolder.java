@@ -119,12 +119,14 @@ final class SetAsideFolder {
   void retainOnly(String run, List<RunManifest> kept, boolean undescribedToo) throws IOException {
     var spared = new HashSet<Path>();
     for (RunManifest manifest : kept) {
-      spared.add(fileOf(manifest));
       manifest.files().forEach(file -> spared.add(folder(run).resolve(file.hash())));
     }
     for (Path file : DurableFiles.list(folder(run))) {
-      if (!spared.contains(file)
-          && (!undescribedToo || file.getFileName().toString().startsWith(MANIFEST))) {
+      boolean stays =
+          file.getFileName().toString().startsWith(MANIFEST)
+              ? DurableFiles.read(file, RunManifest.class).filter(kept::contains).isPresent()
+              : undescribedToo || spared.contains(file);
+      if (!stays) {
         Files.delete(file);
       }
     }
@@ -153,6 +155,7 @@ final class SetAsideFolder {
         manifest.record().nonce()
             + " "
             + manifest.record().batches()
+            + manifest.record().annotations()
             + manifest.checks().keySet()
             + manifest.files().stream().map(Blob::hash).toList();
     return folder(manifest.run()).resolve(MANIFEST + Sha256.of(content.getBytes(UTF_8)).hash());

@@ -66,44 +66,60 @@ final class RunClient {
   }
 
   void upload() throws InterruptedException {
-    // The same logs may come back under this name, or others.
-    byte[] tar = (name + " " + cluster.random().nextInt(2)).getBytes(UTF_8);
-    long nonce = cluster.random().nextLong();
-    persist(
-        (node, store) -> {
-          Catalog catalog = node.catalog();
-          catalog.suites().put("suite", "text");
-          RunEntry run = catalog.runs().read(name);
-          try (HashedFile file = store.scratch().spool(new ByteArrayInputStream(tar), tar.length)) {
-            if (run.exists()) {
-              store.confirmTrace(run, file);
-              return catalog
-                  .change(run)
-                  .put(run.record().renewed(catalog.clock().now(), "night"))
-                  .commit();
-            }
-            var record =
-                new RunRecord(
-                    file.blob(),
-                    store.storeTrace(name, file),
-                    List.of("night"),
-                    1,
-                    1,
-                    1,
-                    true,
-                    "",
-                    catalog.clock().now(),
-                    nonce);
-            return catalog
-                .change(run)
-                .put(record)
-                .add(
-                    check,
-                    CheckRecord.pending(null, new JobClaim(node.id(), JobOrigin.UPLOAD, 0, null)))
-                .commit();
-          }
-        });
+    byte[] tar = anyLogs();
+    persist(uploadOf(tar));
     logs = tar;
+  }
+
+  /** One attempt, on any node. Returns whether it was acknowledged. */
+  boolean tryUpload() throws InterruptedException {
+    byte[] tar = anyLogs();
+    if (attempt(stores.anyNode(), uploadOf(tar))) {
+      logs = tar;
+    }
+    return isStored();
+  }
+
+  /** The same logs may come back under this name, or others. */
+  private byte[] anyLogs() {
+    return (name + " " + cluster.random().nextInt(2)).getBytes(UTF_8);
+  }
+
+  private Operation uploadOf(byte[] tar) {
+    long nonce = cluster.random().nextLong();
+    return (node, store) -> {
+      Catalog catalog = node.catalog();
+      catalog.suites().put("suite", "text");
+      RunEntry run = catalog.runs().read(name);
+      try (HashedFile file = store.scratch().spool(new ByteArrayInputStream(tar), tar.length)) {
+        if (run.exists()) {
+          store.confirmTrace(run, file);
+          return catalog
+              .change(run)
+              .put(run.record().renewed(catalog.clock().now(), "night"))
+              .commit();
+        }
+        var record =
+            new RunRecord(
+                file.blob(),
+                store.storeTrace(name, file),
+                List.of("night"),
+                1,
+                1,
+                1,
+                true,
+                "",
+                catalog.clock().now(),
+                nonce);
+        return catalog
+            .change(run)
+            .put(record)
+            .add(
+                check,
+                CheckRecord.pending(null, new JobClaim(node.id(), JobOrigin.UPLOAD, 0, null)))
+            .commit();
+      }
+    };
   }
 
   void publish() throws InterruptedException {

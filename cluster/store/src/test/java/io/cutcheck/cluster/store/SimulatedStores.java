@@ -36,14 +36,20 @@ final class SimulatedStores implements AutoCloseable {
 
   SimulatedStores(SimulatedCluster cluster, Medium medium, int nodes, Duration retention)
       throws IOException, InterruptedException {
-    this.bucket = medium == Medium.BUCKET ? new SimulatedBucket(cluster) : null;
+    this(cluster, medium == Medium.BUCKET ? new SimulatedBucket(cluster) : null, nodes, retention);
+    awaitReady();
+  }
+
+  /** Does not wait for the nodes, since the bucket may be another cluster's. Null means disks. */
+  SimulatedStores(SimulatedCluster cluster, SimulatedBucket bucket, int nodes, Duration retention)
+      throws IOException, InterruptedException {
+    this.bucket = bucket;
     this.cluster = cluster;
     this.settings = new StoreSettings(3, retention, Duration.ofSeconds(10), 0);
     for (int i = 0; i < nodes; i++) {
       wipe("n" + i);
       start("n" + i);
     }
-    awaitReady();
   }
 
   /** The node's next process gets an empty disk. */
@@ -116,8 +122,12 @@ final class SimulatedStores implements AutoCloseable {
   }
 
   RebuildReport rebuild() throws IOException, InterruptedException {
+    return rebuild(Optional.empty());
+  }
+
+  RebuildReport rebuild(Optional<CatalogBackup> backup) throws IOException, InterruptedException {
     SimulatedNode node = anyNode();
-    return node.call(() -> rebuilders.get(node.id()).rebuild(Optional.empty()));
+    return node.call(() -> rebuilders.get(node.id()).rebuild(backup));
   }
 
   /** The names of the files in the run's folder on that node's disk. */

@@ -9,15 +9,20 @@ import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -194,6 +199,90 @@ class StoreSimulationTest {
               stores.rebuild();
               assertThat(run.entry().record().annotations().pinned()).isEqualTo(pinned);
             }
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatARebuildHasRestoredSurvivesLosingTheCatalogAtOnce(Medium medium) {
+    SimulatedCluster.playMany(
+        20,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, medium, 4, FORTNIGHT)) {
+            var run = new RunClient(cluster, stores, "run");
+            run.upload();
+            long backup = cluster.zooKeeper().backUp();
+            run.publish();
+            run.pin(true);
+            cluster.clock().sleep(Duration.ofSeconds(1));
+            cluster.zooKeeper().restore(backup);
+            cluster.clock().sleep(settling(medium));
+            assertThat(stores.rebuild().problems()).isEmpty();
+
+            cluster.zooKeeper().restore(0);
+            cluster.clock().sleep(Duration.ofSeconds(5));
+            assertThat(stores.rebuild().problems()).isEmpty();
+
+            assertThat(run.entry().record().annotations().pinned()).isTrue();
+            run.assertReadable();
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatOnlyABackupHadIsInTheManifestsWhenTheRebuildReturns(
+      Medium medium, @TempDir Path folder) {
+    SimulatedCluster.playMany(
+        10,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, medium, 3, FORTNIGHT)) {
+            var run = new RunClient(cluster, stores, "run");
+            run.upload();
+            long unpinned = cluster.zooKeeper().backUp();
+            // A node that has no store writes no manifest.
+            Catalog catalog = cluster.start("storeless", "").catalog();
+            RunEntry entry = run.entry();
+            catalog.catchUp();
+            RunRecord pinned = entry.record().with(entry.record().annotations().withPinned(true));
+            assertThat(catalog.change(entry).put(pinned).commit()).isTrue();
+            var backup = new ByteArrayOutputStream();
+            CatalogBackup.write(catalog, backup);
+            cluster.zooKeeper().restore(unpinned);
+            stores.wipe("storeless");
+            stores.start("storeless");
+            stores.awaitReady();
+
+            Path file = Files.write(folder.resolve("backup"), backup.toByteArray());
+            assertThat(stores.rebuild(Optional.of(CatalogBackup.open(file))).problems()).isEmpty();
+            cluster.zooKeeper().restore(0);
+            cluster.clock().sleep(Duration.ofSeconds(5));
+            stores.rebuild();
+
+            assertThat(run.entry().record().annotations().pinned()).isTrue();
+          }
+        });
+  }
+
+  @Test
+  void aManifestThatIsSetAsideDoesNotReplaceAnEarlierOneWithOtherPins() {
+    SimulatedCluster.playMany(
+        5,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, Medium.DISKS, 3, FORTNIGHT)) {
+            var run = new RunClient(cluster, stores, "run");
+            run.upload();
+            for (List<Boolean> lostPins : List.of(List.of(true, false), List.of(true))) {
+              long backup = cluster.zooKeeper().backUp();
+              for (boolean pinned : lostPins) {
+                run.pin(pinned);
+              }
+              cluster.zooKeeper().restore(backup);
+              cluster.clock().sleep(settling(Medium.DISKS));
+            }
+
+            assertThat(stores.diskOf(stores.anyNode()).setAside().manifests("run")).hasSize(2);
           }
         });
   }

@@ -52,6 +52,14 @@ record BucketRebuildSource(
   }
 
   @Override
+  public void renewManifest(String run) throws IOException {
+    if (catalog.archive().manifest(run).orElse(null) instanceof RunManifest current
+        && layout.manifestsOf(run).values().stream().noneMatch(current::isCoveredBy)) {
+      layout.putManifest(current);
+    }
+  }
+
+  @Override
   public Optional<SharedRecords> sharedRecords() throws IOException {
     return layout.read(BucketLayout.SHARED_RECORDS, SharedRecords.class);
   }
