@@ -4,6 +4,7 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
+import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RejectedRun;
@@ -129,7 +130,7 @@ public record Batch(
       throws IOException, InterruptedException {
     Job job = started.remove();
     Future<RunResult> result = awaited(job.result());
-    if (shared && isOutOfMemory(result)) {
+    if (shared && mayLackMemory(result)) {
       // The estimates may have been too low. Only a run that fails with the heap to itself fails.
       for (Job other : started) {
         awaited(other.result());
@@ -143,7 +144,11 @@ public record Batch(
     }
   }
 
-  private static boolean isOutOfMemory(Future<RunResult> result) {
+  private static boolean mayLackMemory(Future<RunResult> result) {
+    if (result.state() == Future.State.SUCCESS) {
+      return result.resultNow() instanceof Report report
+          && report.verdicts().stream().anyMatch(verdict -> verdict.status() == Status.FAILED);
+    }
     Throwable failure = result.state() == Future.State.FAILED ? result.exceptionNow() : null;
     while (failure != null && !(failure instanceof OutOfMemoryError)) {
       failure = failure.getCause();

@@ -25,6 +25,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /**
@@ -53,20 +55,31 @@ public final class Checker {
     this.certifier = new Certifier(trace, verifier);
   }
 
-  /** Answers the whole suite, in its order. */
+  /**
+   * Answers the whole suite, in its order. A question on which the tool fails is {@code failed}.
+   */
   public Report report(String run, Suite suite, CheckOptions options) {
     return report(run, suite, options, 1, _ -> {});
   }
 
   Report report(
       String run, Suite suite, CheckOptions options, int threads, Consumer<Question> starting) {
+    var current = new AtomicReference<>(this);
     List<Verdict> verdicts =
         ParallelQuestions.answer(
             suite.questions(),
             threads,
             question -> {
-              starting.accept(question);
-              return check(question, options);
+              try {
+                starting.accept(question);
+                return current.get().check(question, options);
+              } catch (CancellationException e) {
+                throw e;
+              } catch (RuntimeException | Error e) {
+                // It was stopped at an arbitrary point, so what it has cached may be half made.
+                current.set(new Checker(trace));
+                return Verdict.of(question, Outcome.Failed.of(e), List.of());
+              }
             });
     return Report.of(run, trace, verdicts).withProofs(options.proofs());
   }

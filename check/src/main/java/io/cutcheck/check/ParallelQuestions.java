@@ -1,10 +1,10 @@
 package io.cutcheck.check;
 
 import io.cutcheck.query.Question;
+import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 
 /**
  * Answers a suite's questions on several threads. No verdict depends on another, so the list is the
- * same as on one thread, and so is the failure, if there is one: that of the first question.
+ * same as on one thread.
  */
 final class ParallelQuestions {
   /** What a large question may need beside the run itself. */
@@ -34,25 +34,19 @@ final class ParallelQuestions {
         Executors.newFixedThreadPool(
             width, Thread.ofPlatform().name("question-", 0).daemon().factory());
     try {
-      List<Future<Optional<Verdict>>> started = new ArrayList<>();
-      questions.forEach(
-          question -> started.add(pool.submit(() -> unlessOutOfMemory(question, check))));
-      List<Optional<Verdict>> verdicts = started.stream().map(ParallelQuestions::await).toList();
+      List<Future<Verdict>> started = new ArrayList<>();
+      questions.forEach(question -> started.add(pool.submit(() -> check.apply(question))));
+      List<Verdict> verdicts = started.stream().map(ParallelQuestions::await).toList();
       // Only a question that fails with the heap to itself fails.
       return IntStream.range(0, questions.size())
-          .mapToObj(i -> verdicts.get(i).orElseGet(() -> check.apply(questions.get(i))))
+          .mapToObj(
+              i ->
+                  verdicts.get(i).status() == Status.FAILED
+                      ? check.apply(questions.get(i))
+                      : verdicts.get(i))
           .toList();
     } finally {
       pool.shutdownNow();
-    }
-  }
-
-  private static Optional<Verdict> unlessOutOfMemory(
-      Question question, Function<Question, Verdict> check) {
-    try {
-      return Optional.of(check.apply(question));
-    } catch (OutOfMemoryError _) {
-      return Optional.empty();
     }
   }
 

@@ -9,6 +9,7 @@ import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
@@ -22,6 +23,7 @@ import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -29,6 +31,7 @@ import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** From logs and query text to verdicts. A failing property prints the seed that repeats it. */
 class CheckerTest {
@@ -169,6 +172,31 @@ class CheckerTest {
         .limit(count)
         .map(Question::adHoc)
         .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void anErrorOnOneQuestionLeavesTheOthersTheirVerdicts(int threads) throws Exception {
+    Suite suite =
+        Suite.parse(
+            """
+            a.query = 'possibly proc("a").x'
+            b.query = 'possibly proc("b").x'
+            c.query = 'possibly proc("b").x and not proc("a").x'
+            """);
+    Consumer<Question> failingAtB =
+        question -> {
+          if (question.name().equals("b")) {
+            throw new StackOverflowError();
+          }
+        };
+    Report report = new Checker(PING).report("r", suite, CheckOptions.DEFAULT, threads, failingAtB);
+    assertThat(report.verdicts())
+        .extracting(Verdict::status)
+        .containsExactly(Status.HELD, Status.FAILED, Status.NEVER_HELD);
+    assertThat(report.isFinal()).isFalse();
+    assertThat(Report.parse(report.toBytes()).verdicts().get(1).outcome())
+        .isEqualTo(new Outcome.Failed("internal error: java.lang.StackOverflowError"));
   }
 
   @Test

@@ -60,6 +60,7 @@ enum ExitCode {
           case HELD, NEVER_HELD, AVOIDABLE -> verdict.isUnexpected() ? UNEXPECTED : OK;
           case INVALID -> INVALID;
           case INCOMPLETE, RUNNING, CANCELLED -> INCOMPLETE;
+          case FAILED -> FAILED;
         };
     return strict && !verdict.warnings().isEmpty() ? code.and(INVALID) : code;
   }

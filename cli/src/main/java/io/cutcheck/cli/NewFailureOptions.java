@@ -60,7 +60,7 @@ final class NewFailureOptions {
       }
     }
     if (found > 0) {
-      return ExitCode.UNEXPECTED;
+      return exit.and(ExitCode.UNEXPECTED);
     }
     err.println(
         "cutcheck: no new failure"
@@ -73,6 +73,7 @@ final class NewFailureOptions {
   private static ExitCode codeOf(JsonNode group) {
     return switch (group.path("kind").asText()) {
       case "failed" -> group.hasNonNull("change") ? ExitCode.OK : ExitCode.INCOMPLETE;
+      case "error" -> ExitCode.FAILED;
       case "rejected", "invalid" -> ExitCode.INVALID;
       case "warned" -> ExitCode.OK;
       default -> ExitCode.INCOMPLETE;

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.NodeSettings;
 import io.cutcheck.cluster.catalog.WrongStore;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.FreePorts;
+import io.cutcheck.cluster.common.InjectedFailure;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
@@ -199,6 +200,7 @@ final class NodeCommand implements Callable<Integer> {
     System.getProperties().putIfAbsent("http.maxConnections", "32");
     try {
       Optional.ofNullable(System.getenv("CUTCHECK_CRASH_AT")).ifPresent(CrashPoint::arm);
+      Optional.ofNullable(System.getenv("CUTCHECK_FAIL_QUESTION")).ifPresent(InjectedFailure::arm);
       CoordinationOptions place = coordination.resolve(data, port);
       if (place.id().contains("/") || place.id().contains(",") || place.id().startsWith(".")) {
         NameRule.require(place.id());

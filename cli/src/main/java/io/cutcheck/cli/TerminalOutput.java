@@ -4,6 +4,7 @@ import io.cutcheck.check.Certification;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
+import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.RunSource;
 import java.io.PrintWriter;
@@ -66,7 +67,8 @@ final class TerminalOutput implements ResultPrinter.Sink {
               ? colors.good("ok  ")
               : colors.doubtful("WARN");
     } else {
-      count(verdict.status().word());
+      count(
+          verdict.status() == Status.FAILED ? "on which cutcheck failed" : verdict.status().word());
       mark = colors.doubtful("????");
     }
     String name = TextFormat.padded(TextFormat.printable(verdict.name()), nameWidth);

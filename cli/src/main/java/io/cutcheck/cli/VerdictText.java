@@ -61,6 +61,8 @@ final class VerdictText {
       case Outcome.Running running -> List.of(running.progress());
       case Outcome.Cancelled _ ->
           List.of(query, "Cancelled, so this is NOT a pass. Submit it again to resume.");
+      case Outcome.Failed(String message) ->
+          List.of(query, "cutcheck itself failed, so this is NOT a pass: " + message);
     };
   }
 

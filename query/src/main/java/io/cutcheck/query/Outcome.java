@@ -15,6 +15,7 @@ public sealed interface Outcome {
       case Invalid _ -> Status.INVALID;
       case Running _ -> Status.RUNNING;
       case Cancelled _ -> Status.CANCELLED;
+      case Failed _ -> Status.FAILED;
     };
   }
 
@@ -39,6 +40,19 @@ public sealed interface Outcome {
   record Running(String progress) implements Outcome {}
 
   record Cancelled() implements Outcome {}
+
+  /** The tool ran out of memory, or has a bug. This says nothing about the run. */
+  record Failed(String message) implements Outcome {
+    private static final int LONGEST_MESSAGE = 1_000;
+
+    public static Failed of(Throwable problem) {
+      String message =
+          problem instanceof OutOfMemoryError
+              ? "out of memory; give it more, as in CUTCHECK_JAVA_OPTS=-Xmx4g"
+              : "internal error: " + problem;
+      return new Failed(message.substring(0, Math.min(message.length(), LONGEST_MESSAGE)));
+    }
+  }
 
   /** A cut: for each of the processes, how many of its events are done. */
   record Witness(List<String> processes, List<Integer> states) {

@@ -54,7 +54,7 @@ public record Report(
     throw new IOException("the run was rejected, and has no verdicts");
   }
 
-  /** Whether nothing in it is running or cancelled. */
+  /** Whether nothing in it is running, cancelled or failed. */
   public boolean isFinal() {
     return verdicts.stream().allMatch(verdict -> verdict.status().isFinal());
   }

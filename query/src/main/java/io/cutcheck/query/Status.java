@@ -2,7 +2,9 @@ package io.cutcheck.query;
 
 import java.util.Locale;
 
-/** What a verdict says. All but {@link #RUNNING} and {@link #CANCELLED} are final. */
+/**
+ * What a verdict says. All but {@link #RUNNING}, {@link #CANCELLED} and {@link #FAILED} are final.
+ */
 public enum Status {
   HELD,
   NEVER_HELD,
@@ -11,7 +13,9 @@ public enum Status {
   INVALID,
   RUNNING,
   /** Stopped on request, in a cluster. Asking again resumes it. */
-  CANCELLED;
+  CANCELLED,
+  /** The tool itself failed on this question. Asking again retries it. */
+  FAILED;
 
   /** The spelling in suites and reports. */
   public String word() {
@@ -34,7 +38,7 @@ public enum Status {
 
   /** Whether a verdict with this status will never change. */
   public boolean isFinal() {
-    return this != RUNNING && this != CANCELLED;
+    return this != RUNNING && this != CANCELLED && this != FAILED;
   }
 
   /** Whether the question has its answer. */

@@ -63,6 +63,10 @@ public record Verdict(
     return status().isDecided() && status() != expect;
   }
 
+  public Verdict withOutcome(Outcome other) {
+    return new Verdict(name, query, expect, skew, other, warnings, details, stats);
+  }
+
   public Verdict withDetail(String key, Json value) {
     Map<String, Json> more = new LinkedHashMap<>(details);
     more.put(key, value);

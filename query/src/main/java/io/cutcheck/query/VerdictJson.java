@@ -85,6 +85,11 @@ final class VerdictJson {
       }
       case Outcome.Running running -> json.writeStringField("progress", running.progress());
       case Outcome.Cancelled _ -> {}
+      case Outcome.Failed(String message) -> {
+        json.writeObjectFieldStart("error");
+        json.writeStringField("message", message);
+        json.writeEndObject();
+      }
     }
   }
 
@@ -127,6 +132,7 @@ final class VerdictJson {
           case INVALID -> json.required(keys.error, "error");
           case RUNNING -> new Outcome.Running(keys.progress);
           case CANCELLED -> new Outcome.Cancelled();
+          case FAILED -> new Outcome.Failed(json.required(keys.error, "error").message());
         };
     String query = json.required(keys.query, "query");
     Status usual = query.strip().startsWith("definitely") ? Status.HELD : Status.NEVER_HELD;

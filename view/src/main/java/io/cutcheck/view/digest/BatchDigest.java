@@ -39,6 +39,8 @@ public record BatchDigest(
   /** The kinds of problem, the most severe first. */
   public enum Kind {
     FAILED,
+    /** The tool itself failed on a question, whose status is then {@code failed}. */
+    ERROR,
     REJECTED,
     INVALID,
     INCOMPLETE,

@@ -28,6 +28,7 @@ public record VerdictSummary(
           case Outcome.Invalid invalid -> invalid.message();
           case Outcome.Incomplete _ -> "the budget ran out";
           case Outcome.Cancelled _ -> "cancelled";
+          case Outcome.Failed failed -> failed.message();
           case Outcome _ when !verdict.isUnexpected() -> warning;
           case Outcome.Avoidable _ -> "some schedule avoids it";
           case Outcome.NeverHeld _ -> "false at every consistent cut";
@@ -50,6 +51,7 @@ public record VerdictSummary(
   public Kind problemKind(Status expect) {
     return switch (status) {
       case RUNNING -> null;
+      case FAILED -> Kind.ERROR;
       case INVALID -> Kind.INVALID;
       case INCOMPLETE, CANCELLED -> Kind.INCOMPLETE;
       default -> status != expect ? Kind.FAILED : warned ? Kind.WARNED : null;

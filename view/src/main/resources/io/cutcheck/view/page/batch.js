@@ -68,7 +68,7 @@ function overview(digest, expand) {
     running > 0 && html('p.progress',
       html('progress', { max: runs, value: runs - running, 'aria-label': 'Progress' }),
       `${number(runs - running)} of ${plural(runs, 'run')} finished`, cancelButton(check)),
-    !running && digest.queries.some((row) => row.counts.cancelled) && html('p', resumeButton(check)),
+    !running && digest.queries.some((row) => row.counts.cancelled || row.counts.failed) && html('p', resumeButton(check)),
     digest.since && changes(digest),
     (troubled.length > 0 || digest.notices.length > 0) && html('h2', 'Needs attention'),
     cards(troubled.filter(fails)),

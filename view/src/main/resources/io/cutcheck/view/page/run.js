@@ -52,7 +52,7 @@ export async function runScreen({ show, signal }, run, wanted) {
       const any = (status) => verdicts.some((verdict) => verdict.status === status);
       const url = path('v1', 'runs', run, 'checks', suite);
       if (last !== (last = JSON.stringify(verdicts))) {
-        refresh(body, html('p', any('running') ? cancelButton(url) : any('cancelled') && resumeButton(url)),
+        refresh(body, html('p', any('running') ? cancelButton(url) : (any('cancelled') || any('failed')) && resumeButton(url)),
           warningNotes(warnings), html('h2', 'Verdicts'), cards(false), html('div.brief', cards(true)));
       }
       return any('running') && 1;

@@ -3,11 +3,12 @@ import { html } from 'page/dom.js';
 
 /** The most severe first, each with a sign, so that nothing depends on colour alone. */
 const SIGNS = {
-  failed: '✕', rejected: '⊘', invalid: '!', incomplete: '?', cancelled: '?', unchecked: '?',
+  failed: '✕', error: '⚠', rejected: '⊘', invalid: '!', incomplete: '?', cancelled: '?', unchecked: '?',
   warned: '▲', running: '…', passed: '✓',
 };
 
 export function kindOf({ status, expect, warnings }) {
+  if (status === 'failed') return 'error'; // The tool failed. The kind 'failed' is the run's.
   if (status in SIGNS) return status;
   return status !== expect ? 'failed' : warnings?.length ? 'warned' : 'passed';
 }

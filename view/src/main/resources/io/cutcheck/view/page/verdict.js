@@ -21,6 +21,8 @@ function sentences(verdict) {
         `Try a budget of ${number(verdict.suggested_budget)}.`];
     case 'cancelled':
       return ['This was cancelled, so it is NOT a pass. Asking again resumes it.'];
+    case 'failed':
+      return [`cutcheck itself failed, so this is NOT a pass: ${verdict.error.message}`, 'Asking again retries it.'];
     case 'invalid':
       return [verdict.error.message];
     default:
@@ -90,7 +92,7 @@ export async function verdictScreen({ show, signal, options }, run, { suite, nam
         html('span.quiet', `${run}: ${about.size}${verdict.method ? `; method: ${verdict.method}` : ''}`),
         running && cancelButton(url), copyButton('Copy link', () => location.href)),
       html(`section.card.tally.reason.${kindOf(verdict)}`,
-        html('pre.query', verdict.error ? pointAt(verdict.query, verdict.error) : verdict.query),
+        html('pre.query', verdict.status === 'invalid' ? pointAt(verdict.query, verdict.error) : verdict.query),
         sentences(verdict).map((sentence) => html('p.sentence', sentence)),
         !running && diagnosisPanel(verdict, source('diagnosis'), (found) => draw(figure, evidence, found?.nearest_miss))),
       partlyConfirmed(verdict) && html('p.note.warned', `The independent checker: ${verdict.certified}`),

@@ -139,8 +139,7 @@ public final class CatalogArchive {
 
   private static boolean isBehind(CheckEntry known, CheckRecord saved) {
     return known == null
-        || known.record().finalVerdicts() < saved.finalVerdicts()
-            && (!known.record().finished() || known.record().hasCancelledVerdicts());
+        || known.record().finalVerdicts() < saved.finalVerdicts() && !known.record().isFinal();
   }
 
   private static CheckRecord ownedBy(String owner, CheckRecord check) {

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cutcheck.cluster.common.Blob;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.List;
  * that has nothing but its file, so that it is replicated, repaired and expired like a report.
  *
  * @param question for an ad-hoc query, a suite of that one query; otherwise null
- * @param claim null once every verdict is final or cancelled
+ * @param claim null once no verdict is running
  * @param file the report with the verdicts that are final so far, or null if there are none, or if
  *     every copy was lost and it is being computed again
  * @param statuses a letter for each verdict in that file, so that summaries need not open it
@@ -25,6 +26,9 @@ public record CheckRecord(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> partlyConfirmed) {
   /** The letter of a cancelled verdict, which the file shows as running. */
   public static final char CANCELLED = 'c';
+
+  /** The letter of a question on which the tool failed. The file has the error. */
+  public static final char FAILED = 'f';
 
   public CheckRecord {
     partlyConfirmed = partlyConfirmed == null ? List.of() : List.copyOf(partlyConfirmed);
@@ -47,13 +51,25 @@ public record CheckRecord(
     return claim == null;
   }
 
-  /** How many of its verdicts are final: neither running nor cancelled. */
+  /** How many of its verdicts are final: not running, cancelled or failed. */
   public int finalVerdicts() {
-    return (int) statuses.chars().filter(letter -> "rRcC".indexOf(letter) < 0).count();
+    return (int) statuses.chars().filter(letter -> "rRcCf".indexOf(letter) < 0).count();
   }
 
   public boolean hasCancelledVerdicts() {
     return statuses.indexOf(CANCELLED) >= 0;
+  }
+
+  /** Whether asking again would do more: resume what was cancelled, or retry what failed. */
+  @JsonIgnore
+  public boolean isResumable() {
+    return hasCancelledVerdicts() || statuses.indexOf(FAILED) >= 0;
+  }
+
+  /** Whether no verdict will ever change. */
+  @JsonIgnore
+  public boolean isFinal() {
+    return finished() && !isResumable();
   }
 
   public CheckRecord withStatuses(String letters) {

@@ -72,7 +72,7 @@ public final class RunTransaction {
   public RunTransaction update(CheckEntry check, CheckRecord record) {
     CheckId id = check.id();
     CheckRecord old = check.record();
-    if (old.finished() && !old.hasCancelledVerdicts() && (id.isSuite() || id.isAdHoc())) {
+    if (old.isFinal() && (id.isSuite() || id.isAdHoc())) {
       throw new IllegalStateException("the verdicts of " + id + " are final");
     }
     operations.add(znodes.set(CatalogPaths.check(id), record, check.version()));

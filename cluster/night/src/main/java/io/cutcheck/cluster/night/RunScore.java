@@ -13,7 +13,7 @@ import java.util.Map;
  * @param dueAt when its upload was meant to begin, so a client that falls behind hides no wait
  * @param fresh false if the cluster had the run already, from an earlier night or a lost reply
  * @param wrong each verdict that differs from the planted truth, in words
- * @param incomplete the queries that ran out of budget
+ * @param incomplete the queries that ran out of budget, or on which the tool failed
  * @param failure why there is no final report, or null
  */
 public record RunScore(
@@ -46,7 +46,7 @@ public record RunScore(
         (query, planted) -> {
           String status =
               statuses.getOrDefault(query, report.has("rejected") ? "rejected" : "no verdict");
-          if (status.equals("incomplete")) {
+          if (status.equals("incomplete") || status.equals("failed")) {
             incomplete.add(query);
           } else if (!status.equals(planted.asText())) {
             wrong.add(query + ": " + status + ", but it is " + planted.asText());

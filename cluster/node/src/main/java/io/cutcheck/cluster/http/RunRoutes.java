@@ -109,7 +109,7 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
       if (check.id().isSuite()) {
         var json =
             checks.addObject().put("suite", lookup.versions().displayName(check.id().name()));
-        json.put("finished", state.finished() && !state.hasCancelledVerdicts());
+        json.put("finished", state.isFinal());
         json.put("cancelled", state.hasCancelledVerdicts());
         if (!state.finished()) {
           json.put("owner", state.claim().owner());

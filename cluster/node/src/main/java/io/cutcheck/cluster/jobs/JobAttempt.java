@@ -7,10 +7,12 @@ import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.InjectedFailure;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.TimeLimits;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.scheduling.WorkerThread;
+import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
@@ -19,6 +21,7 @@ import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,8 +39,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One attempt, on this node, at the open questions of one check. A question that fails does not
- * hold up the others, and long questions take turns with them. The attempt ends when all are
- * decided, or when its permit is cancelled or preempted.
+ * hold up the others, and is {@code failed} if it is the second attempt that does. Long questions
+ * take turns with the others. The attempt ends when all are decided, or when its permit is
+ * cancelled or preempted.
  */
 final class JobAttempt {
   private static final Logger LOG = LoggerFactory.getLogger(JobAttempt.class);
@@ -58,6 +62,7 @@ final class JobAttempt {
   private boolean news;
   private boolean wanted = true;
   private String failure;
+  private boolean hasFailedBefore;
   private volatile JobProgress progress = new JobProgress(-1, "loading the run");
 
   JobAttempt(QueuedJob job, RunEntry run, Suite suite, Permit permit, Clock clock) {
@@ -73,13 +78,14 @@ final class JobAttempt {
     }
   }
 
-  /** Leaves out the questions that are cancelled, or that an earlier attempt has decided. */
-  synchronized void resume(String statuses, Optional<Report> stored) {
+  /** Leaves out the questions that are cancelled, or that an earlier attempt has ended. */
+  synchronized void resume(CheckRecord record, Optional<Report> stored) {
+    hasFailedBefore = record.claim().failure() != null;
     stored.ifPresent(report -> Collections.copy(verdicts, report.verdicts()));
     open.removeIf(
         at ->
-            verdicts.get(at).status().isFinal()
-                || StatusLetters.status(statuses, at) == Status.CANCELLED);
+            verdicts.get(at).status() != Status.RUNNING
+                || StatusLetters.status(record.statuses(), at) == Status.CANCELLED);
   }
 
   /** Decides what it can. */
@@ -135,13 +141,13 @@ final class JobAttempt {
     permit.beginQuestion(job.classOf(at), limits);
     try {
       permit.reach();
+      InjectedFailure.beforeQuestion(question.name());
       var context = new QuestionContext(job.id(), run, question, permit, safePoint, show);
       decided(at, checker.check(question, options.apply(context).withSafePoint(safePoint)));
       return true;
     } catch (RuntimeException | Error e) {
       if (!isStopped() && !(e instanceof CancellationException && timeIsUp.getAsBoolean())) {
-        close(at);
-        fail(question.name(), e);
+        failAt(at, e);
       } else if (isLong()) {
         job.markLong(at, permit.hasHadItsTurn());
       }
@@ -165,6 +171,23 @@ final class JobAttempt {
 
   private synchronized void close(int at) {
     open.remove((Integer) at);
+  }
+
+  /**
+   * A first failure may be this node's, or for want of memory, so the job is tried elsewhere and
+   * alone. Trouble with a disk or the network is never the question's.
+   */
+  private synchronized void failAt(int at, Throwable problem) {
+    Question question = suite.questions().get(at);
+    boolean passing =
+        problem instanceof UncheckedIOException || problem instanceof CancellationException;
+    if (hasFailedBefore && !passing) {
+      LOG.error("{} failed again at {}", job.id(), question.name(), problem);
+      decided(at, Verdict.of(question, Outcome.Failed.of(problem), List.of()));
+    } else {
+      close(at);
+      fail(question.name(), problem);
+    }
   }
 
   private synchronized void fail(String what, Throwable problem) {

@@ -99,7 +99,7 @@ public final class JobExecutor {
       return Optional.empty();
     }
     var attempt = new JobAttempt(job, run, suite, permit, clock);
-    attempt.resume(check.record().statuses(), publisher.stored(run, check));
+    attempt.resume(check.record(), publisher.stored(run, check));
     CheckRecord counted = check.record().with(RetryPolicy.started(check.record().claim()));
     return catalog.change(run).update(check, counted).commit()
         ? Optional.of(attempt)

@@ -25,7 +25,8 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * Records new jobs on stored runs. Asking for one that exists only resumes it, if it was cancelled.
+ * Records new jobs on stored runs. Asking for one that exists only resumes what was cancelled, and
+ * retries what failed.
  */
 public final class JobSubmitter {
   public static final int MAX_QUESTION_BYTES = 64 << 10;
@@ -111,7 +112,7 @@ public final class JobSubmitter {
   }
 
   private static boolean needsJob(Optional<CheckEntry> check) {
-    return check.isEmpty() || check.get().record().hasCancelledVerdicts();
+    return check.isEmpty() || check.get().record().isResumable();
   }
 
   private static RunTransaction withJob(
@@ -125,8 +126,7 @@ public final class JobSubmitter {
     }
     CheckRecord old = check.get().record();
     return change.update(
-        check.get(),
-        old.withStatuses(StatusLetters.withCancelledOnesOpen(old.statuses())).with(claim));
+        check.get(), old.withStatuses(StatusLetters.reopened(old.statuses())).with(claim));
   }
 
   /**

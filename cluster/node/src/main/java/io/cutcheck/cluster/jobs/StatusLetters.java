@@ -29,12 +29,16 @@ public final class StatusLetters {
         .replace(RUNNING, CheckRecord.CANCELLED);
   }
 
-  static String withCancelledOnesOpen(String letters) {
-    return letters.replace(CheckRecord.CANCELLED, RUNNING);
+  static String reopened(String letters) {
+    return letters.replace(CheckRecord.CANCELLED, RUNNING).replace(CheckRecord.FAILED, RUNNING);
   }
 
   static boolean anyRunning(String letters) {
     return letters.indexOf(RUNNING) >= 0;
+  }
+
+  static boolean anyFailed(String letters) {
+    return letters.indexOf(CheckRecord.FAILED) >= 0;
   }
 
   public static boolean anyFinal(String letters) {
@@ -50,6 +54,7 @@ public final class StatusLetters {
       case 'i' -> Status.INCOMPLETE;
       case 'x' -> Status.INVALID;
       case CheckRecord.CANCELLED -> Status.CANCELLED;
+      case CheckRecord.FAILED -> Status.FAILED;
       default -> Status.RUNNING;
     };
   }

@@ -12,6 +12,7 @@ import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
@@ -43,10 +44,21 @@ public final class VerdictPublisher {
     metrics.counter("cutcheck.alarms");
   }
 
-  /** The verdicts that are final so far, with {@code running} ones between them. */
+  /** The verdicts so far. One that failed, and has been asked for again, is {@code running}. */
   public Optional<Report> stored(RunEntry run, CheckEntry check) throws IOException {
     Blob file = check.record().file();
-    return file == null ? Optional.empty() : Optional.of(Report.parse(store.bytes(run, file)));
+    if (file == null) {
+      return Optional.empty();
+    }
+    Report report = Report.parse(store.bytes(run, file));
+    var verdicts = new ArrayList<Verdict>();
+    for (Verdict verdict : report.verdicts()) {
+      boolean retried =
+          verdict.status() == Status.FAILED
+              && StatusLetters.status(check.record().statuses(), verdicts.size()) != Status.FAILED;
+      verdicts.add(retried ? verdict.withOutcome(new Outcome.Running("queued")) : verdict);
+    }
+    return Optional.of(report.withVerdicts(verdicts));
   }
 
   /** Adds the report's final verdicts to the check, if the run is still the one with this trace. */
@@ -62,7 +74,9 @@ public final class VerdictPublisher {
       String before = check.record().statuses();
       String statuses = StatusLetters.of(report, before);
       boolean nothingNew =
-          stored.isPresent() ? statuses.equals(before) : !StatusLetters.anyFinal(statuses);
+          stored.isPresent()
+              ? statuses.equals(before)
+              : !StatusLetters.anyFinal(statuses) && !StatusLetters.anyFailed(statuses);
       if (nothingNew || !upholds(id, before, report) || check.record().finished()) {
         return;
       }
@@ -96,7 +110,7 @@ public final class VerdictPublisher {
       Status first = StatusLetters.status(before, i);
       Verdict second = report.verdicts().get(i);
       if (first.isFinal() && first != second.status()) {
-        if (second.status() != Status.RUNNING) {
+        if (second.status().isFinal()) {
           alarm(id, first, second);
         }
         return false;
@@ -110,9 +124,12 @@ public final class VerdictPublisher {
     for (int i = 0; i < stored.verdicts().size(); i++) {
       Verdict first = stored.verdicts().get(i);
       Verdict second = result.verdicts().get(i);
-      verdicts.add(first.status() == Status.RUNNING ? second : first);
-      if (first.status() != Status.RUNNING
-          && second.status() != Status.RUNNING
+      verdicts.add(
+          first.status() == Status.RUNNING || !first.status().isFinal() && second.status().isFinal()
+              ? second
+              : first);
+      if (first.status().isFinal()
+          && second.status().isFinal()
           && stored.engine().equals(result.engine())
           && !first.outcome().equals(second.outcome())) {
         alarm(id, first.status(), second);
@@ -151,7 +168,7 @@ public final class VerdictPublisher {
   private void count(String before, Report report) {
     for (int i = 0; i < report.verdicts().size(); i++) {
       Status status = report.verdicts().get(i).status();
-      if (status.isFinal() && status != StatusLetters.status(before, i)) {
+      if (status != Status.RUNNING && status != StatusLetters.status(before, i)) {
         metrics.counter("cutcheck.verdicts", "status", status.word()).increment();
       }
     }

@@ -75,7 +75,7 @@ public record BatchSummary(
         continue;
       }
       checked.put(run, record);
-      finished += record.finished() && !record.hasCancelledVerdicts() ? 1 : 0;
+      finished += record.isFinal() ? 1 : 0;
       if (RetryPolicy.isSetAside(record.claim())) {
         setAside.add(run);
       }

@@ -37,6 +37,9 @@ public final class ReportReader {
   private static final Duration ASK_OWNER_EVERY = Duration.ofSeconds(1);
   private static final JobProgress QUEUED = new JobProgress(-1, "queued");
 
+  private static final Outcome ERROR_LOST =
+      new Outcome.Failed("the report with the error was lost");
+
   private record Snapshot(RunEntry run, CheckEntry check, Report report) {}
 
   /**
@@ -140,7 +143,7 @@ public final class ReportReader {
 
   private Report report(RunEntry run, CheckEntry check) throws IOException {
     Optional<Report> stored = publisher.stored(run, check);
-    if (check.record().finished() && !check.record().hasCancelledVerdicts()) {
+    if (check.record().isFinal()) {
       return stored.orElseThrow();
     }
     if (stored.isEmpty() && StatusLetters.anyFinal(check.record().statuses())) {
@@ -156,6 +159,10 @@ public final class ReportReader {
           switch (StatusLetters.status(check.record().statuses(), i)) {
             case RUNNING -> Verdict.running(asked.get(i), waits ? "queued" : progress.text());
             case CANCELLED -> Verdict.of(asked.get(i), new Outcome.Cancelled(), List.of());
+            case FAILED ->
+                stored.isPresent()
+                    ? stored.get().verdicts().get(i)
+                    : Verdict.of(asked.get(i), ERROR_LOST, List.of());
             default -> stored.orElseThrow().verdicts().get(i);
           });
     }
