@@ -33,7 +33,7 @@ record TrueCutSearch(JoinChecker joins, GroundChecker ground, ClockSkew skew, Me
     return anywhere(
         predicate,
         derivation.orElse(
-            isRelational(predicate) ? new Derivation.Join(List.of()) : Derivation.BOUNDS));
+            isRelational(predicate) ? Derivation.JOIN_AS_WRITTEN : Derivation.BOUNDS));
   }
 
   private Optional<int[]> anywhere(Expr predicate, Derivation step) {

@@ -16,6 +16,7 @@ public sealed interface Derivation {
   Derivation ELIMINATION = new Elimination();
   Derivation PAIR_SWEEP = new PairSweep();
   Derivation END_OF_RUN = new EndOfRun();
+  Derivation JOIN_AS_WRITTEN = new Join(List.of(), JoinPlan.AS_WRITTEN);
 
   /** The predicate is written as an {@code or}, and each operand has its refutation, in order. */
   record Alternatives(List<Derivation> operands) implements Derivation {}
@@ -33,7 +34,7 @@ public sealed interface Derivation {
    * @param order the domains of the quantified names, in the order in which the engine bound them.
    *     It is only a hint, and may be empty
    */
-  record Join(List<Span> order) implements Derivation {}
+  record Join(List<Span> order, JoinPlan plan) implements Derivation {}
 
   /** Interval arithmetic shows that the predicate is false. */
   record Bounds() implements Derivation {}

@@ -62,7 +62,7 @@ final class DerivationReader {
     return switch (text("step")) {
       case "alternatives" -> new Alternatives(children());
       case "relaxation" -> new Relaxation(spans("assumed"), spans("dropped"), child("rest"));
-      case "join" -> new Join(spans("order"));
+      case "join" -> new Join(spans("order"), joinPlan());
       case "bounds" -> Derivation.BOUNDS;
       case "elimination" -> Derivation.ELIMINATION;
       case "mutual_exclusion" -> new MutualExclusion(ints("starts"));
@@ -93,6 +93,36 @@ final class DerivationReader {
     };
   }
 
+  /** A proof of an earlier version has no plan. */
+  private JoinPlan joinPlan() {
+    return fields.containsKey("loops")
+        ? new JoinPlan(
+            objects("loops", loop -> loop.objects("steps", DerivationReader::joinStep)),
+            list("groups", DerivationReader::toInts))
+        : JoinPlan.AS_WRITTEN;
+  }
+
+  private JoinPlan.Step joinStep() {
+    List<Span> equalities = spans("equalities");
+    JoinPlan.Pruning pruning = JoinPlan.Pruning.valueOf(text("pruning").toUpperCase(Locale.ROOT));
+    return switch (text("step")) {
+      case "members" ->
+          new JoinPlan.Members(
+              new DerivationReader(fields.get("name")).name(), equalities, pruning);
+      case "holders" ->
+          new JoinPlan.Holders(
+              span(fields.get("entry")),
+              objects("names", DerivationReader::name),
+              equalities,
+              pruning);
+      default -> throw new IllegalArgumentException("no step of a join is called " + text("step"));
+    };
+  }
+
+  private JoinPlan.Name name() {
+    return new JoinPlan.Name(text("text"), span(fields.get("domain")));
+  }
+
   private Case oneCase() {
     return new Case(ints("processes"), child("refutation"));
   }
@@ -119,7 +149,11 @@ final class DerivationReader {
   }
 
   private List<Span> spans(String key) {
-    return list(key, it -> new Span(Math.toIntExact(pair(it)[0]), Math.toIntExact(pair(it)[1])));
+    return list(key, DerivationReader::span);
+  }
+
+  private static Span span(Object value) {
+    return new Span(Math.toIntExact(pair(value)[0]), Math.toIntExact(pair(value)[1]));
   }
 
   private Derivation child(String key) {

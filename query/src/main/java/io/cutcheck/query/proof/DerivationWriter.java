@@ -52,7 +52,11 @@ final class DerivationWriter {
               .list("assumed", it.assumed(), this::span)
               .list("dropped", it.dropped(), this::span)
               .child("rest", it.rest());
-      case Join it -> step("join").list("order", it.order(), this::span);
+      case Join it ->
+          step("join")
+              .list("order", it.order(), this::span)
+              .list("loops", it.plan().loops(), this::loop)
+              .list("groups", it.plan().groups(), this::ints);
       case Bounds _ -> step("bounds");
       case Elimination _ -> step("elimination");
       case MutualExclusion it -> step("mutual_exclusion").ints("starts", it.starts());
@@ -111,6 +115,38 @@ final class DerivationWriter {
 
   private void span(Span span) throws IOException {
     ints(new int[] {span.start(), span.end()});
+  }
+
+  private void loop(List<JoinPlan.Step> steps) throws IOException {
+    json.writeStartObject();
+    list("steps", steps, this::joinStep);
+    json.writeEndObject();
+  }
+
+  private void joinStep(JoinPlan.Step step) throws IOException {
+    json.writeStartObject();
+    switch (step) {
+      case JoinPlan.Members it -> {
+        step("members").json.writeFieldName("name");
+        name(it.name());
+      }
+      case JoinPlan.Holders it -> {
+        step("holders").json.writeFieldName("entry");
+        span(it.entry());
+        list("names", it.names(), this::name);
+      }
+    }
+    list("equalities", step.equalities(), this::span);
+    json.writeStringField("pruning", step.pruning().name().toLowerCase(Locale.ROOT));
+    json.writeEndObject();
+  }
+
+  private void name(JoinPlan.Name name) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("text", name.text());
+    json.writeFieldName("domain");
+    span(name.domain());
+    json.writeEndObject();
   }
 
   private void oneCase(Case it) throws IOException {

@@ -7,7 +7,6 @@ import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.trace.Events;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -41,6 +40,6 @@ public final class JoinBottleneckRule implements Rule<JoinGoal> {
             .filter(p -> greatest[p] < events.countOf(p))
             .map(p -> events.event(p, greatest[p] + 1))
             .toArray(),
-        new Derivation.Join(List.of()));
+        Derivation.JOIN_AS_WRITTEN);
   }
 }

@@ -7,6 +7,7 @@ import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.query.proof.JoinPlan;
 import java.util.List;
 import java.util.Optional;
 
@@ -23,7 +24,7 @@ public final class JoinRule implements Rule<JoinGoal> {
       case JoinResult.Match match ->
           Optional.of(Conclusion.witness(match.cut())).filter(_ -> possibly);
       case JoinResult.NoMatch(List<Span> order) -> {
-        Derivation empty = new Derivation.Join(order);
+        Derivation empty = new Derivation.Join(order, JoinPlan.AS_WRITTEN);
         yield Optional.of(
             possibly ? Conclusion.refuted(empty) : Conclusion.neverTrue(goal.order(), empty));
       }
