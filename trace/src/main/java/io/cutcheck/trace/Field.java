@@ -45,6 +45,11 @@ public final class Field {
     return entry < 0 ? 0 : values.get(entry);
   }
 
+  /** Whether the message carries the field. */
+  public boolean isOn(int message) {
+    return messages.rankOf(message) >= 0;
+  }
+
   long memoryBytes() {
     return messages.memoryBytes() + values.memoryBytes();
   }

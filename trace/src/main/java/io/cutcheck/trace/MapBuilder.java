@@ -1,6 +1,7 @@
 package io.cutcheck.trace;
 
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** The changes to one map in a {@link PartialTrace}, and its contents in the current process. */
 final class MapBuilder {
@@ -39,6 +40,9 @@ final class MapBuilder {
 
   final int[] countByProcess;
 
+  /** The processes whose logs name the map, if only as an empty one. */
+  final BitSet owners = new BitSet();
+
   private final MemoryAccount memory;
   private long[] byKey = new long[KEY_WORDS * 8];
   private int[] keyByRank = new int[8];
@@ -69,6 +73,7 @@ final class MapBuilder {
   void startPatch(int newProcess, int newState) {
     addedCount = newProcess == process ? addedCount : 0;
     process = newProcess;
+    owners.set(newProcess);
     state = newState;
     patch++;
   }

@@ -1,6 +1,7 @@
 package io.cutcheck.trace;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Joins the pieces that the partial traces hold of one map. Its steps are called in order. */
@@ -13,11 +14,20 @@ final class MapMerger {
   private final List<int[]> keysOfPieces = new ArrayList<>();
 
   private final StringTable keyTexts = new StringTable();
+  private final BitSet owners = new BitSet();
   private long[] keyCodes;
 
-  /** Adds a piece that has had a value. Pieces are added in process order. */
+  /** Pieces are added in process order. */
   void add(MapBuilder map, PartOffsets offsets) {
-    pieces.add(new Piece(map, offsets));
+    map.owners.stream().forEach(process -> owners.set(offsets.firstProcess() + process));
+    if (map.type != null) {
+      pieces.add(new Piece(map, offsets));
+    }
+  }
+
+  /** Whether no key ever has a value. The run then counts as not having the map. */
+  boolean isEmpty() {
+    return pieces.isEmpty();
   }
 
   void numberKeys() {
@@ -63,7 +73,8 @@ final class MapMerger {
       copyValues(piece, keys, values, start);
     }
     var mapKeys = new MapKeys(keyCodes, strings);
-    return new MapVariable(any.name, any.type, mapKeys, strings, first, states, keys, values);
+    return new MapVariable(
+        any.name, any.type, mapKeys, strings, owners, first, states, keys, values);
   }
 
   private static void copyChanges(Piece piece, int[] byRank, int[] states, int[] keys, int start) {

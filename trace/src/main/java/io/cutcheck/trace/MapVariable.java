@@ -2,6 +2,7 @@ package io.cutcheck.trace;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Every change to one map. Changes are numbered across the run, process by process; those of
@@ -22,6 +23,7 @@ public final class MapVariable {
   private final ValueType type;
   private final MapKeys keys;
   private final Strings strings;
+  private final BitSet owners;
   private final int[] first;
   private final int[] states;
 
@@ -37,6 +39,7 @@ public final class MapVariable {
       ValueType type,
       MapKeys keys,
       Strings strings,
+      BitSet owners,
       int[] first,
       int[] states,
       int[] changedKeys,
@@ -45,6 +48,7 @@ public final class MapVariable {
     this.type = type;
     this.keys = keys;
     this.strings = strings;
+    this.owners = owners;
     this.first = first;
     this.states = states;
     this.changedKeys = changedKeys;
@@ -92,6 +96,11 @@ public final class MapVariable {
   /** The key that is this integer's decimal text, or {@link #ABSENT}. */
   public int keyOfInteger(long integer) {
     return keys.ofInteger(integer);
+  }
+
+  /** Whether the process's log ever names the map, if only as an empty one. */
+  public boolean isNamedBy(int process) {
+    return owners.get(process);
   }
 
   /** The process's first change; the process count gives the total. */
@@ -250,6 +259,7 @@ public final class MapVariable {
   void writeTo(ColumnOutput out) throws IOException {
     out.text(type.name());
     keys.writeTo(out);
+    out.longs(owners.toLongArray());
     out.ints(first);
     out.ints(states);
     out.ints(changedKeys);
@@ -262,6 +272,7 @@ public final class MapVariable {
         ValueType.valueOf(in.text()),
         MapKeys.readFrom(in, strings),
         strings,
+        BitSet.valueOf(in.longs()),
         in.ints(),
         in.ints(),
         in.ints(),

@@ -58,9 +58,7 @@ final class TraceAssembler {
       fieldPieces.computeIfAbsent(column.name, _ -> new ColumnMerger()).add(column, at);
     }
     for (MapBuilder map : part.maps.all()) {
-      if (map.type != null) {
-        mapPieces.computeIfAbsent(map.name, _ -> new MapMerger()).add(map, at);
-      }
+      mapPieces.computeIfAbsent(map.name, _ -> new MapMerger()).add(map, at);
     }
   }
 
@@ -71,6 +69,7 @@ final class TraceAssembler {
     Messages messages = new MessageLinker(parts, events, lineNumbers).link(tasks);
 
     int stringCount = strings.size();
+    mapPieces.values().removeIf(MapMerger::isEmpty);
     tasks.run(mapPieces.values().stream().<Runnable>map(map -> map::numberKeys).toList());
     mapPieces.values().forEach(map -> map.internKeys(strings));
     var allStrings = new Strings(strings);
