@@ -3,6 +3,7 @@ package io.cutcheck.query;
 /** A stretch of a query's text, as character offsets from 0, the end excluded. */
 public record Span(int start, int end) {
   private static final int CONTEXT_CHARS = 100;
+  private static final int LONGEST_EXCERPT = 80;
 
   /** From this span's start to the other's end. */
   public Span through(Span other) {
@@ -12,6 +13,12 @@ public record Span(int start, int end) {
   /** The text that this span covers. */
   public String in(String text) {
     return text.substring(start, end);
+  }
+
+  /** The text that this span covers, on one line and short enough to quote in a message. */
+  public String excerpt(String text) {
+    String line = in(text).replaceAll("\\s+", " ");
+    return line.length() > LONGEST_EXCERPT ? line.substring(0, LONGEST_EXCERPT) + "..." : line;
   }
 
   /** Two indented lines: the line of the text on which this span starts, and carets under it. */

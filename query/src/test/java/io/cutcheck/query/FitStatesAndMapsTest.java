@@ -131,7 +131,7 @@ class FitStatesAndMapsTest {
           any(true for m in sent for n in sent if m != n and m.kind == n.kind) @ never selects
           any(true for p in procs for k in p.txn if p.txn[k] == "") @ never selects
           any(true for p in procs("b") for i in p.log if i > 1) @ never selects
-          any(true for s in history(proc("b")) if s.up)  @ never selects
+          any(true for s in history(proc("a")) if not s.up) @ never selects
           any(e.term > 0 for e in events)                @ e.term reads as 0 for b,
           any(prev(p).term > 0 for p in procs)           @ prev(p).term reads as 0 for b,
           any(s.term > 0 for p in procs for s in history(p)) @ s.term reads as 0 for b,

@@ -6,6 +6,7 @@ import io.cutcheck.query.Fit;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.SelfContradictions;
 import io.cutcheck.query.UnsetType;
 import io.cutcheck.trace.Timestamps;
 import io.cutcheck.trace.Trace;
@@ -48,7 +49,11 @@ public final class Fitter {
     } catch (QueryError e) {
       return new Fit(query, Optional.of(e), List.of());
     }
-    List<String> warnings = new ArrayList<>(QueryWarnings.about(query, schema, columns, strings));
+    List<String> warnings = new ArrayList<>(SelfContradictions.in(query));
+    warnings.addAll(QueryWarnings.about(query, schema, columns, strings));
+    if (trace.events().count() == 0) {
+      warnings.add("this run has no events, so only its initial state was checked");
+    }
     if (skew.isBounded() && !trace.timestamps().any()) {
       warnings.add("skew = " + skew + " orders nothing, because no event of this run has a ts");
     }

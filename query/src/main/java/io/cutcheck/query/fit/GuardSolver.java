@@ -5,6 +5,8 @@ import static io.cutcheck.query.fit.ScopedName.OPEN;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.StateRef;
+import io.cutcheck.query.Relation;
+import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 
 /**
@@ -21,8 +24,10 @@ import java.util.function.IntPredicate;
  * "maybe". For guards on one state or one message it is exact, since each occurs in some cut.
  */
 final class GuardSolver {
-  /** A prime above any count. Stepping by it visits all messages, and spreads over the senders. */
+  /** A prime above any count. Stepping by it visits all blocks, and spreads over the senders. */
   private static final long STRIDE = 2_654_435_761L;
+
+  private static final int BLOCK_MESSAGES = 64;
 
   private final RunSchema schema;
   private final Trace trace;
@@ -60,6 +65,23 @@ final class GuardSolver {
     return choose(0);
   }
 
+  /**
+   * Whether the guards may all hold while the name stands for a subject that passes the test. The
+   * test comes first, and should be cheap.
+   */
+  boolean maySelect(ScopedName name, BooleanSupplier test) {
+    boolean found =
+        anySubject(
+            name,
+            subject -> {
+              evaluator.charge();
+              name.subject = subject;
+              return evaluator.isExhausted() || (test.getAsBoolean() && maySatisfy());
+            });
+    name.subject = OPEN;
+    return found;
+  }
+
   /** Chooses every name's subject first, and then the states. */
   private boolean choose(int step) {
     boolean certain = true;
@@ -95,18 +117,7 @@ final class GuardSolver {
   /** Whether a process, message or key that the name may stand for passes the test. */
   boolean anySubject(ScopedName name, IntPredicate test) {
     return switch (name.domain) {
-      case Domain.MessageSet set -> {
-        Messages messages = trace.messages();
-        boolean lostToo = set.stage() != Expr.MessageStage.RECEIVED;
-        yield anyBetween(
-            0,
-            messages.count(),
-            turn -> {
-              int message = (int) (turn * STRIDE % messages.count());
-              return (lostToo || messages.receiveEvent(message) != Messages.LOST)
-                  && test.test(message);
-            });
-      }
+      case Domain.MessageSet set -> anyMessage(name, set.stage(), test);
       case Domain.PresentKeys _, Domain.AllKeys _ -> {
         MapVariable map = trace.maps().get(name.map());
         int process =
@@ -122,6 +133,45 @@ final class GuardSolver {
         yield anyBetween(0, processes.length, at -> test.test(processes[at]));
       }
     };
+  }
+
+  private boolean anyMessage(ScopedName name, Expr.MessageStage stage, IntPredicate test) {
+    Messages messages = trace.messages();
+    IntPredicate ofItsKind = kindTest(name);
+    boolean lostToo = stage != Expr.MessageStage.RECEIVED;
+    int blocks = Math.ceilDiv(messages.count(), BLOCK_MESSAGES);
+    for (int turn = 0; turn < blocks; turn++) {
+      int first = (int) (turn * STRIDE % blocks) * BLOCK_MESSAGES;
+      int end = Math.min(first + BLOCK_MESSAGES, messages.count());
+      for (int message = first; message < end; message++) {
+        if (ofItsKind.test(message)
+            && (lostToo || messages.receiveEvent(message) != Messages.LOST)
+            && test.test(message)) {
+          return true;
+        }
+      }
+      evaluator.charge();
+    }
+    return false;
+  }
+
+  /**
+   * Most guards on a message start like {@code m.kind == "pay"}. Reading that from its column
+   * spares the evaluator all the other messages.
+   */
+  private IntPredicate kindTest(ScopedName message) {
+    for (Guard guard : guards) {
+      if (guard.condition()
+              instanceof
+              Expr.Comparison(var relation, Expr.FieldOf read, Expr.StringLiteral kind, _)
+          && (relation == Relation.EQUAL) == guard.truth()
+          && guard.scope().find(read.message()) == message
+          && trace.fields().get(read.field()) instanceof Field field) {
+        int code = trace.strings().codeOf(kind.value());
+        return candidate -> field.valueOf(candidate) == code;
+      }
+    }
+    return _ -> true;
   }
 
   private boolean equalsItsPartner(ScopedName name) {

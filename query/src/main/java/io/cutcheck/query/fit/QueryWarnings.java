@@ -6,6 +6,7 @@ import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Relation;
+import io.cutcheck.query.Span;
 import io.cutcheck.query.SpellingHint;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
@@ -17,12 +18,13 @@ import java.util.Set;
 
 /**
  * Finds the signs that a valid query does not say what was meant: a string, key or label that never
- * occurs, a filter that never selects, a variable that is read where it has no value, and
- * timestamps that lose their fractions.
+ * occurs, a filter that never selects, something that is read where it has no value, and timestamps
+ * that lose their fractions.
  */
 final class QueryWarnings {
   private static final int MOST_WARNINGS = 20;
-  private static final int LONGEST_QUOTE = 80;
+  private static final String IF_MEANT =
+      "; check the glob and the filters, or list it under unset if a healthy run may be so";
 
   private final String text;
   private final RunSchema schema;
@@ -31,12 +33,19 @@ final class QueryWarnings {
   private final IntervalEvaluator evaluator;
   private final OccurringStrings strings;
   private final UnsetReads unsetReads;
+  private final EmptyReads emptyReads;
   private final Set<String> found = new LinkedHashSet<>();
 
-  /** A place in the query. {@code compared}: a comparison, min or max takes the value from here. */
-  private record Position(ScopedName scope, Position outer, List<Guard> guards, boolean compared) {
+  /**
+   * A place in the query.
+   *
+   * @param filters the parts of the filters of all the aggregates around it
+   * @param compared whether a comparison, min or max takes the value from here
+   */
+  private record Position(
+      ScopedName scope, List<Guard> filters, Position outer, List<Guard> guards, boolean compared) {
     Position within(List<Guard> more, boolean nowCompared) {
-      return new Position(scope, this, more, nowCompared);
+      return new Position(scope, filters, this, more, nowCompared);
     }
 
     List<Guard> allGuards() {
@@ -57,12 +66,13 @@ final class QueryWarnings {
     this.evaluator = new IntervalEvaluator(schema, columns);
     this.strings = strings;
     this.unsetReads = new UnsetReads(schema, evaluator);
+    this.emptyReads = new EmptyReads(schema, evaluator);
   }
 
   static List<String> about(
       Query query, RunSchema schema, ColumnBounds columns, OccurringStrings strings) {
     QueryWarnings warnings = new QueryWarnings(query.text(), schema, columns, strings);
-    warnings.visit(query.predicate(), new Position(null, null, List.of(), false));
+    warnings.visit(query.predicate(), new Position(null, List.of(), null, List.of(), false));
     return warnings.found.stream().limit(MOST_WARNINGS).toList();
   }
 
@@ -72,9 +82,11 @@ final class QueryWarnings {
     }
     switch (expr) {
       case Expr.VariableOf read when !schema.isAbsent(read) -> checkIsSet(read, place);
+      case Expr.FieldOf read -> checkIsCarried(read, place);
+      case Expr.MapSize size -> checkIsHad(size.map(), place);
       case Expr.StateProperty read when read.property() == Expr.Property.TS -> checkRounding();
-      case Expr.MapEntry entry -> visitKey(entry.map().map(), entry.key(), place);
-      case Expr.HasKey has -> visitKey(has.map().map(), has.key(), place);
+      case Expr.MapEntry entry -> visitKey(entry.map(), entry.key(), place);
+      case Expr.HasKey has -> visitKey(has.map(), has.key(), place);
       case Expr.And _, Expr.Or _ -> visitOperands(expr.children(), expr instanceof Expr.And, place);
       case Expr.Conditional(Expr condition, Expr then, Expr otherwise, _) -> {
         Guard taken = new Guard(condition, true, place.scope());
@@ -124,9 +136,20 @@ final class QueryWarnings {
   }
 
   private void visitAggregate(Expr.Aggregate aggregate, Position outer) {
-    Position place = outer;
+    List<ScopedName> scopes = new ArrayList<>();
+    List<Guard> filters = new ArrayList<>(outer.filters());
+    for (Expr.Clause clause : aggregate.clauses()) {
+      ScopedName scope =
+          ScopedName.enter(clause.domain(), scopes.isEmpty() ? outer.scope() : scopes.getLast());
+      scopes.add(scope);
+      clause.filter().ifPresent(filter -> filters.addAll(new Guard(filter, true, scope).parts()));
+    }
+    Position place = new Position(outer.scope(), filters, outer, List.of(), false);
     boolean absent = false;
     for (Expr.Clause clause : aggregate.clauses()) {
+      if (clause.domain() instanceof Domain.PresentKeys keys) {
+        checkIsHad(keys.map(), place);
+      }
       if (imported && clause.domain() instanceof Domain.MessageSet messages) {
         found.add(
             "this run was imported, and its messages only stand for known order: real ones may be"
@@ -135,13 +158,14 @@ final class QueryWarnings {
                 + " can't be trusted");
       }
       absent |= schema.isAbsent(clause.domain());
-      ScopedName scope = ScopedName.enter(clause.domain(), place.scope());
-      place = new Position(scope, place, List.of(), false);
+      ScopedName scope = scopes.removeFirst();
+      place = new Position(scope, filters, place, List.of(), false);
       if (clause.filter().orElse(null) instanceof Expr condition) {
         Guard filter = new Guard(condition, true, scope);
         visit(condition, place);
         if (!absent && !readsAbsent(filter) && !maySelect(filter)) {
-          found.add("the filter " + quote(condition) + " never selects anything in this run");
+          found.add(
+              "the filter " + quote(condition.span()) + " never selects anything in this run");
         }
         place = place.within(List.of(filter), false);
       }
@@ -169,8 +193,9 @@ final class QueryWarnings {
         && (parts.size() == 1 || solver(parts).maySatisfy());
   }
 
-  private void visitKey(String map, Expr key, Position place) {
-    RunSchema.branches(key).forEach(branch -> checkKey(map, branch));
+  private void visitKey(Expr.MapRef map, Expr key, Position place) {
+    checkIsHad(map, place);
+    RunSchema.branches(key).forEach(branch -> checkKey(map.map(), branch));
     visit(key, place.within(List.of(), false));
   }
 
@@ -197,7 +222,7 @@ final class QueryWarnings {
           && !(subject instanceof Expr.StringLiteral)
           && !strings.mayBe(subject, value, schema, scope)) {
         String hint = SpellingHint.among(value, strings.sample(subject, schema, scope));
-        found.add(quote(subject) + " is never " + Json.quote(value) + " in this run" + hint);
+        found.add(quote(subject.span()) + " is never " + Json.quote(value) + " in this run" + hint);
       }
     }
   }
@@ -214,13 +239,16 @@ final class QueryWarnings {
   private void checkIsSet(Expr.VariableOf read, Position place) {
     String name = read.variable();
     ValueType type = schema.variableType(name);
-    if (place.compared() && type == ValueType.INTEGER) {
-      BitSet never = unsetReads.neverSet(read, place.scope(), place.allGuards());
-      if (!never.isEmpty()) {
-        found.add(
-            "%s reads as 0 for %s, where %s is never set; leave such processes out, or log it in init"
-                .formatted(quote(read), some(never), Json.quote(name)));
-      }
+    BitSet never =
+        place.compared() && type == ValueType.INTEGER
+            ? unsetReads.neverSet(read, place.scope(), place.allGuards())
+            : new BitSet();
+    if (never.isEmpty()) {
+      checkIsHad(read.state(), name, read.span(), place);
+    } else {
+      found.add(
+          "%s reads as 0 for %s, where %s is never set; leave such processes out, or log it in init"
+              .formatted(quote(read.span()), some(never), Json.quote(name)));
     }
     // A log of our own format says what init leaves out: the type's zero. An import can't know.
     if (imported) {
@@ -234,6 +262,26 @@ final class QueryWarnings {
     }
   }
 
+  private void checkIsHad(Expr.MapRef map, Position place) {
+    checkIsHad(map.state(), map.map(), map.span(), place);
+  }
+
+  private void checkIsHad(Expr.StateRef state, String name, Span read, Position place) {
+    if (emptyReads.isEmpty(state, name, place.scope(), place.filters())) {
+      found.add(
+          "%s is read only on processes that never have %s, unlike %s%s"
+              .formatted(quote(read), Json.quote(name), some(emptyReads.owners(name)), IF_MEANT));
+    }
+  }
+
+  private void checkIsCarried(Expr.FieldOf read, Position place) {
+    if (emptyReads.isEmpty(read, place.scope(), place.filters())) {
+      found.add(
+          "%s is read only on messages that never have %s%s"
+              .formatted(quote(read.span()), Json.quote(read.field()), IF_MEANT));
+    }
+  }
+
   private String some(BitSet processes) {
     int others = processes.cardinality() - 1;
     return trace.processNames().get(processes.nextSetBit(0))
@@ -244,8 +292,7 @@ final class QueryWarnings {
     return new GuardSolver(guards, schema, evaluator);
   }
 
-  private String quote(Expr expr) {
-    String source = expr.span().in(text).replaceAll("\\s+", " ");
-    return source.length() > LONGEST_QUOTE ? source.substring(0, LONGEST_QUOTE) + "..." : source;
+  private String quote(Span span) {
+    return span.excerpt(text);
   }
 }

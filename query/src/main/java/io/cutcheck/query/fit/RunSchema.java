@@ -121,6 +121,10 @@ public final class RunSchema {
     return type == null || type.hasKeys() ? null : type.value();
   }
 
+  boolean isDeclaredUnset(String name) {
+    return unset.containsKey(name);
+  }
+
   /** Whether the expression itself reads something that the run lacks, as its suite allows. */
   boolean isAbsent(Expr expr) {
     return switch (expr) {

@@ -71,10 +71,12 @@ final class UnsetReads {
           evaluator.charge();
           chooser.subject = subject;
           int process = ScopedName.process(read.state(), scope, trace);
-          if (lacking.get(process) && !reached.get(process) && solver.maySatisfy()) {
+          // Once the allowance is used up, "maybe" says nothing, and would be a false warning.
+          if (lacking.get(process) && solver.maySatisfy() && !evaluator.isExhausted()) {
+            lacking.clear(process);
             reached.set(process);
           }
-          return evaluator.isExhausted() && chooser.domain instanceof Domain.MessageSet;
+          return evaluator.isExhausted() || lacking.isEmpty();
         });
     chooser.subject = ScopedName.OPEN;
     return reached;

@@ -1,0 +1,97 @@
+package io.cutcheck.query.fit;
+
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Expr.StateRef;
+import io.cutcheck.trace.Field;
+import io.cutcheck.trace.MapVariable;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Variable;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Finds a variable, map or field that is read only on processes or messages that never have it,
+ * which is what a wrong glob or a wrong kind of message leads to. It goes by the domain of the name
+ * that is read, and by the filters that depend on that name alone.
+ */
+final class EmptyReads {
+  private final RunSchema schema;
+  private final Trace trace;
+  private final IntervalEvaluator evaluator;
+
+  EmptyReads(RunSchema schema, IntervalEvaluator evaluator) {
+    this.schema = schema;
+    this.trace = schema.trace();
+    this.evaluator = evaluator;
+  }
+
+  /** The processes that have a variable or map of the run. */
+  BitSet owners(String name) {
+    Variable variable = trace.variables().get(name);
+    MapVariable map = trace.maps().get(name);
+    BitSet owners = new BitSet();
+    for (int p = 0; p < trace.processNames().size(); p++) {
+      owners.set(p, map != null ? map.isNamedBy(p) : variable.first(p) < variable.first(p + 1));
+    }
+    return owners;
+  }
+
+  /** Whether the state is only ever that of a process without this variable or map. */
+  boolean isEmpty(StateRef state, String name, ScopedName scope, List<Guard> filters) {
+    if (schema.isDeclaredUnset(name)) {
+      return false;
+    }
+    BitSet owners = owners(name);
+    ScopedName chooser = ScopedName.origin(state, scope).chooser();
+    if (chooser == null) {
+      return IntStream.of(schema.processes(state, scope)).noneMatch(owners::get);
+    }
+    return selectsOnlyOthers(
+        chooser, name, filters, () -> owners.get(ScopedName.process(state, scope, trace)));
+  }
+
+  /** Whether the message is only ever one without this field. */
+  boolean isEmpty(Expr.FieldOf read, ScopedName scope, List<Guard> filters) {
+    Field field = trace.fields().get(read.field());
+    ScopedName message = scope.find(read.message());
+    return !schema.isDeclaredUnset(read.field())
+        && selectsOnlyOthers(message, read.field(), filters, () -> field.isOn(message.subject));
+  }
+
+  /** Filters that select nothing at all have a warning of their own. */
+  private boolean selectsOnlyOthers(
+      ScopedName chooser, String column, List<Guard> filters, BooleanSupplier hasColumn) {
+    List<Guard> own =
+        filters.stream()
+            .filter(part -> dependsOnlyOn(chooser, part) && !reads(part.condition(), column))
+            .toList();
+    GuardSolver solver = new GuardSolver(own, schema, evaluator);
+    return !solver.maySelect(chooser, hasColumn)
+        && solver.maySelect(chooser, () -> true)
+        && !evaluator.isExhausted();
+  }
+
+  /** A state of the name's history is of the same process, and so counts as that name. */
+  private static boolean dependsOnlyOn(ScopedName chooser, Guard filter) {
+    var names = filter.reads().keySet();
+    return names.contains(chooser)
+        && names.stream()
+            .allMatch(name -> name == chooser || name.domain instanceof Expr.Domain.StateHistory);
+  }
+
+  /** A filter reads its own columns on everything, even if it keeps only those without them. */
+  private static boolean reads(Expr expr, String column) {
+    String read =
+        switch (expr) {
+          case Expr.VariableOf it -> it.variable();
+          case Expr.FieldOf it -> it.field();
+          case Expr.MapEntry it -> it.map().map();
+          case Expr.HasKey it -> it.map().map();
+          case Expr.MapSize it -> it.map().map();
+          default -> null;
+        };
+    return column.equals(read) || expr.children().stream().anyMatch(child -> reads(child, column));
+  }
+}
