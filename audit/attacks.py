@@ -2,6 +2,7 @@
 import contextlib
 import functools
 import gzip
+import hashlib
 import json
 import os
 import re
@@ -25,6 +26,7 @@ END = bytes(1024)
 # From docs/promises.md, and not from the API's description: a call that opened up by mistake would describe itself as open.
 OPEN_TO_ALL = ("/healthz", "/readyz", "/openapi.json", "/", "/page/target")
 READERS_MAY_POST = ("/queries", "/plans")
+FOR_ADMINS = [("POST", "/admin/rebuild"), ("PUT", "/v1/cluster/drain"), ("DELETE", "/v1/cluster/drain")]
 
 # What each kind of ZooKeeper port would answer if it let anybody in: a new session, a command, a vote, a follower.
 GREETINGS = [
@@ -38,7 +40,7 @@ GREETINGS = [
 
 def attack(lab, api, short):
     target = Target(lab, api)
-    for family in (strangers, foreign_hosts, tokens, archives, bombs, queries, slow_clients, secrets):
+    for family in (strangers, foreign_hosts, tokens, forged_backup, archives, bombs, queries, slow_clients, secrets):
         print(f"{time.strftime('%T')} attack: {family.__name__}", flush=True)
         for name, repelled, saw in family(target, 8 if short else 1):
             lab.record.write(op="attack", end=now(), name=name, repelled=bool(repelled), saw=str(saw)[:300])
@@ -133,11 +135,31 @@ def tokens(target, _):
     tries = [(who, token, call) for who, token in wrong.items() for call in calls + peers + sly]
     reader = Transport(target.lab.credentials, "read").headers["Authorization"]
     tries += [("a reader's token", reader, call) for call in calls if call[0] != "GET" and not call[1].endswith(READERS_MAY_POST)]
-    tries += [("a client's token", token, call) for token in (reader, right) for call in peers]
+    tries += [("a writer's token", right, call) for call in FOR_ADMINS]
+    admin = Transport(target.lab.credentials, "admin").headers["Authorization"]
+    tries += [("a client's token", token, call) for token in (reader, right, admin) for call in peers]
     for who, token, (method, path) in tries:
         if path not in OPEN_TO_ALL:
             status, _, body = transport.send(url, method, path, headers={"Authorization": token})
             yield f"{method} {path} with {who}", status in ((400, 401, 404) if (method, path) in sly else (401, 403)), (status, body)
+
+
+def forged_backup(target, _):
+    """An administrator restores a backup in which one suite's `never_held` was filed under another suite, which holds."""
+    target.send("PUT", "/v1/suites/decoy", b"[q]\nquery = 'possibly any(p.x == 2 for p in procs)'\n")
+    target.send("PUT", "/v1/runs/target/checks/decoy")
+    yield "the decoy never holds", (saw := _final_status(target, "decoy")) == "never_held", saw
+    head, *records = [line.split(b" ", 1)[1] for line in target.send("GET", "/v1/cluster/backup")[1].splitlines()]
+    ours = [record.replace(b"decoy", b"forged").replace(b"p.x == 2", b"p.x == 1") for record in records if b'"run":"target"' in record]
+    backup = b"".join(hashlib.sha256(record).hexdigest().encode() + b" " + record + b"\n" for record in (head, *ours, b'{"runs":1}'))
+    status = Transport(target.lab.credentials, "admin").send(target.machine.url, "POST", "/admin/rebuild", backup, timeout=600)[0]
+    saw = status, _final_status(target, "forged")
+    yield "a forged backup gives no false verdict", saw == (200, "held"), saw
+
+
+def _final_status(target, suite):
+    status, body = target.send("GET", f"/v1/runs/target/checks/{suite}?wait=100")
+    return json.loads(body)["verdicts"][0]["status"] if status == 200 else status
 
 
 def _link(name, to, kind):

@@ -98,7 +98,7 @@ class RecoveryFaults(Faults):
     def _command(self, *arguments):
         """The exit code of a `cutcheck cluster` command. One that exits with 4 is to be repeated."""
         secrets = self.lab.credentials
-        access = ["--server", ",".join(self.lab.urls), "--cacert", secrets / "ca.pem", "--token-file", secrets / "write.token"]
+        access = ["--server", ",".join(self.lab.urls), "--cacert", secrets / "ca.pem", "--token-file", secrets / "admin.token"]
 
         def attempt():
             done = self.lab.machines[0].run("timeout", "600", self.lab.cutcheck, "cluster", *arguments, *access)

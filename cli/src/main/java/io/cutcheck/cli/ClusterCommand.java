@@ -157,7 +157,9 @@ final class ClusterCommand {
         Credentials made = Credentials.create(folder, hosts);
         out().println("Each node needs the whole folder: cutcheck node --credentials " + folder);
         out().println("Each client needs " + made.authorityFile() + ", and one of");
-        out().println("  " + made.tokenFile(Role.READ) + "\n  " + made.tokenFile(Role.WRITE));
+        out().println("  " + made.tokenFile(Role.READ) + ", to read and to ask");
+        out().println("  " + made.tokenFile(Role.WRITE) + ", to upload and to delete too");
+        out().println("  " + made.tokenFile(Role.ADMIN) + ", to rebuild and to drain too");
         return ExitCode.OK.number();
       } catch (FileAlreadyExistsException e) {
         throw new UsageError("cutcheck: " + e.getMessage());

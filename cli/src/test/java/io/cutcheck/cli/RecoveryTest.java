@@ -1,9 +1,11 @@
 package io.cutcheck.cli;
 
 import static io.cutcheck.cli.Ran.cutcheck;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.common.FreePorts;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.testkit.Eventually;
 import io.cutcheck.testkit.Machine;
 import java.nio.file.Files;
@@ -146,6 +148,31 @@ class RecoveryTest {
       assertThat(rebuild.out()).startsWith("2 runs added (1 of them from their logs alone)");
       saved.assertIntact(api);
       assertThat(api.get("/v1/runs/later/logs").is(200).bytes()).isEqualTo(later.bytes());
+    }
+  }
+
+  @Test
+  void anEditedBackupCannotLendOneSuitesVerdictsToAnother() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Api api = cluster.api(0);
+      api.put("/v1/suites/decoy", "[q]\nquery = 'possibly false'\n").is(201);
+      api.put("/v1/runs/run?suite=decoy&batch=b", Sample.of(folder, "run", 1).bytes()).is(201);
+      api.get("/v1/runs/run/checks/decoy?wait=60").is(200);
+      var forged = new StringBuilder();
+      for (String line : api.get("/v1/cluster/backup").text().lines().toList()) {
+        String record =
+            line.substring(line.indexOf(' ') + 1)
+                .replace("decoy", "real")
+                .replace("possibly false", "possibly true");
+        forged.append(Sha256.of(record.getBytes(UTF_8)).hash() + " " + record + "\n");
+      }
+
+      api.post("/admin/rebuild", forged.toString()).is(200);
+
+      assertThat(api.get("/v1/runs/run/checks/real?wait=60").json().at("/verdicts/0/status"))
+          .hasToString("\"held\"");
+      assertThat(api.get("/v1/batches/b/checks/real").json().at("/queries/0/counts"))
+          .hasToString("{\"held\":1}");
     }
   }
 

@@ -16,6 +16,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.AfterAll;
@@ -71,8 +72,7 @@ class SecuredClusterTest {
     for (int node = 0; node < 3; node++) {
       visible += cluster.node(node).log();
     }
-    assertThat(visible)
-        .doesNotContain(ours.token(Role.READ), ours.token(Role.WRITE), ours.token(Role.PEER));
+    assertThat(visible).doesNotContain(Stream.of(Role.values()).map(ours::token).toList());
   }
 
   @ParameterizedTest
@@ -86,6 +86,9 @@ class SecuredClusterTest {
     "PUT, /v1/runs/r/checks/x, WRITE",
     "PUT, /v1/batches/b/checks/x, WRITE",
     "DELETE, /v1/runs/r, WRITE",
+    "POST, /admin/rebuild, ADMIN",
+    "PUT, /v1/cluster/drain, ADMIN",
+    "DELETE, /v1/cluster/drain, ADMIN",
     "GET, /peer/status, PEER",
     "GET, /peer/files/r/0, PEER",
     "POST, /peer/knock, PEER"
@@ -100,6 +103,17 @@ class SecuredClusterTest {
       assertThat(status).isNotEqualTo(401);
       assertThat(status == 403).as("%s got %d", role, status).isEqualTo(role.compareTo(needed) < 0);
     }
+  }
+
+  @Test
+  void credentialsFromBeforeTheAdminTokenStillWork() throws Exception {
+    Credentials made = Credentials.create(scratch.resolve("old"), List.of());
+    Files.delete(made.tokenFile(Role.ADMIN));
+
+    Credentials old = Credentials.read(scratch.resolve("old"));
+
+    assertThat(old.roleOf(made.token(Role.WRITE))).contains(Role.WRITE);
+    assertThat(old.roleOf(made.token(Role.ADMIN))).isEmpty();
   }
 
   @Test

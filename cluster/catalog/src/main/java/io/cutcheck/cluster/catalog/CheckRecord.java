@@ -72,6 +72,13 @@ public record CheckRecord(
     return finished() && !isResumable();
   }
 
+  /** As if it had only just been asked, by nobody in particular, or had been cancelled at once. */
+  CheckRecord withoutVerdicts() {
+    return finished() && hasCancelledVerdicts()
+        ? pending(null, null).withStatuses(String.valueOf(CANCELLED).repeat(statuses.length()))
+        : pending(null, new JobClaim("", JobOrigin.BACKGROUND, 0, null));
+  }
+
   public CheckRecord withStatuses(String letters) {
     return new CheckRecord(question, claim, file, letters, warned, partlyConfirmed);
   }

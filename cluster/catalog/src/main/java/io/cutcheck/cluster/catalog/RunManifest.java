@@ -38,6 +38,17 @@ public record RunManifest(
     return new RunManifest(run, record.withReplicas(nodes), checks, suites, deletedBefore, entries);
   }
 
+  /**
+   * The same run with its suites' checks still to be done, and with no ad-hoc queries, whose names
+   * vouch for their texts. A check that was cancelled stays so.
+   */
+  public RunManifest withoutVerdicts() {
+    var open = new TreeMap<>(checks);
+    open.keySet().removeIf(name -> !NameRule.isValid(name) || !suites.containsKey(name));
+    open.replaceAll((_, check) -> check.withoutVerdicts());
+    return new RunManifest(run, record, open, suites, deletedBefore, entries);
+  }
+
   /** The trace, and then the reports. */
   public List<Blob> files() {
     Stream<Blob> reports = checks.values().stream().map(CheckRecord::file).filter(Objects::nonNull);

@@ -20,8 +20,8 @@ public record DrainRoutes(Catalog catalog, Peers peers, int copies) {
 
   public void addTo(Routes routes) {
     routes.listing(PATH, call -> call.reply(200, DrainStatus.read(catalog)));
-    routes.put(PATH, this::start);
-    routes.add("DELETE", PATH, Role.WRITE, this::cancel);
+    routes.add("PUT", PATH, Role.ADMIN, this::start);
+    routes.add("DELETE", PATH, Role.ADMIN, this::cancel);
   }
 
   private void start(HttpCall call) throws IOException {

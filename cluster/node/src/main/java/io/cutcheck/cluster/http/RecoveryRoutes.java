@@ -14,7 +14,7 @@ public record RecoveryRoutes(Catalog catalog, CatalogRebuilder rebuilder, Scratc
   public void addTo(Routes routes) {
     routes.listing("/v1/cluster/backup", this::backUp);
     // Outside /v1, which a node does not serve until it has its catalog.
-    routes.add("POST", "/admin/rebuild", Role.WRITE, this::rebuild);
+    routes.add("POST", "/admin/rebuild", Role.ADMIN, this::rebuild);
     PeerRoutes.add(routes, rebuilder.endpoint());
   }
 

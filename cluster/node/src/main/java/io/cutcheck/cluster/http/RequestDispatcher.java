@@ -88,7 +88,8 @@ final class RequestDispatcher extends Handler.Abstract {
             .flatMap(_ -> credentials.get().roleOf(words[1].strip()))
             .orElseThrow(() -> new HttpProblem(401, "send a token: Authorization: Bearer TOKEN"));
     if (!role.includes(route.role())) {
-      throw new HttpProblem(403, "this token does not allow that");
+      throw new HttpProblem(
+          403, "this token does not allow that; it takes " + Credentials.tokenName(route.role()));
     }
   }
 

@@ -46,6 +46,9 @@ public final class Credentials {
             new KeyManager[] {new IdentityKeyManager(() -> certificates.current().identity())},
             trust);
     for (Role role : Role.values()) {
+      if (role == Role.ADMIN && !Files.exists(tokenFile(role))) {
+        continue; // Version 1.0 made none. The peer token can stand in for it.
+      }
       String token = Files.readString(tokenFile(role)).strip();
       if (token.length() < TOKEN_BYTES) {
         throw new IOException(tokenFile(role) + ": a token needs " + TOKEN_BYTES + " characters");
@@ -126,7 +129,8 @@ public final class Credentials {
     return folder.resolve(tokenName(role));
   }
 
-  private static String tokenName(Role role) {
+  /** The name of the role's file in a credentials folder. */
+  public static String tokenName(Role role) {
     return role.name().toLowerCase(Locale.ROOT) + ".token";
   }
 

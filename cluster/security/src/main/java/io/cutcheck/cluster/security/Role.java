@@ -4,6 +4,8 @@ package io.cutcheck.cluster.security;
 public enum Role {
   READ,
   WRITE,
+  /** Also what acts on the whole cluster: rebuilding the catalog, and draining nodes. */
+  ADMIN,
   PEER;
 
   public boolean includes(Role needed) {

@@ -91,8 +91,15 @@ public final class CatalogBackup {
     return shared;
   }
 
+  /**
+   * Without verdicts. The checksums show damage but not editing, and nothing in a record proves
+   * that the report which it names answers its question. So those are decided again.
+   */
   Stream<RunManifest> manifests() throws IOException {
-    return lines(file).map(Line::manifest).filter(Objects::nonNull);
+    return lines(file)
+        .map(Line::manifest)
+        .filter(Objects::nonNull)
+        .map(RunManifest::withoutVerdicts);
   }
 
   private static Stream<Line> lines(Path file) throws IOException {
