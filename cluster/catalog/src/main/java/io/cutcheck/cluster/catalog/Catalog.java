@@ -60,6 +60,7 @@ public final class Catalog {
     layOut(CatalogPaths.FILED, CatalogPaths.filedShards());
     layOut(CatalogPaths.ASKED, CatalogPaths.askedClasses());
     layOut(CatalogPaths.TOMBSTONES, CatalogPaths.tombstoneShards());
+    layOut(CatalogPaths.ANNOTATIONS, CatalogPaths.annotationShards());
     layOut(CatalogPaths.PREDECESSORS, List.of());
     layOut(CatalogPaths.DRAINING, List.of());
     return id();
@@ -142,6 +143,10 @@ public final class Catalog {
 
   public RunTransaction change(RunEntry run) {
     return new RunTransaction(znodes, batches, run, listeners);
+  }
+
+  Znodes znodes() {
+    return znodes;
   }
 
   public RunTable runs() {

@@ -21,6 +21,7 @@ final class CatalogPaths {
   static final String DRAINING = "/draining";
   static final String STORE = "/store";
   static final String TOMBSTONES = "/deleted";
+  static final String ANNOTATIONS = "/annotations";
   static final String PREDECESSORS = "/predecessors";
 
   private static final int RUN_SHARDS = 256;
@@ -50,6 +51,14 @@ final class CatalogPaths {
 
   static String tombstone(String run) {
     return shard(TOMBSTONES, Math.floorMod(run.hashCode(), RUN_SHARDS)) + "/" + run;
+  }
+
+  static List<String> annotationShards() {
+    return shards(ANNOTATIONS, RUN_SHARDS);
+  }
+
+  static String annotations(String run) {
+    return shard(ANNOTATIONS, Math.floorMod(run.hashCode(), RUN_SHARDS)) + "/" + run;
   }
 
   static String run(String run) {

@@ -18,6 +18,7 @@ public final class RunTable {
   private static final int DELETES_AT_ONCE = 1000;
 
   private final Znodes znodes;
+  private final RunZnodes records;
   private final CheckTable checks;
   private final TombstoneTable tombstones;
   private final List<CatalogListener> listeners;
@@ -30,6 +31,7 @@ public final class RunTable {
     this.tombstones = tombstones;
     this.listeners = listeners;
     this.znodes = znodes;
+    this.records = new RunZnodes(znodes);
     this.checks = checks;
   }
 
@@ -54,7 +56,7 @@ public final class RunTable {
       entries.add(
           new RunEntry(
               names.get(i),
-              run.map(znode -> znode.as(RunRecord.class)).orElse(null),
+              run.isPresent() ? records.decode(names.get(i), run.get()) : null,
               run.map(Znode::version).orElse(-1),
               fences.get(CatalogPaths.shardOf(names.get(i))),
               run.map(znode -> znode.children()).orElse(0)));
@@ -92,16 +94,10 @@ public final class RunTable {
             .read(filed)
             .orElseThrow(() -> new Unavailable("the catalog is not laid out"))
             .version();
-    boolean moved =
-        given.containsAll(files(run))
-            && znodes.commit(
-                List.of(
-                    znodes.expect(filed, seen),
-                    znodes.expect(CatalogPaths.shardOf(run.name()), run.fence()),
-                    znodes.set(
-                        CatalogPaths.run(run.name()),
-                        run.record().withReplicas(replicas),
-                        run.version())));
+    var operations = new ArrayList<>(records.write(run, run.record().withReplicas(replicas)));
+    operations.add(znodes.expect(filed, seen));
+    operations.add(znodes.expect(CatalogPaths.shardOf(run.name()), run.fence()));
+    boolean moved = given.containsAll(files(run)) && znodes.commit(operations);
     if (moved) {
       listeners.forEach(listener -> listener.checksChanged(run.name()));
     }
@@ -149,7 +145,7 @@ public final class RunTable {
         for (String batch : run.record().batches()) {
           operations.add(znodes.delete(CatalogPaths.member(batch, run.name()), -1));
         }
-        operations.add(znodes.delete(CatalogPaths.run(run.name()), run.version()));
+        operations.addAll(records.delete(run));
         operations.add(tombstones.add(run.name(), List.of(run.record().nonce())));
         // Versions start again with a new run of this name, so they can't tell the two apart.
         operations.add(znodes.set(shard, null, -1));

@@ -36,13 +36,10 @@ public final class RunTransaction {
   }
 
   /** Creates the run, or replaces its record. It joins and leaves batches as the record says. */
-  public RunTransaction put(RunRecord record) {
+  public RunTransaction put(RunRecord record) throws Unavailable {
     putsRecord = true;
-    String path = CatalogPaths.run(run.name());
-    if (!run.exists()) {
-      operations.add(znodes.create(path, record));
-    } else if (!record.equals(run.record())) {
-      operations.add(znodes.set(path, record, run.version()));
+    if (!record.equals(run.record())) {
+      operations.addAll(new RunZnodes(znodes).write(run, record));
     }
     for (String batch : record.batches()) {
       if (!run.exists() || !run.record().batches().contains(batch)) {
