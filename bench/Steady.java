@@ -40,7 +40,7 @@ class Steady {
             Files.readString(credentials.resolve("write.token")).strip(),
             Tls.trusting(credentials.resolve("ca.pem")),
             Duration.ofMinutes(2));
-    suite = cluster.addSuiteVersion("steady", Files.readString(Path.of(arguments[2])));
+    suite = cluster.draftSuite("steady", Files.readString(Path.of(arguments[2])));
     tars = Stream.of(arguments).skip(4).map(Path::of).toList();
     String[] mode = arguments[3].split(":");
     double amount = Double.parseDouble(mode[1]);

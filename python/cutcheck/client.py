@@ -43,9 +43,16 @@ class Client:
         self._ssl_context = ssl_context
 
     def put_suite(self, name, toml):
-        """Stores a suite, given as text or as a Path."""
-        body = toml.read_bytes() if isinstance(toml, Path) else toml.encode()
-        self._call("PUT", _url("suites", name), body, "application/toml")
+        """Stores a suite, given as text or as a Path. Fails if the name has other questions."""
+        self._store_suite("PUT", toml, name)
+
+    def edit_suite(self, name, toml):
+        """Changes what the name means, for everybody. Returns the new version's name."""
+        return self._store_suite("POST", toml, name, "versions")
+
+    def draft_suite(self, name, toml):
+        """Stores a version that leaves the name's meaning alone, and returns that version's name."""
+        return self._store_suite("POST", toml, name, "drafts")
 
     def upload(self, run, logs, *, suite=None, batch=None):
         """Stores a folder or tar of logs as a run. Returns once the cluster has it safely."""
@@ -61,8 +68,8 @@ class Client:
 
     def check(self, run, suite):
         """Checks a stored run against a stored suite, and returns the final report."""
-        self._call("PUT", _url("runs", run, "checks", suite))
-        return self.report(run, suite)
+        started = self._call("PUT", _url("runs", run, "checks", suite))
+        return self.report(run, started["report"].rpartition("/")[2])
 
     def report(self, run, suite, *, wait=True):
         """Returns a check's report; with `wait`, once no verdict in it is running."""
@@ -86,6 +93,10 @@ class Client:
     def batch_summary(self, batch, suite):
         """Returns, for each query, how many of the batch's runs have each status, and which."""
         return self._call("GET", _url("batches", batch, "checks", suite))
+
+    def _store_suite(self, method, toml, *path):
+        body = toml.read_bytes() if isinstance(toml, Path) else toml.encode()
+        return self._call(method, _url("suites", *path), body, "application/toml")["suite"]
 
     def _poll(self, ask, verdicts_of):
         deadline = time.monotonic() + self._timeout

@@ -54,6 +54,10 @@ def test_a_run_is_uploaded_checked_and_still_answered_after_its_node_dies(nodes,
 
     os.kill(nodes[0]["pid"], signal.SIGKILL)
     assert client.query("r1", 'definitely proc("a").leader')["status"] == "held"
+    draft = client.draft_suite("safety", "[no]\nquery = 'possibly false'")
+    assert client.check("r1", draft)["verdicts"][0]["name"] == "no"
+    assert client.check("r1", "safety")["verdicts"][0]["name"] == "two"
+    assert client.edit_suite("safety", "[yes]\nquery = 'possibly true'") == "safety@v2"
     client.put_suite("more", "[three]\nquery = 'possibly count(p.leader for p in procs) >= 3'")
     client.check_batch("night", "more")
     assert client.check("r1", "more")["verdicts"][0]["status"] == "never_held"

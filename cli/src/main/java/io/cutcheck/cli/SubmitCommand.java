@@ -75,8 +75,8 @@ final class SubmitCommand implements Callable<Integer> {
       required = true,
       paramLabel = "FILE",
       description =
-          "A TOML file of queries. It is stored under the file's name, as a new version if it has"
-              + " changed.")
+          "A TOML file of queries. It is stored under the file's name, as a draft if that name"
+              + " has other questions.")
   private Path suiteFile;
 
   @Mixin private SkewOption skew;
@@ -128,8 +128,11 @@ final class SubmitCommand implements Callable<Integer> {
       cluster = client;
       String stem = suiteFile.getFileName().toString().replaceFirst("\\.toml$", "");
       boolean usable =
-          NameRule.isValid(stem) && stem.length() <= LONGEST_SUITE_NAME && !stem.contains("@v");
-      suite = cluster.addSuiteVersion(usable ? stem : "suite", asked.toml());
+          NameRule.isValid(stem)
+              && stem.length() <= LONGEST_SUITE_NAME
+              && !stem.contains("@v")
+              && !stem.contains("@draft-");
+      suite = cluster.draftSuite(usable ? stem : "suite", asked.toml());
       err.println("cutcheck: the suite is stored under the name \"" + suite + "\"");
       uploaders = pool(parallel > 0 ? parallel : usualParallel());
       return print(asked.suite(), runs.isEmpty() ? recheck(readers) : upload(uploaders, readers));

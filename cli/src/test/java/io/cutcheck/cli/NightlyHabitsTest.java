@@ -72,7 +72,7 @@ class NightlyHabitsTest {
     assertThat(status("new/checks/edited")).isEqualTo("never_held");
     assertThat(b.get("/v1/batches/old/checks/edited").json().get("suite").asText())
         .isEqualTo("edited@v1");
-    a.put("/v1/batches/old/checks/edited", "").is(202);
+    a.put("/v1/batches/old/checks/edited@v2", "").is(202);
     assertThat(status("old/checks/edited")).isEqualTo("never_held");
     assertThat(status("old/checks/edited@v1")).isEqualTo("held");
     assertThat(b.get("/v1/suites/edited@v1").text()).isEqualTo(YES);
@@ -88,6 +88,53 @@ class NightlyHabitsTest {
     a.put("/v1/suites/edited", YES).is(201);
     assertThat(b.get("/v1/suites/edited/versions").json().get("versions"))
         .hasToString("[\"edited@v4\",\"edited@v2\",\"edited@v1\"]");
+  }
+
+  @Test
+  void submitChecksItsOwnFileAndLeavesTheBareNameAlone() throws Exception {
+    byte[] tar = Sample.of(folder, "shared", 1).bytes();
+    a.put("/v1/suites/shared", YES).is(201);
+    b.put("/v1/runs/shared-1?suite=shared&batch=shared", tar).is(201);
+
+    Path theirs = Files.writeString(folder.resolve("shared.toml"), NO);
+    Ran submitted =
+        cutcheck(
+            "submit",
+            run("stranger", 1, "").toString(),
+            "--suite=" + theirs,
+            "--batch=shared",
+            "--wait");
+    assertThat(submitted.out()).contains("never");
+    assertThat(status("stranger/checks/shared")).isEqualTo("never_held");
+    a.put("/v1/suites/shared@v9", NO).is(409);
+    a.put("/v1/suites/shared@draft-000000000000", NO).is(409);
+
+    b.put("/v1/suites/shared", YES).is(200);
+    b.put("/v1/runs/shared-2?suite=shared", tar).is(201);
+    assertThat(status("shared-2/checks/shared")).isEqualTo("held");
+    assertThat(b.get("/v1/batches/shared/checks/shared").json().get("unchecked"))
+        .hasToString("[\"stranger\"]");
+  }
+
+  @Test
+  void withinABatchABareNameKeepsItsFirstVersion() throws Exception {
+    byte[] tar = Sample.of(folder, "bound", 1).bytes();
+    a.put("/v1/suites/bound", YES).is(201);
+    b.put("/v1/runs/bound-1?suite=bound&batch=bound", tar).is(201);
+    a.post("/v1/suites/bound/versions", NO).is(201);
+    a.put("/v1/runs/bound-2?suite=bound&batch=bound", tar).is(201);
+    a.put("/v1/runs/bound-3?batch=bound", tar).is(201);
+    a.put("/v1/batches/bound/checks/bound", "").is(202);
+
+    assertThat(status("bound-2/checks/bound")).isEqualTo("held");
+    assertThat(status("bound-3/checks/bound")).isEqualTo("held");
+    a.put("/v1/batches/bound/checks/bound@v2", "").is(202);
+    assertThat(b.get("/v1/batches/bound/checks/bound").json().get("suite").asText())
+        .isEqualTo("bound@v1");
+
+    cutcheck("delete", "batch", "bound");
+    b.put("/v1/runs/bound-4?suite=bound&batch=bound", tar).is(201);
+    assertThat(status("bound-4/checks/bound")).isEqualTo("never_held");
   }
 
   @Test

@@ -32,9 +32,9 @@ async function askBatch(batch, { query, skew }) {
   const body = `[query]\nquery = ${JSON.stringify(query)}\n${skew ? `skew = ${skew}\n` : ''}`;
   const hash = new TextEncoder().encode(body).reduce(
     (sum, byte) => BigInt.asUintN(64, (sum ^ BigInt(byte)) * 0x100000001b3n), 0xcbf29ce484222325n);
-  const suite = `asked-${hash.toString(36)}`;
-  await request('PUT', path('v1', 'suites', suite), { body });
-  await request('PUT', path('v1', 'batches', batch, 'checks', suite));
+  const drafts = path('v1', 'suites', `asked-${hash.toString(36)}`, 'drafts');
+  const stored = await (await request('POST', drafts, { body })).json();
+  const { suite } = await (await request('PUT', path('v1', 'batches', batch, 'checks', stored.suite))).json();
   return link('batches', batch, 'checks', suite);
 }
 

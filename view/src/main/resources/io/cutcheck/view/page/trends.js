@@ -44,7 +44,7 @@ let stopEarlier = () => {};
 export function drawTrends(element, counted, signal) {
   stopEarlier();
   const makers = [];
-  const suites = [...Map.groupBy(counted, ({ suite }) => suite.replace(/@v\d+$/, ''))];
+  const suites = [...Map.groupBy(counted, ({ suite }) => suite.replace(/@(v\d+|draft-[0-9a-f]+)$/, ''))];
   refill(element, suites.filter(([, batches]) => batches.length > 1).reverse().map(([suite, batches]) => {
     const failures = (name, batch) => batch.queries.find((query) => query.name === name)?.failed ?? 0;
     const names = [...new Set(batches.flatMap(({ queries }) => queries.map(({ name }) => name)))];

@@ -63,6 +63,7 @@ public final class Catalog {
     layOut(CatalogPaths.ANNOTATIONS, CatalogPaths.annotationShards());
     layOut(CatalogPaths.PREDECESSORS, List.of());
     layOut(CatalogPaths.DRAINING, List.of());
+    layOut(CatalogPaths.BINDINGS, List.of());
     return id();
   }
 
@@ -167,6 +168,10 @@ public final class Catalog {
 
   public SuiteTable suites() {
     return suites;
+  }
+
+  public SuiteBindingTable bindings() {
+    return new SuiteBindingTable(znodes, clock, listeners);
   }
 
   public BatchTable batches() {

@@ -51,7 +51,7 @@ public final class CatalogArchive {
   }
 
   public SharedRecords sharedRecords() throws Unavailable {
-    var shared = new SharedRecords(new TreeMap<>(), new TreeMap<>());
+    var shared = new SharedRecords(new TreeMap<>(), new TreeMap<>(), catalog.bindings().export());
     for (String suite : catalog.suites().names()) {
       catalog.suites().read(suite).ifPresent(text -> shared.suites().put(suite, text));
     }
@@ -63,6 +63,7 @@ public final class CatalogArchive {
 
   public void restore(SharedRecords shared) throws Unavailable {
     restoreSuites(shared.suites());
+    catalog.bindings().restore(shared.bindings());
     long now = catalog.clock().now();
     for (var batch : shared.rejected().entrySet()) {
       var known =

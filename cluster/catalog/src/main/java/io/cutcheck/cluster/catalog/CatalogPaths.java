@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
  */
 final class CatalogPaths {
   static final String SUITES = "/suites";
+  static final String BINDINGS = "/bindings";
   static final String RUNS = "/runs";
   static final String FILED = "/filed";
   static final String ASKED = "/asked";

@@ -38,6 +38,11 @@ public final class SuiteTable {
     return znodes.read(path(name)).map(znode -> znode.as(String.class));
   }
 
+  /** The time of day at which it was stored, or zero if it was not. */
+  public long createdMillis(String name) throws Unavailable {
+    return znodes.read(path(name)).map(Znode::createdMillis).orElse(0L);
+  }
+
   public int count() throws Unavailable {
     return znodes.countChildren(CatalogPaths.SUITES);
   }

@@ -51,11 +51,11 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   /**
-   * Makes the text the suite's newest version, unless it is already. Returns that version's name.
+   * Stores the text as a version of the suite, and returns that version's name. What the bare name
+   * means to others does not change.
    */
-  public String addSuiteVersion(String suite, String toml)
-      throws IOException, InterruptedException {
-    return json(servers.send("POST", "/v1/suites/" + escape(suite) + "/versions", ofString(toml)))
+  public String draftSuite(String suite, String toml) throws IOException, InterruptedException {
+    return json(servers.send("POST", "/v1/suites/" + escape(suite) + "/drafts", ofString(toml)))
         .path("suite")
         .asText();
   }

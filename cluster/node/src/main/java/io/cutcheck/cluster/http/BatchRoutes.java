@@ -84,7 +84,7 @@ public record BatchRoutes(
 
   private void check(HttpCall call) throws IOException {
     String batch = lookup.batch(call).name();
-    String stored = lookup.suiteToCheck(call.name("suite")).storedName();
+    String stored = lookup.suiteToCheck(call.name("suite"), batch).storedName();
     int runs = submitter.check(batches().runs(batch), stored);
     String suite = lookup.versions().displayName(stored);
     call.header("Location", "/v1/batches/" + batch + "/checks/" + suite)
@@ -94,7 +94,7 @@ public record BatchRoutes(
   private void cancel(HttpCall call) throws IOException {
     String batch = lookup.batch(call).name();
     lookup.suiteOfBatch(batch, call.name("suite"));
-    canceller.cancel(lookup.checksOf(batches().runs(batch), call.name("suite")));
+    canceller.cancel(lookup.checksOfBatch(batch, call.name("suite")));
     call.replyEmpty();
   }
 

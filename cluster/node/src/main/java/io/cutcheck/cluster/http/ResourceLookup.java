@@ -12,7 +12,7 @@ import io.cutcheck.cluster.reports.NamedSuite;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
 
 /**
  * Finds what a call names, as it is now and not as a lagging ZooKeeper server has it, or else says
@@ -36,44 +36,67 @@ public record ResourceLookup(
     return catalog.batches().read(name).orElseThrow(() -> HttpProblem.notFound("batch " + name));
   }
 
-  /** The version that new checks of this name use: the newest, unless the name says which. */
+  /** The version that new checks of this name use: the last edit, unless the name says which. */
   public SuiteVersion suiteToCheck(String name) throws Unavailable {
     if (SuiteVersion.parse(name).isEmpty()) {
       catalog.catchUp();
     }
-    SuiteVersion version =
-        versions.candidates(name).stream().findFirst().orElseThrow(() -> noSuite(name));
+    SuiteVersion version = versions.meaning(name).orElseThrow(() -> noSuite(name));
     withinLimit(questions.suite(version.storedName()).orElseThrow(() -> noSuite(name)));
     return version;
   }
 
-  /** The run's check against the newest version that it was asked. */
+  /** The same within a batch, where a bare name keeps the version with which it was first used. */
+  public SuiteVersion suiteToCheck(String name, String batch) throws Unavailable {
+    if (batch == null || SuiteVersion.parse(name).isPresent()) {
+      return suiteToCheck(name);
+    }
+    catalog.catchUp();
+    Optional<String> bound = catalog.bindings().read(batch, name);
+    String stored =
+        bound.isPresent()
+            ? bound.get()
+            : catalog.bindings().bind(batch, name, suiteToCheck(name).storedName());
+    return suiteToCheck(SuiteVersion.ofStoredName(stored).exactName());
+  }
+
+  /**
+   * The run's check against the {@linkplain SuiteVersionTable#preferred preferred} version that it
+   * was asked.
+   */
   public CheckId check(HttpCall call) throws Unavailable {
     String run = run(call).name();
     String name = call.name("suite");
     List<SuiteVersion> candidates = versions.candidates(name);
-    for (SuiteVersion version : candidates) {
-      var id = new CheckId(run, version.storedName());
-      if (candidates.size() == 1 || catalog.checks().read(id).isPresent()) {
-        return id;
-      }
-    }
-    throw HttpProblem.notFound("check of " + run + " against " + name);
+    Optional<SuiteVersion> version =
+        candidates.size() == 1
+            ? Optional.of(candidates.getFirst())
+            : versions.preferred(name, catalog.checks().suitesOfSome(List.of(run)));
+    return version
+        .map(found -> new CheckId(run, found.storedName()))
+        .orElseThrow(() -> HttpProblem.notFound("check of " + run + " against " + name));
   }
 
-  /** The newest version that the batch was asked, or else the newest. */
+  /**
+   * The version to which the batch has bound the name, or else one that it was asked, or else the
+   * last edit.
+   */
   public NamedSuite suiteOfBatch(String batch, String name) throws Unavailable {
-    List<String> candidates =
-        versions.candidates(name).stream().map(SuiteVersion::storedName).toList();
+    Optional<String> bound = catalog.bindings().read(batch, name);
+    if (bound.isPresent()) {
+      return storedSuite(bound.get());
+    }
     List<String> asked =
-        candidates.size() > 1
+        versions.candidates(name).size() > 1
             ? catalog.checks().suitesOfSome(catalog.batches().runs(batch))
             : List.of();
-    String stored =
-        Stream.concat(candidates.stream().filter(asked::contains), candidates.stream())
-            .findFirst()
-            .orElseThrow(() -> noSuite(name));
-    return storedSuite(stored);
+    Optional<SuiteVersion> meaning = versions.meaning(name);
+    return storedSuite(
+        versions
+            .preferred(name, asked)
+            .or(() -> meaning)
+            .orElseThrow(() -> noSuite(name))
+            .storedName());
   }
 
   /** The version with this name in the catalog. */
@@ -89,6 +112,13 @@ public record ResourceLookup(
     return versions.candidates(name).stream()
         .flatMap(version -> runs.stream().map(run -> new CheckId(run, version.storedName())))
         .toList();
+  }
+
+  /** The same for a batch's runs. A name that the batch has bound stands for one version. */
+  public List<CheckId> checksOfBatch(String batch, String name) throws Unavailable {
+    Optional<SuiteVersion> bound =
+        catalog.bindings().read(batch, name).map(SuiteVersion::ofStoredName);
+    return checksOf(catalog.batches().runs(batch), bound.map(SuiteVersion::exactName).orElse(name));
   }
 
   /** A budget is part of the question, so one that is too large is refused and never lowered. */

@@ -12,7 +12,6 @@ import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -25,6 +24,7 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
     routes.get("/v1/suites/{suite}", this::get);
     routes.delete("/v1/suites/{suite}", this::delete);
     routes.add("POST", "/v1/suites/{suite}/versions", Role.WRITE, this::addVersion);
+    routes.add("POST", "/v1/suites/{suite}/drafts", Role.WRITE, this::addDraft);
     routes.get("/v1/suites/{suite}/versions", this::listVersions);
   }
 
@@ -66,6 +66,21 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
     reply(call, stored.version().exactName(), stored, suite);
   }
 
+  private void addDraft(HttpCall call) throws IOException {
+    String name = editableName(call);
+    String text = call.text(SuiteTable.MAX_BYTES);
+    Suite suite = parse(text);
+    catalog.catchUp();
+    SuiteVersionTable.Stored stored =
+        lookup
+            .versions()
+            .draft(name, text)
+            .orElseThrow(
+                () ->
+                    new HttpProblem(409, "another draft has this one's name; add a comment to it"));
+    reply(call, stored.version().exactName(), stored, suite);
+  }
+
   private void listVersions(HttpCall call) throws IOException {
     String name = call.name("suite");
     catalog.catchUp();
@@ -82,9 +97,9 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
   private void get(HttpCall call) throws IOException {
     String name = call.name("suite");
     catalog.catchUp();
-    List<SuiteVersion> versions = lookup.versions().candidates(name);
+    Optional<SuiteVersion> version = lookup.versions().meaning(name);
     Optional<String> text =
-        versions.isEmpty() ? Optional.empty() : lookup.versions().text(versions.getFirst());
+        version.isEmpty() ? Optional.empty() : lookup.versions().text(version.get());
     call.reply(
         200,
         "application/toml",
@@ -101,10 +116,11 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
   private static String editableName(HttpCall call) {
     String name = call.name("suite");
     if (SuiteVersion.parse(name).isPresent()) {
-      throw new HttpProblem(400, "a version never changes; give the suite's name without @v");
+      throw new HttpProblem(
+          400, "a version never changes; give the suite's name without a version");
     }
-    if (!NameRule.isValid(new SuiteVersion(name, 999_999_999).exactName())) {
-      throw new HttpProblem(400, "the suite's name is too long to add a version's number to it");
+    if (!NameRule.isValid(SuiteVersion.draft(name, "").exactName())) {
+      throw new HttpProblem(400, "the suite's name is too long to add a version to it");
     }
     return name;
   }

@@ -54,7 +54,7 @@ public final class UploadRoutes {
     String asked = call.nameParameter("suite").orElse(null);
     String batch = call.nameParameter("batch").orElse(null);
     Map<String, String> tags = call.tags();
-    String suite = asked == null ? null : lookup.suiteToCheck(asked).storedName();
+    String suite = asked == null ? null : lookup.suiteToCheck(asked, batch).storedName();
     // The answer must not need the catalog, which may fail once the run is safe.
     String reportName = suite == null ? null : lookup.versions().displayName(suite);
     if (call.length() > mostTarBytes) {

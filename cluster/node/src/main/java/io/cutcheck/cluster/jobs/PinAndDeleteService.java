@@ -57,6 +57,9 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
       throw e.getCause();
     }
     catalog.batches().expire(batch, Long.MAX_VALUE);
+    if (catalog.batches().read(batch).isEmpty()) {
+      catalog.bindings().remove(batch);
+    }
     return new BatchDeletion(
         Collections.frequency(fates, Fate.DELETED),
         Collections.frequency(fates, Fate.LEFT),

@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 
 /**
  * Lets a suite be edited and deleted under its name, though no stored text ever changes or goes,
- * since reports refer to it. An edit adds a version, and a deletion adds an empty one. The caller
- * has caught up with the catalog.
+ * since reports refer to it. An edit adds a version, and a deletion adds an empty one. Nothing else
+ * changes what a bare name means. The caller has caught up with the catalog.
  */
 public final class SuiteVersionTable {
   /** A version, and whether the call that returns it has made it. */
@@ -30,10 +30,35 @@ public final class SuiteVersionTable {
     this.catalog = catalog;
   }
 
-  /** What a name may stand for: the version that it names, or else all, the newest first. */
+  /**
+   * What a name may stand for: the version that it names, or else all: the newest edit first, and
+   * drafts last.
+   */
   public List<SuiteVersion> candidates(String name) throws Unavailable {
     Optional<SuiteVersion> exact = SuiteVersion.parse(name);
     return exact.isPresent() ? List.of(exact.get()) : index().getOrDefault(name, List.of());
+  }
+
+  /** The version that a name means now, which may mark a deletion. */
+  public Optional<SuiteVersion> meaning(String name) throws Unavailable {
+    Optional<SuiteVersion> exact = SuiteVersion.parse(name);
+    return exact.isPresent() ? exact : edits(name).stream().findFirst();
+  }
+
+  /**
+   * Of these stored texts, the one that a reader of the name wants: an edit before a draft, and the
+   * newest.
+   */
+  public Optional<SuiteVersion> preferred(String name, List<String> storedNames)
+      throws Unavailable {
+    SuiteVersion best = null;
+    for (SuiteVersion version : candidates(name)) {
+      if (storedNames.contains(version.storedName())
+          && (best == null || best.isDraft() && createdMillis(version) > createdMillis(best))) {
+        best = version;
+      }
+    }
+    return Optional.ofNullable(best);
   }
 
   /** Empty if there is no such version, or it marks a deletion. */
@@ -46,7 +71,9 @@ public final class SuiteVersionTable {
     var current = new ArrayList<SuiteVersion>();
     for (List<SuiteVersion> versions : index().values()) {
       SuiteVersion newest = versions.getFirst();
-      if (newest.suite().startsWith(prefix) && (newest.number() == 1 || text(newest).isPresent())) {
+      if (newest.suite().startsWith(prefix)
+          && !newest.isDraft()
+          && (newest.number() == 1 || text(newest).isPresent())) {
         current.add(newest);
       }
     }
@@ -54,31 +81,55 @@ public final class SuiteVersionTable {
   }
 
   /**
-   * The name by which a client should refer to a stored text: bare while there is no other version.
+   * The name by which a client should refer to a stored text: bare while the suite has never been
+   * edited.
    */
   public String displayName(String storedName) throws Unavailable {
     SuiteVersion version = SuiteVersion.ofStoredName(storedName);
-    return candidates(version.suite()).size() > 1 ? version.exactName() : storedName;
+    return edits(version.suite()).size() > 1 ? version.exactName() : storedName;
   }
 
   /** Stores the text unless the name stands for another. Empty if it does. */
   public Optional<Stored> put(String name, String text) throws Unavailable {
-    List<SuiteVersion> versions = candidates(name);
-    SuiteVersion version = versions.isEmpty() ? new SuiteVersion(name, 1) : versions.getFirst();
-    boolean deleted =
-        !versions.isEmpty() && SuiteVersion.parse(name).isEmpty() && text(version).isEmpty();
-    return store(deleted ? next(version) : version, text);
+    Optional<SuiteVersion> exact = SuiteVersion.parse(name);
+    if (exact.isPresent()) {
+      return mayStore(exact.get(), text) ? store(exact.get(), text) : Optional.empty();
+    }
+    Optional<SuiteVersion> newest = meaning(name);
+    if (newest.isEmpty()) {
+      return store(SuiteVersion.numbered(name, 1), text);
+    }
+    return store(text(newest.get()).isEmpty() ? next(newest.get()) : newest.get(), text);
+  }
+
+  /** Putting a version by its name must not edit a suite, nor take the name of another's draft. */
+  private boolean mayStore(SuiteVersion version, String text) throws Unavailable {
+    List<SuiteVersion> edits = edits(version.suite());
+    return version.isDraft()
+        ? version.equals(SuiteVersion.draft(version.suite(), text))
+        : edits.isEmpty() || edits.contains(version);
+  }
+
+  /**
+   * A version with exactly this text. The bare name gets that meaning only if it has none. Empty if
+   * the draft's name has another text, which takes a collision of hashes.
+   */
+  public Optional<Stored> draft(String suite, String text) throws Unavailable {
+    Optional<Stored> underBareName = put(suite, text);
+    return underBareName.isPresent() ? underBareName : store(SuiteVersion.draft(suite, text), text);
   }
 
   /** Makes the text the suite's newest version, unless it is that already. */
   public Stored add(String suite, String text) throws Unavailable {
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
-      List<SuiteVersion> versions = candidates(suite);
+      List<SuiteVersion> versions = edits(suite);
       if (!versions.isEmpty() && text(versions.getFirst()).orElse("").equals(text)) {
         return new Stored(versions.getFirst(), false);
       }
       Optional<Stored> stored =
-          store(versions.isEmpty() ? new SuiteVersion(suite, 1) : next(versions.getFirst()), text);
+          store(
+              versions.isEmpty() ? SuiteVersion.numbered(suite, 1) : next(versions.getFirst()),
+              text);
       if (stored.isPresent()) {
         return stored.get();
       }
@@ -87,13 +138,21 @@ public final class SuiteVersionTable {
   }
 
   public void delete(String suite) throws Unavailable {
-    if (!candidates(suite).isEmpty()) {
+    if (!edits(suite).isEmpty()) {
       add(suite, "");
     }
   }
 
   private static SuiteVersion next(SuiteVersion version) {
-    return new SuiteVersion(version.suite(), version.number() + 1);
+    return SuiteVersion.numbered(version.suite(), version.number() + 1);
+  }
+
+  private List<SuiteVersion> edits(String suite) throws Unavailable {
+    return candidates(suite).stream().filter(version -> !version.isDraft()).toList();
+  }
+
+  private long createdMillis(SuiteVersion version) throws Unavailable {
+    return catalog.suites().createdMillis(version.storedName());
   }
 
   private Optional<Stored> store(SuiteVersion version, String text) throws Unavailable {

@@ -57,6 +57,7 @@ public final class RetentionPolicy {
       for (String batch : catalog.batches().names()) {
         catalog.batches().expire(batch, cutoff(now, 1));
       }
+      catalog.bindings().expire(cutoff(now, 1));
     }
   }
 

@@ -1,0 +1,106 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.common.Unavailable;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * For each batch, the version that a suite's bare name had when it was first used there. So an edit
+ * in the middle of a night does not split the night between two sets of questions.
+ *
+ * <p>A name is bound before the upload that uses it is stored, and so before its batch exists.
+ */
+public final class SuiteBindingTable {
+  /**
+   * @param stored the version's name in the {@link SuiteTable}
+   * @param clock the {@link ClusterClock} when it was bound
+   */
+  private record Binding(String stored, long clock) {}
+
+  private static final String SEPARATOR = ",";
+
+  private final Znodes znodes;
+  private final ClusterClock clock;
+  private final List<CatalogListener> listeners;
+
+  SuiteBindingTable(Znodes znodes, ClusterClock clock, List<CatalogListener> listeners) {
+    this.znodes = znodes;
+    this.clock = clock;
+    this.listeners = listeners;
+  }
+
+  public Optional<String> read(String batch, String suite) throws Unavailable {
+    return find(batch + SEPARATOR + suite).map(Binding::stored);
+  }
+
+  /** Binds the name unless it is bound already. Returns the version that holds. */
+  public String bind(String batch, String suite, String stored) throws Unavailable {
+    create(batch + SEPARATOR + suite, stored);
+    return read(batch, suite).orElseThrow(() -> Catalog.contended(batch));
+  }
+
+  /** Forgets the batch's bindings, so that a later batch of its name starts afresh. */
+  public void remove(String batch) throws Unavailable {
+    for (String key : keys()) {
+      if (batchOf(key).equals(batch)) {
+        delete(key);
+      }
+    }
+  }
+
+  /** Forgets the bindings from before that time whose batch does not exist. */
+  public void expire(long before) throws Unavailable {
+    for (String key : keys()) {
+      if (znodes.read(CatalogPaths.batch(batchOf(key))).isEmpty()
+          && find(key).filter(binding -> binding.clock() < before).isPresent()) {
+        delete(key);
+      }
+    }
+  }
+
+  /** Every binding, in the form that {@link #restore} takes. */
+  SortedMap<String, String> export() throws Unavailable {
+    var all = new TreeMap<String, String>();
+    for (String key : keys()) {
+      find(key).ifPresent(binding -> all.put(key, binding.stored()));
+    }
+    return all;
+  }
+
+  /** Overwrites nothing. */
+  void restore(SortedMap<String, String> exported) throws Unavailable {
+    for (var binding : exported.entrySet()) {
+      create(binding.getKey(), binding.getValue());
+    }
+  }
+
+  private void create(String key, String stored) throws Unavailable {
+    if (znodes.commit(znodes.create(path(key), new Binding(stored, clock.now())))) {
+      listeners.forEach(CatalogListener::suitesChanged);
+    }
+  }
+
+  private void delete(String key) throws Unavailable {
+    if (znodes.commit(znodes.delete(path(key), -1))) {
+      listeners.forEach(CatalogListener::suitesChanged);
+    }
+  }
+
+  private Optional<Binding> find(String key) throws Unavailable {
+    return znodes.read(path(key)).map(znode -> znode.as(Binding.class));
+  }
+
+  private List<String> keys() throws Unavailable {
+    return znodes.children(CatalogPaths.BINDINGS);
+  }
+
+  private static String batchOf(String key) {
+    return key.split(SEPARATOR)[0];
+  }
+
+  private static String path(String key) {
+    return CatalogPaths.BINDINGS + "/" + key;
+  }
+}
