@@ -14,7 +14,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +65,35 @@ class BoundedWorkTest {
     assertThatThrownBy(
             () -> new Detector(trace).decide(Queries.parse(query), endless, Workers.threads(2)))
         .isInstanceOf(CancellationException.class);
+  }
+
+  /** The work that hung here passed no safe point, so only a clock can see it. */
+  @ParameterizedTest
+  @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @ValueSource(strings = {"(%s) in [true, false]", "(1 if %s else 2) in [1, 3]"})
+  void nestedListsDoNotMultiply(String level) throws Exception {
+    String body = "p.x == 1";
+    for (int depth = 0; depth < 40; depth++) {
+      body = level.formatted(body);
+    }
+    Decision decision =
+        new Detector(oneEventEach(2))
+            .decide(
+                Queries.parse("possibly any(" + body + " for p in procs)"), 0, Workers.inline());
+    assertThat(decision).isInstanceOf(Decision.Held.class);
+  }
+
+  /** The sum is 130 cubed at the full cut, and 65 cubed half-way along any schedule. */
+  @ParameterizedTest
+  @CsvSource({"possibly, 2197000", "possibly, 274625", "definitely, 2197000"})
+  void aQueryThatIsTooLargeToWriteOutIsStillTriedAtSingleCuts(String modality, long value)
+      throws Exception {
+    String query =
+        "%s sum(p.x * q.x * r.x for p in procs for q in procs for r in procs) == %d"
+            .formatted(modality, value);
+    Decision decision =
+        new Detector(oneEventEach(130)).decide(Queries.parse(query), 0, Workers.inline());
+    assertThat(decision).isInstanceOf(Decision.Held.class);
   }
 
   private static Trace oneEventEach(int processes) throws Exception {

@@ -22,6 +22,7 @@ public final class JoinQuery {
    */
   private static final int MOST_PARTS = 2_000;
 
+  private static final int MOST_EXPANDED_PARTS = 10 * MOST_PARTS;
   private static final int MOST_NAMES = 24;
 
   /** An equality that leaves larger groups of processes than this does little for a join. */
@@ -162,6 +163,14 @@ public final class JoinQuery {
       literals += parts.get(i) instanceof Expr.InList list ? list.literals().size() : 0;
       names += parts.get(i) instanceof Expr.Aggregate aggregate ? aggregate.clauses().size() : 0;
     }
-    return parts.size() + literals > MOST_PARTS || names > MOST_NAMES;
+    return parts.size() + literals > MOST_PARTS
+        || names > MOST_NAMES
+        || expandedSize(predicate) > MOST_EXPANDED_PARTS;
+  }
+
+  /** A join repeats the left side of {@code in} for each literal, which multiplies when nested. */
+  private static double expandedSize(Expr expr) {
+    double inside = expr.children().stream().mapToDouble(JoinQuery::expandedSize).sum();
+    return 1 + inside * (expr instanceof Expr.InList list ? list.literals().size() : 1);
   }
 }

@@ -245,6 +245,19 @@ public final class EventOrder {
     return sweep[rank];
   }
 
+  /** For an order without groups: the cut that has the open events of all lower ranks. */
+  public int[] cutAt(int rank) {
+    int[] cut = least();
+    int[] ofEvent = ranks();
+    for (int process = 0; process < cut.length; process++) {
+      int first = events.first(process);
+      int found =
+          Arrays.binarySearch(ofEvent, first + least[process], first + greatest[process], rank);
+      cut[process] = (found < 0 ? -found - 1 : found) - first;
+    }
+    return cut;
+  }
+
   public boolean hasGroups() {
     return !joinsNext.isEmpty();
   }

@@ -7,6 +7,7 @@ import io.cutcheck.query.meter.OutOfSteps;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Takes a query as far as a table of rules goes. A plan depends on the run, the query and the
@@ -14,6 +15,11 @@ import java.util.concurrent.ConcurrentHashMap;
  * to share between threads.
  */
 public final class Planner {
+  /** The last resort has steps of its own, since the others may have been spent. */
+  private static final long LAST_RESORT_STEPS = 300_000_000;
+
+  private static final long LAST_RESORT_STEPS_PER_EVENT = 500;
+
   private final EventOrder order;
   private final List<RuleEntry<?>> table;
   private final Map<Class<?>, Object> shared = new ConcurrentHashMap<>();
@@ -24,8 +30,22 @@ public final class Planner {
   }
 
   public Plan plan(Query query, Meter meter) {
+    SymbolicGoal goal = new SymbolicGoal(query.modality(), query.predicate(), order);
+    Plan plan = plan(goal, meter);
+    boolean givesUp =
+        plan.conclusion() instanceof Conclusion.TooLarge
+            || plan.conclusion() instanceof Conclusion.Open && meter.remaining() == 0;
+    if (!givesUp) {
+      return plan;
+    }
+    long steps = LAST_RESORT_STEPS + LAST_RESORT_STEPS_PER_EVENT * order.events().count();
+    Plan last = plan(new LastResortGoal(goal, plan.conclusion()), meter.forOtherThread(steps));
+    List<PlanNode> tree = Stream.concat(plan.tree().stream(), last.tree().stream()).toList();
+    return new Plan(last.conclusion(), last.methods(), tree);
+  }
+
+  private Plan plan(Goal goal, Meter meter) {
     RuleDriver driver = new RuleDriver(table, meter);
-    Goal goal = new SymbolicGoal(query.modality(), query.predicate(), order);
     try {
       return driver.planFor(new PlanningContext(order, driver, shared, meter).solve(goal));
     } catch (OutOfSteps _) {

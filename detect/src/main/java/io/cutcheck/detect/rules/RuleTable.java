@@ -3,6 +3,7 @@ package io.cutcheck.detect.rules;
 import static io.cutcheck.detect.plan.RuleEntry.method;
 import static io.cutcheck.detect.plan.RuleEntry.step;
 
+import io.cutcheck.detect.plan.LastResortGoal;
 import io.cutcheck.detect.plan.RuleEntry;
 import io.cutcheck.detect.plan.SymbolicGoal;
 import io.cutcheck.detect.rules.definitely.BottleneckRule;
@@ -55,6 +56,7 @@ import io.cutcheck.detect.rules.possibly.WholeFormulaRule;
 import io.cutcheck.detect.rules.text.AlternativesRule;
 import io.cutcheck.detect.rules.text.BeforeSearchGoal;
 import io.cutcheck.detect.rules.text.RelaxationRule;
+import io.cutcheck.detect.rules.text.SingleCutsRule;
 import io.cutcheck.detect.rules.text.TrialScheduleRule;
 import io.cutcheck.detect.rules.text.WriteOutRule;
 import java.util.List;
@@ -284,7 +286,12 @@ public final class RuleTable {
               "interval",
               SufficientConditionRule.REMAINING,
               "looks for unavoidable local conditions that imply it"),
-          method(BEFORE_SEARCH, "schedule", new TrialScheduleRule(), "tries a few schedules"));
+          method(BEFORE_SEARCH, "schedule", new TrialScheduleRule(), "tries a few schedules"),
+          method(
+              LastResortGoal.class,
+              "schedule",
+              new SingleCutsRule(),
+              "evaluates it at both ends, and at a few cuts of one schedule"));
 
   private RuleTable() {}
 }

@@ -15,6 +15,7 @@ public sealed interface Derivation {
   Derivation BOUNDS = new Bounds();
   Derivation ELIMINATION = new Elimination();
   Derivation PAIR_SWEEP = new PairSweep();
+  Derivation INVARIANT = new Invariant();
   Derivation END_OF_RUN = new EndOfRun();
   Derivation JOIN_AS_WRITTEN = new Join(List.of(), JoinPlan.AS_WRITTEN);
 
@@ -100,6 +101,16 @@ public sealed interface Derivation {
    * value.
    */
   record Factoring(Derivation rest) implements Derivation {}
+
+  /**
+   * Some compared sums are replaced by their linear forms: by induction over the events, each event
+   * changes such a sum by one amount, whatever the other processes have done. For a conservation
+   * law all amounts are 0. The rest may also be a step for every schedule.
+   */
+  record Induction(Derivation rest) implements Derivation {}
+
+  /** The predicate is false at the empty cut, and no event can make one of its disjuncts true. */
+  record Invariant() implements Derivation {}
 
   /** The ways to weaken an inequality that has non-linear parts. */
   enum Weakening {

@@ -84,6 +84,8 @@ final class DerivationReader {
           new CountWeakening(
               Weakening.valueOf(text("weakening").toUpperCase(Locale.ROOT)), child("rest"));
       case "factoring" -> new Derivation.Factoring(child("rest"));
+      case "induction" -> new Derivation.Induction(child("rest"));
+      case "invariant" -> Derivation.INVARIANT;
       case "end_of_run" -> Derivation.END_OF_RUN;
       case "bottleneck" -> new Bottleneck(ints("after"), ints("before"), child("inside"));
       case "intermediate_value" -> new IntermediateValue(child("reached"));

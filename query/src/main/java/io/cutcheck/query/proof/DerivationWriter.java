@@ -95,6 +95,8 @@ final class DerivationWriter {
         child("rest", it.rest());
       }
       case Derivation.Factoring it -> step("factoring").child("rest", it.rest());
+      case Derivation.Induction it -> step("induction").child("rest", it.rest());
+      case Derivation.Invariant _ -> step("invariant");
       case EndOfRun _ -> step("end_of_run");
       case Bottleneck it ->
           step("bottleneck")

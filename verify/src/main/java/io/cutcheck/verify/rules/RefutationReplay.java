@@ -73,6 +73,7 @@ final class RefutationReplay {
       case Derivation.StateSplit it -> it.cases().stream().anyMatch(RefutationReplay::hasHints);
       case Derivation.Conjuncts it -> hasHints(it.rest());
       case Derivation.Projected it -> hasHints(it.rest());
+      case Derivation.Induction it -> hasHints(it.rest());
       case Derivation.MutualExclusion _,
           Derivation.Factoring _,
           Derivation.DirectMessages _,
@@ -98,6 +99,7 @@ final class RefutationReplay {
       // Keeping the other conjuncts, or the other processes' messages, only leaves fewer cuts.
       case Derivation.Conjuncts it -> replay(it.rest(), open, facts);
       case Derivation.Projected it -> replay(it.rest(), open, facts);
+      case Derivation.Induction it -> replay(it.rest(), open, facts);
       case Derivation.MutualExclusion it ->
           windowCache
               .ofThinned(it.starts(), meter)
