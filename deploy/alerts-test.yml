@@ -114,3 +114,67 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: cutcheck, instance: n1}
             exp_annotations: {summary: "A node's certificate runs out within 14 days"}
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="cutcheck",instance="n1"}', values: '1 0+0x30'}
+      - {series: 'up{job="cutcheck",instance="n2"}', values: '1 1 1 1 1 0+0x30'}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: CutcheckAllNodesDown}
+      - eval_time: 7m
+        alertname: CutcheckAllNodesDown
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No node answers Prometheus"}
+  # The nodes are gone from service discovery too.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="cutcheck",instance="n1"}', values: '1 1 1 stale'}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: CutcheckAllNodesDown}
+      - eval_time: 30m
+        alertname: CutcheckAllNodesDown
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No node answers Prometheus"}
+  - interval: 1m
+    input_series:
+      - {series: 'cutcheck_ready{job="cutcheck",instance="n1"}', values: '0+0x30'}
+      - {series: 'cutcheck_ready{job="cutcheck",instance="n2"}', values: '1+0x4 0+0x30'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: CutcheckNoNodeReady}
+      - eval_time: 11m
+        alertname: CutcheckNoNodeReady
+        exp_alerts:
+          - exp_labels: {severity: critical, job: cutcheck}
+            exp_annotations: {summary: "No node is ready, so calls get 503; /readyz says why"}
+  - interval: 1m
+    input_series:
+      - {series: 'cutcheck_store_unreachable{job="cutcheck",instance="n1"}', values: '0 1+0x30'}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: CutcheckObjectStoreDown}
+      - eval_time: 3m
+        alertname: CutcheckObjectStoreDown
+        exp_alerts:
+          - exp_labels: {severity: critical, job: cutcheck}
+            exp_annotations: {summary: "The object store fails, so uploads and reports get 503; the nodes' logs say why"}
+  - interval: 1m
+    input_series:
+      - {series: 'cutcheck_store_displaced{job="cutcheck",instance="n1"}', values: '0 0 1+0x30'}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: CutcheckBucketTakenOver}
+      - eval_time: 2m
+        alertname: CutcheckBucketTakenOver
+        exp_alerts:
+          - exp_labels: {severity: critical, job: cutcheck}
+            exp_annotations: {summary: "Another cluster has taken over this one's bucket, and may delete its runs; stop it"}
+  - interval: 1m
+    input_series:
+      - {series: 'cutcheck_http_requests_seconds_count{job="cutcheck",instance="n1",route="PUT /v1/runs/{run}",status="201"}', values: '0+60x10 600+0x30'}
+      - {series: 'cutcheck_http_requests_seconds_count{job="cutcheck",instance="n1",route="PUT /v1/runs/{run}",status="503"}', values: '0+60x41'}
+    alert_rule_test:
+      - {eval_time: 22m, alertname: CutcheckUploadsFailing}
+      - eval_time: 27m
+        alertname: CutcheckUploadsFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutcheck}
+            exp_annotations: {summary: "Nine in ten uploads fail, from overload or a fault; their answers say which"}

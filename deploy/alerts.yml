@@ -7,6 +7,33 @@ groups:
         expr: increase(cutcheck_alarms_total[1h]) > 0
         labels: {severity: critical}
         annotations: {summary: "Two checks of one run disagreed, which is a bug or bad hardware"}
+      # With no node up, the other rules have nothing to go by, and fall silent.
+      - alert: CutcheckAllNodesDown
+        expr: absent(up{job="cutcheck"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No node answers Prometheus"}
+      - alert: CutcheckNoNodeReady
+        expr: max by (job) (cutcheck_ready) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "No node is ready, so calls get 503; /readyz says why"}
+      - alert: CutcheckObjectStoreDown
+        expr: max by (job) (cutcheck_store_unreachable) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The object store fails, so uploads and reports get 503; the nodes' logs say why"}
+      - alert: CutcheckBucketTakenOver
+        expr: max by (job) (cutcheck_store_displaced) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Another cluster has taken over this one's bucket, and may delete its runs; stop it"}
+      - alert: CutcheckUploadsFailing
+        expr: >-
+          sum by (job) (rate(cutcheck_http_requests_seconds_count{route="PUT /v1/runs/{run}",status=~"5.."}[5m]))
+          > 0.9 * sum by (job) (rate(cutcheck_http_requests_seconds_count{route="PUT /v1/runs/{run}"}[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Nine in ten uploads fail, from overload or a fault; their answers say which"}
       - alert: CutcheckNoZooKeeperLeader
         expr: sum by (job) (cutcheck_leader) != 1 and max by (job) (cutcheck_zookeeper_servers) > 0
         for: 1m
