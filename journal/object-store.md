@@ -17,6 +17,29 @@ that timed out can land minutes later, after the same bytes were uploaded again 
 Only the last was built. The simulation lands writes and deletes up to 30 s late. It found no lost file, but a stray object that a count
 missed, because an unfinished check has no file yet. A sweep now counts exactly for a sample of the runs.
 
+## Two clusters on one bucket
+
+An outside check pointed a staging cluster at production's prefix. It was told to run `cluster rebuild`, which is the right advice when the catalog is
+lost, and looks the same from the bucket. Its short retention then deleted production's runs, while production stayed ready and went on acknowledging.
+
+| option | |
+| --- | --- |
+| A flag such as `--force` | The operator who followed the first message would follow the second |
+| A lease with an expiry time, or the age of an object | Compares two machines' clocks, or ours with the object store's |
+| A lock by conditional writes | Not every service has them, and a lock still needs to know whether its holder is dead |
+| **A heartbeat that the newcomer watches** | It times a silence of 20 s on its own clock, so a real recovery waits that long |
+
+This is no lease: nothing is safe *because* 20 s have passed. The owner may only be paused, so the takeover has to be safe against one that wakes.
+The simulation showed that it was not: an upload that was under way was acknowledged after the rebuild had listed the bucket. So the successor now names
+itself first and lists afterwards, and the owner reads the name after each manifest, which costs an upload one small request. Until the rebuild is
+complete, the name is marked, so that the successor's other nodes don't serve half a catalog.
+
+The heartbeat goes on while ZooKeeper is down, since that is just when an operator thinks of rebuilding. It is written by the two coordinators and about three other
+nodes at random, so a thousand nodes cost no more requests than five. As it reads and writes the bucket whether or not anybody uploads, it also gives the alert that an
+outage of the object store had lacked.
+
+Left open: a cluster that is stopped can't be told from one that is lost, and a copy of a catalog has the original's id.
+
 ## Who does a job
 
 An upload is checked where it was parsed, as on disks. Other jobs go to three nodes that a hash of the run's name picks. Nodes that join later

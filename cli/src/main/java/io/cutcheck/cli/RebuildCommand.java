@@ -2,6 +2,7 @@ package io.cutcheck.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.client.ClusterException;
 import io.cutcheck.cluster.store.CatalogBackup;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,7 +20,8 @@ import picocli.CommandLine.Spec;
     description =
         "Restore what the catalog lacks from the stored files: runs, batches, suites and final"
             + " verdicts. Start all nodes first. It only adds, and is safe to repeat. Exits with 4"
-            + " if something could not be restored.")
+            + " if something could not be restored. It refuses a bucket that another cluster is"
+            + " using.")
 final class RebuildCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ServerOptions servers;
@@ -48,6 +50,11 @@ final class RebuildCommand implements Callable<Integer> {
           .path("problems")
           .forEach(problem -> spec.commandLine().getErr().println("cutcheck: " + problem.asText()));
       return (report.path("problems").isEmpty() ? ExitCode.OK : ExitCode.FAILED).number();
+    } catch (ClusterException e) {
+      if (e.status() == 409) {
+        throw new UsageError("cutcheck: " + e.getMessage()); // Exit 4 would ask for another try.
+      }
+      throw e;
     } catch (CatalogBackup.Damaged e) {
       throw new UsageError(backup.orElseThrow() + ": " + e.getMessage());
     }

@@ -64,6 +64,39 @@ class ObjectStoreTest {
   }
 
   @Test
+  void aSecondClusterIsRefusedWhileTheOwnerLivesAndADisplacedOwnerSaysSo() throws Exception {
+    try (var s3 = TestS3.start(folder);
+        var first = TestCluster.up(folder.resolve("first"), 1, s3.flags());
+        var second = TestCluster.up(folder.resolve("second"), 1)) {
+      Api owner = first.api(0);
+      Api other = second.api(0);
+      Sample run = Sample.of(folder, "run", 1).upload(owner);
+      second.node(0).kill();
+      second.node(0).wipeDisk();
+      try (Machine mistaken = second.node(0).withFlags(s3.flags())) {
+        mistaken.start();
+        Ran refused = cutcheck("cluster", "rebuild", "--server", second.servers());
+        assertThat(refused.err()).contains("another cluster is using it");
+        assertThat(refused.exit()).isEqualTo(2);
+        assertThat(other.get("/readyz").is(503).text()).doesNotContain("cluster rebuild");
+        run.assertIntact(owner);
+
+        first.node(0).pause();
+        assertThat(cutcheck("cluster", "rebuild", "--server", second.servers()).exit()).isZero();
+        first.node(0).resume();
+
+        owner.put("/v1/runs/later", run.bytes()).is(503);
+        Eventually.holds("an alarm", () -> owner.get("/readyz").text().contains("has taken over"));
+        assertThat(owner.get("/v1/cluster").is(503).text()).contains("has taken over");
+        assertThat(owner.get("/metrics").text()).contains("cutcheck_store_displaced 1");
+        Eventually.holds("a warning", () -> first.node(0).log().contains("has taken over"));
+        second.awaitReady(0);
+        run.assertIntact(other);
+      }
+    }
+  }
+
+  @Test
   void aStoreThatIsDownOrReturnsWrongBytesGivesAnErrorAndNeverAnAnswer() throws Exception {
     try (var s3 = TestS3.start(folder);
         var cluster = TestCluster.up(folder.resolve("cluster"), 1, s3.flags())) {
@@ -75,7 +108,11 @@ class ObjectStoreTest {
       assertThat(api.put("/v1/runs/more", run.bytes()).is(503).text()).contains("s3://store/prod");
       api.get("/v1/runs/more").is(404);
       api.get(run.reportPath()).is(503);
+      Eventually.holds(
+          "an alarm", () -> api.get("/metrics").text().contains("cutcheck_store_unreachable 1"));
       s3.startServer();
+      Eventually.holds(
+          "its end", () -> api.get("/metrics").text().contains("cutcheck_store_unreachable 0"));
 
       for (Path object : s3.objectsOf("run")) {
         if (!object.getFileName().toString().startsWith("manifest")) {

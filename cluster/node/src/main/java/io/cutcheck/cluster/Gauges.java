@@ -39,6 +39,14 @@ record Gauges(MeterRegistry metrics) {
         "store.set.aside",
         "acknowledged runs here that the catalog has lost track of",
         () -> store.status().setAside());
+    add(
+        "store.displaced",
+        "1 while another cluster has taken over this one's bucket",
+        () -> store.status().displaced() ? 1 : 0);
+    add(
+        "store.unreachable",
+        "1 while the object store fails this node's heartbeats",
+        () -> store.status().unreachable() ? 1 : 0);
 
     add("jobs.open", "this node's checks, waiting or running", jobs.dispatcher()::jobs);
     add("work.waiting", "work that waits to be admitted", () -> jobs.scheduler().load().waiting());

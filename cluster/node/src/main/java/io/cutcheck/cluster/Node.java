@@ -157,7 +157,7 @@ public final class Node implements AutoCloseable {
     own(jobs.start(tasks));
     persist(store::catchUp);
     readiness.open();
-    tasks.repeat("new session", Duration.ofMillis(RETRY_MILLIS), this::reopenInNewSession);
+    tasks.repeat("reopen", Duration.ofMillis(RETRY_MILLIS), this::reopenIfNeeded);
     LOG.info("{} is ready at {}", peers.self().id(), peers.self().url());
   }
 
@@ -174,9 +174,12 @@ public final class Node implements AutoCloseable {
     openedInSession = session;
   }
 
-  /** ZooKeeper may have come back with an older catalog, or with none. */
-  private void reopenInNewSession() throws InterruptedException {
-    if (peers.self().incarnation() != openedInSession) {
+  /**
+   * ZooKeeper may have come back with an older catalog, or with none, and another cluster may have
+   * taken the bucket over.
+   */
+  private void reopenIfNeeded() throws InterruptedException {
+    if (peers.self().incarnation() != openedInSession || !store.isBound()) {
       persist(this::openCatalog);
       readiness.open();
     }

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.store.CatalogBackup;
 import io.cutcheck.cluster.store.CatalogRebuilder;
+import io.cutcheck.cluster.store.ForeignCatalog;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ScratchFolder;
 import java.io.IOException;
@@ -32,6 +33,8 @@ public record RecoveryRoutes(Catalog catalog, CatalogRebuilder rebuilder, Scratc
       call.reply(200, rebuilder.rebuild(backup));
     } catch (CatalogBackup.Damaged e) {
       throw new HttpProblem(422, e.getMessage());
+    } catch (ForeignCatalog e) {
+      throw new HttpProblem(409, e.getMessage());
     }
   }
 }

@@ -58,6 +58,7 @@ public final class CatalogRebuilder {
   public RebuildReport rebuild(Optional<CatalogBackup> backup)
       throws IOException, InterruptedException {
     catalog.open();
+    source.beginRebuild();
     List<Member> nodes = source.isShared() ? List.of(peers.self()) : peers.all();
     RebuildReport report =
         onEach(nodes, Step.MANIFESTS_IN_USE).plus(onEach(nodes, Step.MANIFESTS_SET_ASIDE));

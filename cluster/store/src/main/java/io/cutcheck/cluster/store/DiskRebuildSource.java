@@ -31,6 +31,11 @@ record DiskRebuildSource(
   }
 
   @Override
+  public void beginRebuild() {
+    // A data folder is locked, so nobody else uses these files.
+  }
+
+  @Override
   public List<String> runs() throws IOException {
     return Stream.concat(disk.replicas().runs().stream(), disk.setAside().runs().stream())
         .distinct()

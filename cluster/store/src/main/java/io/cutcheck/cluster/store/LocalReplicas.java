@@ -82,7 +82,14 @@ public final class LocalReplicas {
     String id = catalog.id();
     Optional<String> bound = catalogId();
     if (bound.isPresent() && !byRun.isEmpty() && !catalog.succeeds(bound.get())) {
-      throw new ForeignCatalog(root + " holds " + runCount() + " runs");
+      throw new ForeignCatalog(
+          root
+              + " holds "
+              + runCount()
+              + " runs of another catalog than the one in ZooKeeper. Nothing is removed. If the"
+              + " ZooKeeper servers' folders were lost, start all nodes and run \"cutcheck cluster"
+              + " rebuild --server URL\". If this node has joined the wrong cluster, correct its"
+              + " --keepers or --zookeeper");
     }
     mark(id);
   }

@@ -11,6 +11,13 @@ public interface RebuildSource {
   /** Whether all nodes see the same contents, so that one of them can do the whole rebuild. */
   boolean isShared();
 
+  /**
+   * Makes sure that no other cluster goes on using the files. Called on the leading node only.
+   *
+   * @throws ForeignCatalog if one is using them now
+   */
+  void beginRebuild() throws IOException, InterruptedException;
+
   /** The name of every run that has a file here, whether in use or set aside. */
   List<String> runs() throws IOException;
 

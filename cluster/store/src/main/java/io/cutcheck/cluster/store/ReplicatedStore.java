@@ -75,6 +75,11 @@ public final class ReplicatedStore implements RunStore {
   }
 
   @Override
+  public boolean isBound() {
+    return true; // Only this process writes to the data folder.
+  }
+
+  @Override
   public void start() {
     new ManifestUpdater(catalog, manifests, tasks).start();
     new StoreMaintenance(
@@ -261,7 +266,9 @@ public final class ReplicatedStore implements RunStore {
         scratch.freeBytes(),
         repairs.lackingRuns(),
         disk.damaged(),
-        folders.setAside().acknowledgedRuns());
+        folders.setAside().acknowledgedRuns(),
+        false,
+        false);
   }
 
   @Override

@@ -82,6 +82,9 @@ public interface RunStore {
    */
   void bind() throws IOException;
 
+  /** False once the files turn out to be another catalog's. Then {@link #bind} says why. */
+  boolean isBound();
+
   /** Starts the background work. Called once, after {@link #bind}. */
   void start();
 

@@ -11,6 +11,8 @@ import java.util.List;
  * @param underReplicated the runs, among those that concern this node, that may lack a copy
  * @param damaged how many bad copies were found since the start
  * @param setAside how many acknowledged runs have files here that the catalog has lost track of
+ * @param displaced whether another cluster has taken over this one's bucket
+ * @param unreachable whether the object store fails this node's requests
  */
 public record StoreStatus(
     int runs,
@@ -18,4 +20,6 @@ public record StoreStatus(
     long freeBytes,
     List<String> underReplicated,
     long damaged,
-    int setAside) {}
+    int setAside,
+    boolean displaced,
+    boolean unreachable) {}

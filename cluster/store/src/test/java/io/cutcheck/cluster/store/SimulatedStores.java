@@ -84,7 +84,7 @@ final class SimulatedStores implements AutoCloseable {
             Duration.ofSeconds(1),
             () -> {
               long session = node.peers().self().incarnation();
-              if (!Objects.equals(boundInSession.get(node), session)) {
+              if (!Objects.equals(boundInSession.get(node), session) || !store.isBound()) {
                 node.catalog().open();
                 store.bind();
                 if (boundInSession.put(node, session) == null) {

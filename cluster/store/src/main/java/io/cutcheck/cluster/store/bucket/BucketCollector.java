@@ -4,7 +4,6 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.RetentionPolicy;
 import io.cutcheck.cluster.store.bucket.BucketLayout.RunObject;
 import java.io.IOException;
@@ -25,7 +24,8 @@ import java.util.stream.Collectors;
  * <p>As on disks, the catalog's silence is no deletion. A manifest that the catalog does not cover
  * keeps its files, until there is a tombstone for it or it is long past retention.
  */
-record BucketCollector(Catalog catalog, BucketLayout layout, RetentionPolicy retention) {
+record BucketCollector(
+    Catalog catalog, BucketLayout layout, BucketOwnership ownership, RetentionPolicy retention) {
   /** Returns whether it left files of an acknowledged run that the catalog lacks. */
   boolean collect(String name) throws IOException {
     List<RunObject> listed = layout.objectsOf(name);
@@ -48,7 +48,7 @@ record BucketCollector(Catalog catalog, BucketLayout layout, RetentionPolicy ret
         setAside = true;
       }
     }
-    requireOwnCatalog();
+    ownership.require();
     if (current.isPresent()) {
       // Those that it replaces were listed before it was written, so no two nodes delete each
       // other's.
@@ -72,16 +72,12 @@ record BucketCollector(Catalog catalog, BucketLayout layout, RetentionPolicy ret
    * later.
    */
   void pruneBefore(String key, RunManifest latest) throws IOException {
-    for (var entry : layout.manifestsOf(latest.run()).entrySet()) {
+    var manifests = layout.manifestsOf(latest.run());
+    ownership.require();
+    for (var entry : manifests.entrySet()) {
       if (entry.getKey().compareTo(key) < 0 && entry.getValue().isCoveredBy(latest)) {
         layout.bucket().delete(entry.getKey());
       }
-    }
-  }
-
-  void requireOwnCatalog() throws IOException {
-    if (!layout.read(BucketLayout.CATALOG, String.class).equals(Optional.of(catalog.id()))) {
-      throw new Unavailable("the catalog is not the one that this bucket belongs to");
     }
   }
 }

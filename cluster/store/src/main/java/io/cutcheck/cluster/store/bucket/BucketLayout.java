@@ -26,6 +26,7 @@ import java.util.regex.Pattern;
  * runs/RUN/manifest-TIME-RANDOM   a copy of the run's records
  * shared-records                  suites and rejected uploads
  * catalog                         the id of the catalog that all this belongs to
+ * heartbeats/CATALOG              the latest sign of life from that catalog's cluster
  * </pre>
  *
  * No key under {@code runs/} is ever written twice. So a delete that is delayed for any time can't
@@ -71,6 +72,10 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
   /** Takes all objects of one run. */
   interface RunVisitor {
     void visit(String run, List<RunObject> objects) throws IOException;
+  }
+
+  static String heartbeatOf(String catalog) {
+    return "heartbeats/" + catalog;
   }
 
   String newKey(String run, Blob file) {

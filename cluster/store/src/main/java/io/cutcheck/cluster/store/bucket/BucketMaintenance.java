@@ -40,6 +40,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   private final Peers peers;
   private final BucketLayout layout;
   private final BucketReader reader;
+  private final BucketOwnership ownership;
   private final BackgroundTasks tasks;
   private final RetentionPolicy retention;
   private final BucketCollector collector;
@@ -49,14 +50,20 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   private final Semaphore sweepsWanted = new Semaphore(1);
 
   BucketMaintenance(
-      Catalog catalog, Peers peers, BucketLayout layout, BucketReader reader, Duration keep) {
+      Catalog catalog,
+      Peers peers,
+      BucketLayout layout,
+      BucketReader reader,
+      BucketOwnership ownership,
+      Duration keep) {
+    this.ownership = ownership;
     this.catalog = catalog;
     this.peers = peers;
     this.layout = layout;
     this.reader = reader;
     this.tasks = layout.tasks();
     retention = new RetentionPolicy(catalog, keep);
-    collector = new BucketCollector(catalog, layout, retention);
+    collector = new BucketCollector(catalog, layout, ownership, retention);
     sweeper = new BucketSweeper(collector);
     sweepEvery = Collections.min(List.of(SWEEP_EVERY, keep.dividedBy(4)));
   }
@@ -83,6 +90,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     return new BucketRebuildSource(
         catalog,
         layout,
+        ownership,
         retention,
         () -> peers.coordinators().forEach(node -> peers.tell(node, SWEEP_PATH)));
   }
@@ -115,7 +123,9 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
 
   @Override
   public void write(RunManifest manifest) throws IOException {
+    ownership.requireLastKnown();
     String key = layout.putManifest(manifest);
+    ownership.require(); // An acknowledgement waits for this.
     boolean first =
         manifest.record().batches().size() <= 1
             && manifest.checks().size() <= 1
@@ -127,7 +137,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
 
   @Override
   public void write(SharedRecords shared) throws IOException {
-    collector.requireOwnCatalog();
+    ownership.require();
     layout.bucket().put(BucketLayout.SHARED_RECORDS, RecordCodec.encode(shared));
   }
 

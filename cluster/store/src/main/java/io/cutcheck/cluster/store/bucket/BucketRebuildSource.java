@@ -4,7 +4,6 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.store.RebuildSource;
-import io.cutcheck.cluster.store.RecordCodec;
 import io.cutcheck.cluster.store.RetentionPolicy;
 import io.cutcheck.cluster.store.RunImporter;
 import java.io.IOException;
@@ -14,11 +13,20 @@ import java.util.Optional;
 
 /** The bucket as a source for a rebuild. Every acknowledged run there has a manifest. */
 record BucketRebuildSource(
-    Catalog catalog, BucketLayout layout, RetentionPolicy retention, Runnable whenDone)
+    Catalog catalog,
+    BucketLayout layout,
+    BucketOwnership ownership,
+    RetentionPolicy retention,
+    Runnable whenDone)
     implements RebuildSource {
   @Override
   public boolean isShared() {
     return true;
+  }
+
+  @Override
+  public void beginRebuild() throws IOException, InterruptedException {
+    ownership.beginRebuild();
   }
 
   @Override
@@ -66,7 +74,7 @@ record BucketRebuildSource(
 
   @Override
   public void finishRebuild() throws IOException {
-    layout.bucket().put(BucketLayout.CATALOG, RecordCodec.encode(catalog.id()));
+    ownership.finishRebuild();
     whenDone.run();
   }
 }

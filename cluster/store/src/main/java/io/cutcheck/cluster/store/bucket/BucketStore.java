@@ -10,10 +10,8 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.store.ForeignCatalog;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.RebuildSource;
-import io.cutcheck.cluster.store.RecordCodec;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.cluster.store.StoreSettings;
@@ -42,7 +40,7 @@ public final class BucketStore implements RunStore {
   private final BucketReader reader;
   private final TraceCache cache;
   private final BucketMaintenance maintenance;
-  private volatile boolean bound;
+  private final BucketOwnership ownership;
 
   public BucketStore(
       Bucket bucket,
@@ -58,22 +56,21 @@ public final class BucketStore implements RunStore {
     layout = new BucketLayout(bucket, tasks);
     reader = new BucketReader(layout, scratch);
     cache = new TraceCache(scratch);
-    maintenance = new BucketMaintenance(catalog, peers, layout, reader, settings.retention());
+    ownership = new BucketOwnership(catalog, peers, layout);
+    maintenance =
+        new BucketMaintenance(catalog, peers, layout, reader, ownership, settings.retention());
+    ownership.startHeartbeat(); // Before the other tasks, since a rebuild needs it too.
   }
 
   @Override
   public void bind() throws IOException {
-    Bucket bucket = layout.bucket();
-    catalog.requireStore(bucket.location());
-    String id = catalog.id();
-    Optional<String> owner = layout.read(BucketLayout.CATALOG, String.class);
-    if (owner.isEmpty()) {
-      bucket.put(BucketLayout.CATALOG, RecordCodec.encode(id));
-    } else if (!owner.get().equals(id)) {
-      bound = false;
-      throw new ForeignCatalog(bucket.location() + " holds the files");
-    }
-    bound = true;
+    catalog.requireStore(layout.bucket().location());
+    ownership.bind();
+  }
+
+  @Override
+  public boolean isBound() {
+    return ownership.isOwned();
   }
 
   @Override
@@ -88,7 +85,7 @@ public final class BucketStore implements RunStore {
 
   @Override
   public List<String> storeTrace(String run, HashedFile trace) throws IOException {
-    requireBound();
+    ownership.requireLastKnown();
     layout.bucket().put(layout.newKey(run, trace.blob()), trace.file(), trace.blob());
     CrashPoint.UPLOAD_KEPT.reach();
     return List.of();
@@ -109,7 +106,7 @@ public final class BucketStore implements RunStore {
 
   @Override
   public Blob save(RunEntry run, byte[] bytes) throws IOException {
-    requireBound();
+    ownership.requireLastKnown();
     Blob file = Sha256.of(bytes);
     layout.bucket().put(layout.newKey(run.name(), file), bytes);
     return file;
@@ -185,7 +182,9 @@ public final class BucketStore implements RunStore {
         scratch.freeBytes(),
         List.copyOf(found.lost()),
         reader.damaged(),
-        found.setAside().size());
+        found.setAside().size(),
+        ownership.isDisplaced(),
+        ownership.isUnreachable());
   }
 
   @Override
@@ -206,14 +205,6 @@ public final class BucketStore implements RunStore {
     HashedFile copy = reader.download(run.name(), file).orElseThrow(() -> noSoundCopy(run));
     cache.add(copy);
     return copy;
-  }
-
-  /** Peers pass uploads to any member, also to one that is not ready. */
-  private void requireBound() throws Unavailable {
-    if (!bound) {
-      throw new Unavailable(
-          "this node has not yet found that " + layout.bucket().location() + " is its cluster's");
-    }
   }
 
   private Unavailable noSoundCopy(RunEntry run) {

@@ -68,7 +68,7 @@ final class BucketSweeper {
   }
 
   void sweep() throws IOException {
-    collector.requireOwnCatalog();
+    collector.ownership().require();
     var found = new Findings();
     var unlisted = new TreeSet<>(catalog.runs().names());
     runCount = unlisted.size();
