@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +82,19 @@ class BoundedWorkTest {
             .decide(
                 Queries.parse("possibly any(" + body + " for p in procs)"), 0, Workers.inline());
     assertThat(decision).isInstanceOf(Decision.Held.class);
+  }
+
+  @Test
+  @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void nestedMaximaWithSeveralClausesEnd() throws Exception {
+    String term = "1";
+    for (int depth = 0; depth < 20; depth++) {
+      term = "max(p.x for p in procs for q in procs for r in procs if %s > 0)".formatted(term);
+    }
+    Decision decision =
+        new Detector(oneEventEach(1))
+            .decide(Queries.parse("possibly " + term + " > 5"), 0, Workers.inline());
+    assertThat(decision).isNotInstanceOf(Decision.Held.class);
   }
 
   /** The sum is 130 cubed at the full cut, and 65 cubed half-way along any schedule. */

@@ -6,10 +6,14 @@ import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Trace;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** Turns predicates that fit one run into formulas. They share how the messages are grouped. */
 public final class Binder {
+  private static final long WORDS_PER_EXPRESSION = 64;
+
   private final Trace trace;
   private final InFlightSums flights;
 
@@ -25,11 +29,24 @@ public final class Binder {
   /** The clocks, of the whole run, are asked for only if a sum has many products. */
   public Formula bind(Expr predicate, FormulaFactory formulas, Supplier<ClusterClocks> clocks) {
     try {
-      return new ExpressionTranslator(trace, formulas, flights, clocks)
-          .formula(ClauseNesting.of(predicate))
-          .get();
+      Expr nested = ClauseNesting.of(predicate);
+      formulas.memory().keep(WORDS_PER_EXPRESSION * sizeAsTree(nested, new IdentityHashMap<>()));
+      return new ExpressionTranslator(trace, formulas, flights, clocks).formula(nested).get();
     } finally {
       flights.trim();
     }
+  }
+
+  /** Nesting the clauses of a maximum repeats its filters, and each copy is translated anew. */
+  private static long sizeAsTree(Expr expr, Map<Expr, Long> known) {
+    Long size = known.get(expr);
+    if (size == null) {
+      size = 1L;
+      for (Expr child : expr.children()) {
+        size = Math.min(Integer.MAX_VALUE, size + sizeAsTree(child, known));
+      }
+      known.put(expr, size);
+    }
+    return size;
   }
 }
