@@ -39,7 +39,7 @@ public final class Verifier {
   /** The key of a verdict's proof. */
   public static final String PROOF = "proof";
 
-  /** The most that one verdict may take before it is published, beyond the free steps. */
+  /** The steps that verifying one published verdict may take, beyond the free ones. */
   public static final long STEPS = 600_000_000;
 
   /**
@@ -96,16 +96,24 @@ public final class Verifier {
     return joins.witnessFault(CheckedPredicate.of(UnsetKeys.resolved(question, run)), cut, meter);
   }
 
-  /** Checks an outcome that is about to be published. The query must fit the run. */
+  /**
+   * Checks an outcome that is about to be published, in as many steps as the meter has. The query
+   * must fit the run. A proof that took more than {@link #STEPS} gets a gap too, since whoever
+   * verifies it later need not allow so many.
+   */
   public Certificate certify(Question question, Outcome outcome, Proof proof, Meter meter) {
     Query query = question.query();
-    Finding finding = check(question, outcome, proof, meter.share(freeSteps + steps));
-    return finding.isOpen() && needsProof(query, outcome.status())
-        ? new Certificate(
-            finding,
-            proof.admitting(
-                new Gap(ClaimDigest.digest(run, query, question.skew()), finding.note())))
-        : new Certificate(finding, proof);
+    long before = meter.used();
+    Finding finding = check(question, outcome, proof, meter);
+    long used = meter.used() - before;
+    boolean isLong = used > freeSteps + steps && !finding.isRefused();
+    if (!(finding.isOpen() || isLong) || !needsProof(query, outcome.status())) {
+      return new Certificate(finding, proof);
+    }
+    String trusted =
+        finding.isOpen() ? finding.note() : "confirming it takes verify --budget " + used;
+    String claim = ClaimDigest.digest(run, query, question.skew());
+    return new Certificate(finding, proof.admitting(new Gap(claim, trusted)));
   }
 
   /**

@@ -11,7 +11,6 @@ import io.cutcheck.verify.ground.LoopPlan.Condition;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.CheckerLimitReached;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Part;
@@ -297,10 +296,9 @@ public final class Grounding {
     };
   }
 
+  /** What the run lacks reads as 0. Where it is declared a string, it has been written as "". */
   private static boolean isString(Optional<ValueType> type) {
-    return type.orElseThrow(
-            () -> new CheckerLimitReached("the type of a name that the run lacks is unknown"))
-        == ValueType.STRING;
+    return type.orElse(null) == ValueType.STRING;
   }
 
   private GroundTerm attribute(Expr read, int message) {

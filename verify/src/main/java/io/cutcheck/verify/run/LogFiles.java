@@ -129,7 +129,7 @@ public final class LogFiles {
     InputStream raw = new BufferedInputStream(content.open());
     try (raw;
         InputStream in = decompressed(raw, file);
-        JsonParser parser = JSON.createParser(in)) {
+        JsonParser parser = JSON.createParser(new SurrogateUnescaper(in))) {
       while (parser.nextToken() != null) {
         reader.add(readLine(parser, file));
       }

@@ -37,7 +37,7 @@ public class ArithmeticBuilder {
 
   private static final int FEW_OPERANDS = 8;
 
-  private final Meter meter;
+  final Meter meter;
   private final StepFunctions scratch = new StepFunctions();
   private final Map<Combination, GroundTerm> combined = new HashMap<>();
   private long size;

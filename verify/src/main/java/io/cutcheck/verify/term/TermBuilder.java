@@ -25,6 +25,7 @@ public final class TermBuilder extends ArithmeticBuilder {
   private static final int MAX_LIFTED_PARTS = 3;
   private static final long MAX_LIFTED_SIZE = 1 << 20;
   private static final long MAX_LIFTED_PRODUCT = 1 << 12;
+  private static final long MAX_LIFTED_NESTED = 1 << 15;
   private static final int MANY_OPERANDS = 16;
 
   private final Map<GroundTerm, GroundTerm> negations = new IdentityHashMap<>(2);
@@ -191,7 +192,10 @@ public final class TermBuilder extends ArithmeticBuilder {
         ((Extreme) term).greatest() == rising, term.operands().stream().map(test).toList());
   }
 
-  private static int partToLift(Sum sum) {
+  /**
+   * The part to lift out of the sum; negative if there is none, or if too many sums would result.
+   */
+  private int partToLift(Sum sum) {
     int found = -1;
     int count = 0;
     long size = sum.parts().size();
@@ -206,6 +210,22 @@ public final class TermBuilder extends ArithmeticBuilder {
         }
       }
     }
-    return found;
+    long most = count == 1 ? MAX_LIFTED_SIZE : MAX_LIFTED_NESTED;
+    return found >= 0 && cases(sum, most) <= most ? found : -1;
+  }
+
+  /** How many values lifting would tell apart, at all depths. It stops counting above the limit. */
+  private long cases(GroundTerm term, long limit) {
+    if (!(term instanceof Sum || term instanceof Extreme || term instanceof Choice)) {
+      return 1;
+    }
+    long cases = term instanceof Sum ? 1 : 0;
+    List<GroundTerm> operands = term.operands();
+    meter.charge(operands.size());
+    for (int i = 0; i < operands.size() && cases <= limit; i++) {
+      long own = cases(operands.get(i), limit);
+      cases = term instanceof Sum ? cases * own : cases + own;
+    }
+    return Math.min(cases, limit + 1);
   }
 }
