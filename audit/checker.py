@@ -385,6 +385,13 @@ def healthy_replicas_keep_their_runs(history):
 
 
 @promise
+def a_node_whose_disk_hangs_gives_up_its_jobs(history):
+    for survey in history.calls("hung_disk"):
+        if survey["member"] or survey["jobs"]:
+            yield "a node whose disk hung stayed a member, or kept jobs", survey
+
+
+@promise
 def copies_are_in_different_zones(history):
     for survey in history.calls("zones"):
         if survey["crowded"]:

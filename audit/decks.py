@@ -13,7 +13,8 @@ from storage_faults import StorageFaults
 SECOND = """broken_links broken_links loss_with_broken_links severed_links lossy_network flapping zookeeper_minority_down
 restarts_with_one_down zookeeper_majority_frozen zone_outage more_zookeeper_servers unread_damage lost_reports flood flood overload""".split()
 BOTH = FIRST + SECOND + ["flood_and_loss"] * 2
-DECKS = {"first": FIRST, "second": SECOND, "both": BOTH}
+THIRD = ["hung_disk"]
+DECKS = {"first": FIRST, "second": SECOND, "both": BOTH, "third": THIRD, "all": BOTH + THIRD}
 RECOVERY = "catalog_lost catalog_restored zookeeper_server_destroyed drained_nodes_destroyed damaged_uploads all_disks_full".split()
 
 SHORT = "kill partition_leader power_loss_of_all old_disk flipped_bits".split()

@@ -1,5 +1,6 @@
 """Damage to stored files that no restart or failed call points to, and a cluster that has run out of disk."""
 import contextlib
+import json
 import os
 import random
 import re
@@ -8,7 +9,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from faults import Faults
+from faults import DAY, Faults
 from lab import PATIENCE_SECONDS
 from record import now
 
@@ -17,6 +18,9 @@ SCRUBBED_BYTES_A_SECOND, SCRUBBERS_REST_SECONDS, READING_AND_REPAIR_SECONDS = 8 
 
 # Uploads leave a tenth of a disk free. With a little less, a node still receives one, to pass it on; with much less it doesn't.
 SHARES_LEFT_FREE = 0.085, 0.065
+
+# By docs/operations.md, a node leaves when a sync has taken 15 s, and its jobs then move at once.
+HUNG_DISK_SECONDS = 30
 
 
 class StorageFaults(Faults):
@@ -77,6 +81,25 @@ class StorageFaults(Faults):
         for upload in self.clients.acknowledged[earlier:]:  # A read finds a bad copy sooner than the scrubber does.
             self.operator.logs(machine.url, upload["run"])
         self.restore("after a disk had damaged uploads")
+
+    def hung_disk(self, _):
+        """No sync returns, and the process lives on. Meanwhile the node must give up its place and its jobs."""
+        machine = self.rng.choice(self.lab.others(self.lab.leader()))
+        witness = self.lab.leader().url
+        name = next(node["id"] for node in self._read(witness, "/v1/cluster")["nodes"] if node["url"] == machine.url)
+        machine.set_shim(sync_millis=DAY * 1000)
+        try:
+            with self._tolerating([machine], "a disk hung"):
+                time.sleep(HUNG_DISK_SECONDS)
+            member = any(node["id"] == name for node in self._read(witness, "/v1/cluster")["nodes"])
+            runs = [self._read(witness, f"/v1/runs/{upload['run']}") for upload in self.clients.acknowledged[-200:]]
+            jobs = [run["run"] for run in runs for check in run.get("checks", ()) if check.get("owner") == name]
+            self.lab.record.write(op="hung_disk", end=now(), url=machine.url, member=member, jobs=jobs)
+        finally:
+            machine.set_shim(sync_millis=0)
+
+    def _read(self, url, path):
+        return json.loads(self.lab.transport.send(url, "GET", path)[2])
 
     def all_disks_full(self, _):
         """No node can pass an upload on, so each must refuse it and say why."""

@@ -67,6 +67,7 @@ SOUND = {
     "freeze": dict(op="freeze", awake=["u"]),
     "tolerable": dict(op="tolerable", why="one was down", start=0),
     "replicas": dict(op="replicas", runs=1, compared=1, moved={}),
+    "hung disk": dict(op="hung_disk", member=False, jobs=[]),
     "zones": dict(op="zones", crowded={}),
     "overload": dict(op="overload", what="uploads", limit=2, taken=2, odd=[], survived=True),
     "retention": dict(op="retention", seconds=2.7),
@@ -222,6 +223,7 @@ BREACHES = {
     "no_majority_means_503": [("freeze", dict(start=0))],
     "tolerable_faults_stop_nothing": [("tolerable", dict(start=5)), ("tolerable", dict(end=13))],
     "healthy_replicas_keep_their_runs": [("replicas", dict(moved={"r": []})), ("replicas", dict(compared=0)), ("replicas", dict(runs=0, compared=0))],
+    "a_node_whose_disk_hangs_gives_up_its_jobs": [("hung disk", dict(member=True)), ("hung disk", dict(jobs=["r"]))],
     "copies_are_in_different_zones": [("zones", dict(crowded={"r": []}))],
     "overload_is_refused": [("overload", change) for change in (dict(taken=3), dict(taken=0), dict(odd=["500"]), dict(survived=False))],
     "replies_follow_the_contract": [

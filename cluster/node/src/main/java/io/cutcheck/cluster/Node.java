@@ -71,6 +71,7 @@ public final class Node implements AutoCloseable {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final NodeSettings settings;
   private final Coordination coordination;
+  private final DiskWatchdog disk;
   private final BackgroundTasks tasks;
   private final Catalog catalog;
   private final Peers peers;
@@ -85,7 +86,8 @@ public final class Node implements AutoCloseable {
     this.settings = settings;
     try {
       lock(settings.data());
-      coordination = own(Coordination.start(settings.place()));
+      coordination = own(Coordination.connect(settings.place()));
+      disk = new DiskWatchdog(settings.data().resolve("probe"), coordination::setMember);
       tasks = own(new BackgroundTasks());
       catalog = new Catalog(coordination.tree(), tasks.clock());
       peers = new Peers(coordination, new HttpTransport(settings.place().credentials()), tasks);
@@ -101,6 +103,10 @@ public final class Node implements AutoCloseable {
       settings.place().credentials().ifPresent(new Gauges(metrics)::watch);
       addRoutes();
       own(new HttpServer(settings.place(), settings.allowedHosts(), routes, readiness, metrics));
+      // The node is a member only while its port is open and its disk works.
+      own(coordination::leave);
+      coordination.setMember(true);
+      own(disk).start();
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -209,6 +215,9 @@ public final class Node implements AutoCloseable {
   }
 
   private Optional<String> obstacle() {
+    if (disk.isHung()) {
+      return Optional.of("this node's disk hangs");
+    }
     return coordination.ready()
         ? readiness.obstacle()
         : Optional.of(

@@ -31,6 +31,9 @@ public final class Coordination implements Membership, AutoCloseable {
   /** An operation waits this long for a connection, on each of its three attempts. */
   private static final Duration CONNECTION_WAIT = Duration.ofSeconds(2);
 
+  private static final Duration LEAVING_POLL = Duration.ofMillis(10);
+  private static final int LEAVING_POLLS = 100;
+
   private final Optional<EmbeddedServer> server;
   private final CuratorFramework curator;
   private final MemberList members = new MemberList();
@@ -66,6 +69,13 @@ public final class Coordination implements Membership, AutoCloseable {
 
   /** Returns at once, without waiting for the other nodes. */
   public static Coordination start(CoordinationOptions options) throws IOException {
+    Coordination coordination = connect(options);
+    coordination.setMember(true);
+    return coordination;
+  }
+
+  /** The same, but the node is no member until {@link #setMember} says so. */
+  public static Coordination connect(CoordinationOptions options) throws IOException {
     System.setProperty(
         ZKClientConfig.JUTE_MAXBUFFER, String.valueOf(EmbeddedServer.MAX_PACKET_BYTES));
     Optional<EmbeddedServer> server =
@@ -73,6 +83,24 @@ public final class Coordination implements Membership, AutoCloseable {
             ? Optional.empty()
             : Optional.of(EmbeddedServer.start(options.server().get()));
     return new Coordination(options, server);
+  }
+
+  /**
+   * Joins the cluster or leaves it, in the background. Peers replace the copies of a member that
+   * does not answer, and wait for a node that is away, so a node should be a member only while it
+   * can answer. Its ZooKeeper server votes either way. This needs neither a disk nor a virtual
+   * thread.
+   */
+  public void setMember(boolean member) {
+    watcher.setMember(member);
+  }
+
+  /** Leaves, and waits a moment for that to be recorded. */
+  public void leave() throws InterruptedException {
+    setMember(false);
+    for (int i = 0; i < LEAVING_POLLS && watcher.isListed(); i++) {
+      Thread.sleep(LEAVING_POLL);
+    }
   }
 
   /** Paths are within the cluster's own namespace, where {@code /members} is taken. */

@@ -46,6 +46,8 @@ final class MembershipWatcher implements AutoCloseable {
       Thread.ofPlatform().name("membership").daemon().unstarted(this::run);
   private final BooleanSupplier runsServer;
   private volatile Member self;
+  private volatile boolean wanted;
+  private volatile boolean listed;
   private volatile boolean storm;
   private volatile boolean closed;
   private boolean watching;
@@ -81,6 +83,17 @@ final class MembershipWatcher implements AutoCloseable {
     wakeUps.release();
   }
 
+  /** Joins or leaves in the background. The session goes on either way. */
+  void setMember(boolean member) {
+    wanted = member;
+    wakeUps.release();
+  }
+
+  /** Whether the others may still count this node as a member. */
+  boolean isListed() {
+    return listed;
+  }
+
   Member self() {
     return self;
   }
@@ -88,7 +101,10 @@ final class MembershipWatcher implements AutoCloseable {
   /** Whether the node is connected, and a member in its present session. */
   boolean isPresent() {
     try {
-      return curator.getZookeeperClient().isConnected() && self.incarnation() == session();
+      return wanted
+          && listed
+          && curator.getZookeeperClient().isConnected()
+          && self.incarnation() == session();
     } catch (Exception e) {
       return false;
     }
@@ -113,11 +129,15 @@ final class MembershipWatcher implements AutoCloseable {
   /** True if the members are current, and the watch will keep them so. */
   private boolean tryToCatchUp() throws InterruptedException {
     try {
+      if (!wanted) {
+        leave();
+        return true;
+      }
       long session = session();
-      var wanted =
+      var current =
           new Member(self.id(), session, self.url(), self.zone(), runsServer.getAsBoolean());
-      boolean absent = !wanted.equals(self) || nameIsVacant();
-      if (session == 0 || absent && !join(wanted)) {
+      boolean absent = !listed || !current.equals(self) || nameIsVacant();
+      if (session == 0 || absent && !join(current)) {
         return false;
       }
       if (storm) {
@@ -173,8 +193,16 @@ final class MembershipWatcher implements AutoCloseable {
       }
     }
     self = joining;
+    listed = true;
     LOG.info("joined as {} among {} members", joining.id(), members.list().size());
     return true;
+  }
+
+  private void leave() throws Exception {
+    if (self.incarnation() != 0) {
+      curator.delete().quietly().forPath(path(self));
+    }
+    listed = false;
   }
 
   private void sitOutStorm() throws Exception {
