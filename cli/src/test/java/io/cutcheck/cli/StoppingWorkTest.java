@@ -67,6 +67,71 @@ class StoppingWorkTest {
   }
 
   @Test
+  void anUploadThatEndsLateUndoesNeitherACancellationNorADeletion() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1, "--cores", "1")) {
+      Api api = cluster.api(0);
+      Sample run = endless("hard");
+      run.putSuite(api);
+      try (Socket first = beginUpload(api, run);
+          Socket second = beginUpload(api, run)) {
+        run.upload(api);
+        delete(api, run.reportPath()).is(204);
+        assertThat(endUpload(first, run)).contains(" 200 ");
+        assertThat(statuses(api, run)).contains("cancelled");
+        run.upload(api);
+        assertThat(statuses(api, run)).doesNotContain("cancelled");
+
+        delete(api, "/v1/runs/hard").is(204);
+        assertThat(endUpload(second, run)).contains(" 503 ");
+        api.get("/v1/runs/hard").is(404);
+      }
+    }
+  }
+
+  @Test
+  void callsThatAPausedNodeReadsAfterTheirClientHasGoneUndoNoCancellation() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1, "--cores", "1")) {
+      Api api = cluster.api(0);
+      Sample run = endless("hard").upload(api);
+      delete(api, run.reportPath()).is(204);
+
+      cluster.node(0).pause();
+      try (var late = new Socket(api.node().getHost(), api.node().getPort())) {
+        String head = "PUT " + run.reportPath() + " HTTP/1.0\r\nHost: localhost\r\n\r\n";
+        late.getOutputStream().write(head.getBytes(UTF_8));
+        late.shutdownOutput();
+        cluster.node(0).resume();
+        late.getInputStream().readAllBytes();
+      }
+      assertThat(statuses(api, run)).contains("cancelled");
+    }
+  }
+
+  /** Returns once the node asks for the body. */
+  private static Socket beginUpload(Api api, Sample run) throws IOException {
+    var socket = new Socket(api.node().getHost(), api.node().getPort());
+    String head =
+        "PUT %s HTTP/1.1\r\n"
+            + "Host: localhost\r\n"
+            + "Connection: close\r\n"
+            + "Expect: 100-continue\r\n"
+            + "Content-Length: %d\r\n\r\n";
+    socket
+        .getOutputStream()
+        .write(head.formatted(run.uploadPath(), run.bytes().length).getBytes(UTF_8));
+    String proceed = "HTTP/1.1 100 Continue\r\n\r\n";
+    assertThat(socket.getInputStream().readNBytes(proceed.length()))
+        .asString(UTF_8)
+        .isEqualTo(proceed);
+    return socket;
+  }
+
+  private static String endUpload(Socket socket, Sample run) throws IOException {
+    socket.getOutputStream().write(run.bytes());
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
+  }
+
+  @Test
   void aBatchAndAnAdHocQueryAreCancelledFromTheCommandLine() throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 1, "--cores", "1")) {
       Api api = cluster.api(0);

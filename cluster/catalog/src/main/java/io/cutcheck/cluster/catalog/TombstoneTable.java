@@ -47,7 +47,8 @@ public final class TombstoneTable {
     }
   }
 
-  List<Long> nonces(String run) throws Unavailable {
+  /** Those of the deleted runs of this name, the latest first. */
+  public List<Long> nonces(String run) throws Unavailable {
     return znodes
         .read(CatalogPaths.tombstone(run))
         .map(znode -> znode.as(Tombstone.class).nonces())

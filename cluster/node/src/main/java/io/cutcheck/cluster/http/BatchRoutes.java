@@ -85,6 +85,7 @@ public record BatchRoutes(
   private void check(HttpCall call) throws IOException {
     String batch = lookup.batch(call).name();
     String stored = lookup.suiteToCheck(call.name("suite"), batch).storedName();
+    call.requireClient();
     int runs = submitter.check(batches().runs(batch), stored);
     String suite = lookup.versions().displayName(stored);
     call.header("Location", "/v1/batches/" + batch + "/checks/" + suite)

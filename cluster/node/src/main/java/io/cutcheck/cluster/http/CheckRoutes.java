@@ -30,6 +30,7 @@ public record CheckRoutes(
   private void check(HttpCall call) throws IOException {
     String run = lookup.run(call).name();
     String suite = lookup.suiteToCheck(call.name("suite")).storedName();
+    call.requireClient();
     if (submitter.check(List.of(run), suite) == 0) {
       throw HttpProblem.notFound("run " + run);
     }
@@ -62,6 +63,7 @@ public record CheckRoutes(
     Duration wait = call.waitTime();
     String question = AdHocQuestion.read(call, lookup).toml();
     String run = lookup.run(call).name();
+    call.requireClient();
     CheckId id = submitter.ask(run, question).orElseThrow(() -> HttpProblem.notFound("run " + run));
     call.header("Location", "/v1/runs/" + run + "/queries/" + id.key());
     send(call, await(call, id, wait, "run " + run).verdicts().getFirst());

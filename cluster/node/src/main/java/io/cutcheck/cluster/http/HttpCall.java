@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectReader;
 import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.query.Json;
@@ -178,6 +179,16 @@ public final class HttpCall implements PeerEndpoint.Request {
       return read < 0;
     } catch (IOException reset) {
       return true;
+    }
+  }
+
+  /**
+   * Fails if the client has gone. A call that waited in the socket of a paused node must not start
+   * work which its client has since asked of another node, and then cancelled.
+   */
+  public void requireClient() throws Unavailable {
+    if (clientHasGone()) {
+      throw new Unavailable("the client has gone");
     }
   }
 

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.s3.SourceBuckets;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.upload.StateOnArrival;
 import io.cutcheck.cluster.upload.UploadReceipt;
 import io.cutcheck.cluster.upload.UploadRequest;
 import io.cutcheck.cluster.upload.UploadRouter;
@@ -60,13 +61,16 @@ public final class UploadRoutes {
     if (call.length() > mostTarBytes) {
       throw tooLarge(run);
     }
+    lookup.catalog().catchUp();
+    var found = StateOnArrival.read(lookup.catalog(), run, suite);
     if (!uploads.tryAcquire()) {
       throw new Unavailable("this node has too many uploads open");
     }
     UploadReceipt receipt;
     try (ReceivedUpload received = receive(call, run)) {
+      call.requireClient();
       long nonce = ThreadLocalRandom.current().nextLong();
-      receipt = router.accept(new UploadRequest(run, suite, batch, tags, nonce), received);
+      receipt = router.accept(new UploadRequest(run, suite, batch, tags, nonce, found), received);
     } catch (TooLarge e) {
       call.drainUpTo(0);
       throw tooLarge(run);

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -97,11 +98,15 @@ public final class JobSubmitter {
 
   /**
    * Adds the check of a stored run to a transaction on that run, unless it is under way or done.
+   *
+   * @param mayResume says whether the check may be resumed, if it is cancelled
    */
-  public void addCheck(RunTransaction change, RunEntry run, String suite) throws Unavailable {
+  public void addCheck(
+      RunTransaction change, RunEntry run, String suite, Predicate<CheckEntry> mayResume)
+      throws Unavailable {
     var id = new CheckId(run.name(), suite);
     Optional<CheckEntry> check = catalog.checks().read(id);
-    if (needsJob(check)) {
+    if (needsJob(check) && check.map(mayResume::test).orElse(true)) {
       withJob(
           change,
           id,

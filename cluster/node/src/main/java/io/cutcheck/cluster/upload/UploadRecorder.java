@@ -59,6 +59,9 @@ public record UploadRecorder(
       }
       List<String> replicas = store.storeTrace(upload.run(), tar);
       CrashPoint.UPLOAD_REPLICATED.reach();
+      if (upload.found() != null) {
+        upload.found().requireNoDeletionSince(catalog, upload.run());
+      }
       RunRecord record = recordOf(upload, tar, replicas, trace).with(tags);
       RunTransaction change = catalog.change(run).put(record);
       var claim = new JobClaim(peers.self().id(), JobOrigin.UPLOAD, 1, null);
@@ -124,7 +127,11 @@ public record UploadRecorder(
     }
     RunTransaction change = catalog.change(run).put(record);
     if (upload.suite() != null) {
-      submitter.addCheck(change, run, upload.suite());
+      submitter.addCheck(
+          change,
+          run,
+          upload.suite(),
+          check -> upload.found() == null || upload.found().hasSeen(check));
     }
     return change.commit();
   }

@@ -12,9 +12,15 @@ import java.util.Optional;
  * @param batch null if it joins none
  * @param tags those of the request, which win over the manifest's
  * @param nonce random, and the same on every node that this request passes through
+ * @param found null from a node of version 1.0, which does not say
  */
 public record UploadRequest(
-    String run, String suite, String batch, Map<String, String> tags, long nonce) {
+    String run,
+    String suite,
+    String batch,
+    Map<String, String> tags,
+    long nonce,
+    StateOnArrival found) {
   public UploadRequest {
     NameRule.require(run);
     tags = tags == null ? Map.of() : Map.copyOf(tags);

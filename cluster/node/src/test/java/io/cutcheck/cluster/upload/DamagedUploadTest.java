@@ -73,7 +73,7 @@ class DamagedUploadTest {
     try (var tasks = new BackgroundTasks()) {
       var validator = new UploadValidator(scheduler, null, Limits.DEFAULT);
       new UploadPipeline(validator, null, null, null, tasks)
-          .create(new UploadRequest("run", null, null, Map.of(), 1), tar, 1000, () -> {});
+          .create(new UploadRequest("run", null, null, Map.of(), 1, null), tar, 1000, () -> {});
     }
   }
 

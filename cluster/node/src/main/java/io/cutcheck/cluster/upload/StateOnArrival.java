@@ -1,0 +1,48 @@
+package io.cutcheck.cluster.upload;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.common.Unavailable;
+import java.util.Optional;
+
+/**
+ * The cancellation and the deletion that an upload found when it arrived. It may undo those, and no
+ * later ones: its client may have given up on it, succeeded elsewhere, and then changed its mind.
+ *
+ * @param cancelledVersion the version of its check's record if that was cancelled, or else null
+ * @param lastDeleted the nonce of the last run of its name that was deleted, or null
+ */
+public record StateOnArrival(Integer cancelledVersion, Long lastDeleted) {
+  /** The caller has caught up with the catalog. The suite may be null. */
+  public static StateOnArrival read(Catalog catalog, String run, String suite) throws Unavailable {
+    return new StateOnArrival(
+        suite == null ? null : cancelledVersion(catalog, new CheckId(run, suite)).orElse(null),
+        lastDeleted(catalog, run).orElse(null));
+  }
+
+  /** Whether the check was cancelled already, and has not changed since. */
+  boolean hasSeen(CheckEntry cancelled) {
+    return Integer.valueOf(cancelled.version()).equals(cancelledVersion);
+  }
+
+  /** A client that is still there repeats its upload, which then comes after the deletion. */
+  void requireNoDeletionSince(Catalog catalog, String run) throws Unavailable {
+    if (lastDeleted(catalog, run).filter(now -> !now.equals(lastDeleted)).isPresent()) {
+      throw new Unavailable(run + " was deleted during the upload");
+    }
+  }
+
+  private static Optional<Integer> cancelledVersion(Catalog catalog, CheckId check)
+      throws Unavailable {
+    return catalog
+        .checks()
+        .read(check)
+        .filter(found -> found.record().hasCancelledVerdicts())
+        .map(CheckEntry::version);
+  }
+
+  private static Optional<Long> lastDeleted(Catalog catalog, String run) throws Unavailable {
+    return catalog.tombstones().nonces(run).stream().findFirst();
+  }
+}
