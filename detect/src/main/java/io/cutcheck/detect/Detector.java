@@ -31,6 +31,9 @@ public final class Detector {
       "its nested aggregates are too large to write out for this run, whatever the budget;"
           + " filter the inner ones, or compare their fields with ==";
 
+  private static final String OUT_OF_STEPS =
+      "joining it and writing it out took all the steps that planning gets, whatever the budget";
+
   private final Trace trace;
   private final Planner planner;
 
@@ -67,8 +70,12 @@ public final class Detector {
               Budget.DEFAULT_STEPS);
       case Conclusion.Open open -> search(query.modality(), open, budget, workers);
       case Conclusion.TooLarge _ ->
-          new Decision.Incomplete("search", "nothing: " + TOO_LARGE, budget.steps());
+          new Decision.Incomplete("search", "nothing: " + whyTooLarge(budget), budget.steps());
     };
+  }
+
+  private static String whyTooLarge(Budget budget) {
+    return budget.planning().remaining() == 0 ? OUT_OF_STEPS : TOO_LARGE;
   }
 
   private static Decision search(
@@ -91,11 +98,12 @@ public final class Detector {
    * The tree of the rules that were applied, with their costs. The rules are run; a search is not.
    */
   public List<String> explain(Query query, SafePoint safePoint) {
-    Plan plan = planner.plan(query, new Budget(trace, Budget.DEFAULT_STEPS, safePoint).planning());
+    Budget budget = new Budget(trace, Budget.DEFAULT_STEPS, safePoint);
+    Plan plan = planner.plan(query, budget.planning());
     List<String> lines = new ArrayList<>();
     plan.tree().forEach(node -> lines.addAll(node.lines()));
     if (plan.conclusion() instanceof Conclusion.TooLarge) {
-      lines.add("can't be decided: " + TOO_LARGE);
+      lines.add("can't be decided: " + whyTooLarge(budget));
     } else if (plan.conclusion()
         instanceof Conclusion.Open(EventOrder order, _, String obstacle, _)) {
       int events = trace.events().first(trace.processNames().size()); // without a skew's ticks

@@ -1,6 +1,7 @@
 package io.cutcheck.detect.plan;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -87,6 +88,12 @@ final class RuleDriver {
         parent.subgoalEnded(conclusion.get(), methods);
       }
       return conclusion;
+    } catch (OutOfSteps outOfSteps) {
+      if (context.meter().remaining() == 0) {
+        throw outOfSteps;
+      }
+      // Only the share that the rule gave itself has run out, so the next rule still has its turn.
+      return Optional.empty();
     } finally {
       current = parent;
       long steps = meter.used() - before;

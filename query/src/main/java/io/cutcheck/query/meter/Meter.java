@@ -10,7 +10,7 @@ public final class Meter {
 
   private final Meter parent;
   private final SafePoint safePoint;
-  private final long limit;
+  private long limit;
   private long used;
   private long untilSafePoint;
 
@@ -31,6 +31,13 @@ public final class Meter {
   /** A meter for one part of the work. What it counts is counted here too. */
   public Meter share(long mostSteps) {
     return new Meter(this, Math.min(mostSteps, remaining()), safePoint);
+  }
+
+  /** Lowers the limit, if need be, so that at most so many more steps may be taken. */
+  public void allowOnly(long moreSteps) {
+    if (moreSteps < remaining()) {
+      limit = used + moreSteps;
+    }
   }
 
   /** A meter with its own count and limit, which passes the same safe point. */

@@ -8,7 +8,6 @@ import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.sum.BranchAndCut;
 import io.cutcheck.detect.sum.FunctionOfSums;
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Derivation;
 import java.util.Optional;
 
@@ -49,15 +48,11 @@ public final class CuttingPlanesRule implements Rule<ConjunctionGoal> {
   private static Optional<Conclusion> decide(
       FunctionOfSums function, EventOrder order, PlanningContext context) {
     Meter meter = context.meter().share(context.stepsOfPasses(MOST_PASSES));
-    try {
-      return switch (new BranchAndCut(order, function, meter).solve()) {
-        case BranchAndCut.TrueAt(int[] cut) -> Optional.of(Conclusion.witness(cut));
-        case BranchAndCut.NeverTrue(Derivation derivation) ->
-            Optional.of(Conclusion.refuted(derivation));
-        case BranchAndCut.GaveUp _ -> Optional.empty();
-      };
-    } catch (OutOfSteps _) {
-      return Optional.empty();
-    }
+    return switch (new BranchAndCut(order, function, meter).solve()) {
+      case BranchAndCut.TrueAt(int[] cut) -> Optional.of(Conclusion.witness(cut));
+      case BranchAndCut.NeverTrue(Derivation derivation) ->
+          Optional.of(Conclusion.refuted(derivation));
+      case BranchAndCut.GaveUp _ -> Optional.empty();
+    };
   }
 }

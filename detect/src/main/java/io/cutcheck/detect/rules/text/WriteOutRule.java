@@ -29,6 +29,8 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
 
   private static final int PASSES_IF_DEEP = 1_000;
 
+  private static final long LEAST_PLANNING_STEPS = 5_000_000;
+
   /** Binders keep groups of messages between questions. A question takes one out while it binds. */
   private static final class IdleBinders {
     final Deque<Binder> binders = new ConcurrentLinkedDeque<>();
@@ -70,6 +72,7 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
 
   private static Conclusion decide(SymbolicGoal goal, PlanningContext context) {
     Formula bound = bind(goal, context);
+    context.meter().allowOnly(stepsWorthPlanning(goal.order(), bound));
     try {
       return goal.modality() == Modality.POSSIBLY
           ? possibly(goal.order(), bound, context)
@@ -77,6 +80,17 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
     } catch (MemoryLimit.Exceeded | OutOfSteps _) {
       return Conclusion.open(goal.order(), bound, "it has too many separate cases");
     }
+  }
+
+  /** Where there are few cuts, the rules must not cost more than a search of them all would. */
+  private static long stepsWorthPlanning(EventOrder order, Formula formula) {
+    double mostCuts = 1;
+    for (int lastState : order.greatest()) {
+      mostCuts *= lastState + 1;
+    }
+    return mostCuts > Integer.MAX_VALUE
+        ? Long.MAX_VALUE
+        : LEAST_PLANNING_STEPS + (long) mostCuts * Subformulas.within(formula).size();
   }
 
   private static Conclusion possibly(EventOrder order, Formula bound, PlanningContext context) {
