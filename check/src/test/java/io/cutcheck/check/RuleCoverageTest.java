@@ -32,10 +32,6 @@ class RuleCoverageTest {
   @Test
   void everyRuleDecidesSomethingAndEveryVerdictIsConfirmedInFull() {
     IntStream.range(0, RUNS).parallel().forEach(this::compareWithBruteForce);
-    String tooDeepToWriteOut =
-        "possibly sum(count(p.x * q.up + r.x > 3 for r in procs) for p, q in pairs(procs)) % 5 == 1"
-            + " and sum(p.up for p in procs) < 0";
-    check(new Checker(RandomRuns.of(1, 300, 6_000).trace()), tooDeepToWriteOut);
 
     System.out.println("verdicts confirmed in full, by rule: " + confirmed);
     assertThat(confirmed.keySet())

@@ -2,6 +2,8 @@ package io.cutcheck.detect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.detect.plan.RuleEntry;
+import io.cutcheck.detect.rules.RuleTable;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.Modality;
@@ -14,8 +16,13 @@ import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -37,12 +44,12 @@ class DetectorTest {
     "LINEAR, linear held; linear never_held",
     "DISJUNCTIVE, linear held; linear never_held",
     "TWO_INTERVALS, chain held; chain never_held; pair held",
-    "PAIR, pair held; pair never_held; project held; project never_held",
+    "PAIR, pair held; pair never_held",
     "SUM, sum held; sum never_held",
     "SUM_EQUALS, sum held; sum never_held",
     "SLICED, slice held; slice never_held; sum held; sum never_held; pair held; pair never_held",
     "DEFINITELY_CONJUNCTIVE, interval held; interval avoidable",
-    "DEFINITELY_DISJUNCTIVE, local held; ends held",
+    "DEFINITELY_DISJUNCTIVE, interval held; ends held",
     "DEFINITELY_STABLE, ends held; bounds avoidable",
     "DEFINITELY_SUM, gate held; schedule avoidable",
     "DEFINITELY_BAND, first held; gate held",
@@ -67,6 +74,17 @@ class DetectorTest {
   @Test
   void anyQueryIsDecidedRightly() {
     assertThat(compareWithBruteForce(Detector::new, RandomQueries::next)).hasSizeGreaterThan(15);
+  }
+
+  @Test
+  void noRuleCountsOnItsPlaceInTheTable() {
+    Function<Trace, Detector> shuffled =
+        trace -> {
+          List<RuleEntry<?>> rules = new ArrayList<>(RuleTable.RULES);
+          Collections.shuffle(rules, new Random(Arrays.hashCode(trace.order())));
+          return new Detector(trace, rules);
+        };
+    assertThat(compareWithBruteForce(shuffled, RandomQueries::next)).hasSizeGreaterThan(15);
   }
 
   private static Map<String, Integer> compareWithBruteForce(

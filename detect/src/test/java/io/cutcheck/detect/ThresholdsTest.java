@@ -36,8 +36,8 @@ class ThresholdsTest {
           pair held; pair never_held | possibly any(p.up * q.term == # or p.x % 3 * q.up == # + 5 for p, q in pairs(procs))
           pair held; pair never_held | possibly any(abs(p.x - q.up) == # for p, q in pairs(procs))
           pivot held; pivot never_held | possibly all(abs(p.x - q.x) < # for p, q in pairs(procs)) and proc("n0").up > 1
-          chain never_held | possibly any(p.lease and q.lease and count(r.up > p.up + # for r in procs) > 1 for p, q in pairs(procs))
-          chain never_held; pair held | possibly any(m.credits > # and any(n.credits != m.credits and n.credits > # for n in inflight) for m in inflight)
+          pair never_held | possibly any(p.lease and q.lease and count(r.up > p.up + # for r in procs) > 1 for p, q in pairs(procs))
+          pair never_held; pair held | possibly any(m.credits > # and any(n.credits != m.credits and n.credits > # for n in inflight) for m in inflight)
           local held | possibly any(m.credits > # and any(n.credits >= m.credits for n in inflight) for m in inflight) or proc("n0").x == #
           sum held | possibly any(sum(q.x for q in procs if q.role == p.role) > # for p in procs)
           blend never_held | possibly count(p.lease for p in procs) * sum(m.credits for m in inflight) > 2 * #

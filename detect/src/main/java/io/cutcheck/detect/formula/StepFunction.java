@@ -102,16 +102,6 @@ public final class StepFunction implements Term {
     return step == values.length;
   }
 
-  /** Whether no step is higher than 1. */
-  public boolean movesByOne() {
-    int step = 1;
-    while (step < values.length
-        && Math.max(values[step], values[step - 1]) - 1
-            == Math.min(values[step], values[step - 1])) {
-      step++;
-    }
-    return step == values.length;
-  }
 
   public boolean neverRises() {
     int step = 1;

@@ -164,11 +164,6 @@ public final class EventOrder {
     return events;
   }
 
-  /** Whether {@link #projectOn} may be called. */
-  public boolean canProject() {
-    return events == trace.events() && !hasGroups();
-  }
-
   /**
    * The order of these processes, which ascend, by only the edges among them. It has all cuts of
    * this order, restricted to them, and perhaps more. Its events are numbered afresh, so only

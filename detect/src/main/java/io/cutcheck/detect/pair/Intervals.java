@@ -6,7 +6,6 @@ import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.RadixSort;
-import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -100,29 +99,6 @@ public final class Intervals {
 
   private int rankOf(int event, int ifNone) {
     return event == NO_EVENT ? ifNone : ranks[event];
-  }
-
-  /** The ticks of the order's timeline from one to another, both included. */
-  public record Ticks(int first, int last) {}
-
-  /** The ticks of all cuts in any of the intervals, of which there must be one. */
-  public Ticks hull() {
-    Timeline timeline = order.timeline();
-    int first = timeline.lastTick();
-    int last = 0;
-    for (int interval = 0; interval < size(); interval++) {
-      first =
-          Math.min(
-              first,
-              startRank(interval) == EventOrder.BEFORE ? 0 : timeline.since(start(interval)));
-      last =
-          Math.max(
-              last,
-              endRank(interval) == EventOrder.AFTER
-                  ? timeline.lastTick()
-                  : timeline.until(end(interval)));
-    }
-    return new Ticks(first, last);
   }
 
   /** The least cut in the interval that starts first. */

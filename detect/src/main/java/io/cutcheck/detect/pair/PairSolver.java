@@ -6,20 +6,15 @@ import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Relation;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.BitSet;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** Decides a whole disjunction of two-sided cases at once, however many pairs it has. */
 public final class PairSolver {
   private static final long CLOCK_BYTES = 128L << 20;
   private static final long WORDS_PER_MESSAGE = 3;
-  private static final long WORK_PER_MESSAGE = 4;
 
   /** When to turn from walks to clocks, and how much memory those may take. */
   record Limits(long walkSteps, long clockBytes) {}
@@ -59,65 +54,6 @@ public final class PairSolver {
       return result;
     }
     return new IntervalSweep(relations, formulas.meter()).run(limits);
-  }
-
-  /**
-   * The intervals of all guards, if no two ever hold at once. Then no case is true, whatever else
-   * it asks.
-   */
-  public Optional<Intervals> exclusiveGuards(List<PairCondition> cases) {
-    Set<InFlightSum> flights = flightsOf(cases);
-    formulas.meter().charge(WORK_PER_MESSAGE * sizeOf(flights));
-    Set<StepFunction> locals = new LinkedHashSet<>();
-    for (PairCondition twoSided : cases) {
-      if (twoSided instanceof PairCondition.Related related) {
-        if (related.firstGuard() == null || related.secondGuard() == null) {
-          return Optional.empty();
-        }
-        locals.add(related.firstGuard());
-        locals.add(related.secondGuard());
-      } else if (twoSided instanceof PairCondition.Plain(Formula first, Formula second)) {
-        if (InFlightSum.someIn(first) instanceof InFlightSum flight
-            && flight == InFlightSum.someIn(second)) {
-          return Optional.empty(); // one message would do for both
-        }
-        for (Formula guard : List.of(first, second)) {
-          if (guard instanceof Formula.Local(StepFunction holds)) {
-            locals.add(holds);
-          }
-        }
-      }
-    }
-    Formula any = formulas.any(locals.stream().<Formula>map(Formula.Local::new).toList());
-    if (any instanceof Formula.Truth(boolean value) && value) {
-      return Optional.empty();
-    }
-    Intervals intervals = new Intervals(order); // a case never has two guards of one process
-    if (!locals.isEmpty()) {
-      FormulaFactory.disjuncts(any).forEach(intervals::add);
-    }
-    BitSet messages = new BitSet();
-    flights.forEach(flight -> messagesOf(flight).forEach(messages::set));
-    messages.stream().forEach(intervals::addMessage);
-    boolean exclusive =
-        ExclusionCheck.cutInTwo(intervals).isEmpty()
-            && (messages.cardinality() == sizeOf(flights)
-                || cases.stream().noneMatch(this::oneMessageIsBothHalves));
-    return exclusive ? Optional.of(intervals) : Optional.empty();
-  }
-
-  private boolean oneMessageIsBothHalves(PairCondition twoSided) {
-    if (twoSided instanceof PairCondition.Plain(Formula first, Formula second)
-        && InFlightSum.someIn(first) instanceof InFlightSum one
-        && InFlightSum.someIn(second) instanceof InFlightSum other) {
-      formulas.meter().charge(WORK_PER_MESSAGE * (one.size() + other.size()));
-      return messagesOf(other).anyMatch(IntOpenHashSet.toSet(messagesOf(one))::contains);
-    }
-    return false;
-  }
-
-  private static IntStream messagesOf(InFlightSum flight) {
-    return IntStream.range(0, flight.size()).map(flight::message);
   }
 
   private static long sizeOf(Set<InFlightSum> flights) {

@@ -7,7 +7,6 @@ import io.cutcheck.detect.plan.LastResortGoal;
 import io.cutcheck.detect.plan.RuleEntry;
 import io.cutcheck.detect.plan.SymbolicGoal;
 import io.cutcheck.detect.rules.definitely.BottleneckRule;
-import io.cutcheck.detect.rules.definitely.CrossingRule;
 import io.cutcheck.detect.rules.definitely.DefinitelyGoal;
 import io.cutcheck.detect.rules.definitely.EndOfRunRule;
 import io.cutcheck.detect.rules.definitely.FewProcessesRule;
@@ -15,7 +14,6 @@ import io.cutcheck.detect.rules.definitely.FirstTimeRule;
 import io.cutcheck.detect.rules.definitely.GreedyScheduleRule;
 import io.cutcheck.detect.rules.definitely.LowSumScheduleRule;
 import io.cutcheck.detect.rules.definitely.NeverTrueRule;
-import io.cutcheck.detect.rules.definitely.OneIntervalRule;
 import io.cutcheck.detect.rules.definitely.OverlapRule;
 import io.cutcheck.detect.rules.definitely.SufficientConditionRule;
 import io.cutcheck.detect.rules.join.JoinBottleneckRule;
@@ -35,15 +33,12 @@ import io.cutcheck.detect.rules.possibly.DistributionRule;
 import io.cutcheck.detect.rules.possibly.EliminationRule;
 import io.cutcheck.detect.rules.possibly.ExactSumRule;
 import io.cutcheck.detect.rules.possibly.ExclusiveAddendsRule;
-import io.cutcheck.detect.rules.possibly.ExclusiveGuardsRule;
 import io.cutcheck.detect.rules.possibly.FactoringRule;
 import io.cutcheck.detect.rules.possibly.FewerConjunctsRule;
-import io.cutcheck.detect.rules.possibly.HullRule;
 import io.cutcheck.detect.rules.possibly.PairGoal;
 import io.cutcheck.detect.rules.possibly.PairSweepRule;
 import io.cutcheck.detect.rules.possibly.PivotRule;
 import io.cutcheck.detect.rules.possibly.PossiblyGoal;
-import io.cutcheck.detect.rules.possibly.ProjectionRule;
 import io.cutcheck.detect.rules.possibly.RemainderGoal;
 import io.cutcheck.detect.rules.possibly.SliceRule;
 import io.cutcheck.detect.rules.possibly.StaircaseRule;
@@ -55,16 +50,14 @@ import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
 import io.cutcheck.detect.rules.possibly.WholeFormulaRule;
 import io.cutcheck.detect.rules.text.AlternativesRule;
 import io.cutcheck.detect.rules.text.BeforeSearchGoal;
-import io.cutcheck.detect.rules.text.RelaxationRule;
 import io.cutcheck.detect.rules.text.SingleCutsRule;
 import io.cutcheck.detect.rules.text.TrialScheduleRule;
 import io.cutcheck.detect.rules.text.WriteOutRule;
 import java.util.List;
 
 /**
- * All rules. A goal is offered to those for its type in this order, which is cheapest first. Not
- * every order would be right: "slice" counts on "linear" having found that the slice has a cut, and
- * the rules for conjunctions after it on there being no regular conjunct left.
+ * All rules. A goal is offered to those for its type in this order, which is cheapest first. Each
+ * rule is sound wherever it stands, so the order only affects the cost.
  */
 public final class RuleTable {
   private static final Class<SymbolicGoal> TEXT = SymbolicGoal.class;
@@ -87,11 +80,6 @@ public final class RuleTable {
               "takes the operands of an \"or\" in turn"),
           step(TEXT, "relational", RelationalFormRule.IF_SUITED, "restates it as a join"),
           step(TEXT, "write out", new WriteOutRule(), "writes the aggregates out for this run"),
-          method(
-              TEXT,
-              "shallow",
-              new RelaxationRule(),
-              "leaves out the conditions that need a third nested process"),
           step(TEXT, "relational", RelationalFormRule.OTHERWISE, "restates it as a join"),
           method(
               JOIN,
@@ -127,11 +115,6 @@ public final class RuleTable {
               "bounds",
               new ConstantRule(),
               "looks at which values occur in this run, in whatever order"),
-          method(
-              POSSIBLY,
-              "project",
-              new ProjectionRule(),
-              "decides each small group of processes on its own events"),
           step(
               POSSIBLY,
               "cases",
@@ -142,11 +125,6 @@ public final class RuleTable {
               "local",
               new AnyIntervalRule(),
               "looks at each state of each process, and at each message, alone"),
-          method(
-              PAIRS,
-              "chain",
-              new ExclusiveGuardsRule(),
-              "checks that each interval ends before the next begins"),
           method(
               PAIRS,
               "pair",
@@ -199,11 +177,6 @@ public final class RuleTable {
               "slice",
               new SliceRule(),
               "keeps only the cuts at which the regular part is true"),
-          method(
-              CONJUNCTION,
-              "slice",
-              new HullRule(),
-              "keeps only the stretch of the run in which a disjunction can be true"),
           step(
               CONJUNCTION,
               "distribute",
@@ -229,22 +202,12 @@ public final class RuleTable {
               "interval",
               new OverlapRule(),
               "looks for true intervals, one a process, that overlap in every schedule"),
-          method(
-              DEFINITELY,
-              "local",
-              new OneIntervalRule(),
-              "looks at each state of each process, and at each message, alone"),
-          method(
-              DEFINITELY,
-              "crossing",
-              new CrossingRule(),
-              "shows that a value which moves by 1 must pass the one asked for"),
           step(DEFINITELY, "never true", new NeverTrueRule(), "asks whether it is possible at all"),
           method(DEFINITELY, "schedule", new GreedyScheduleRule(), "tries a few schedules"),
           method(
               DEFINITELY,
               "interval",
-              SufficientConditionRule.LIKELY,
+              new SufficientConditionRule(),
               "looks for unavoidable local conditions that imply it"),
           method(
               DEFINITELY,
@@ -268,11 +231,6 @@ public final class RuleTable {
               "finds a stretch that every schedule passes, and in which it can't be false"),
           method(
               DEFINITELY,
-              "interval",
-              SufficientConditionRule.AT_DEAD_ENDS,
-              "looks for unavoidable local conditions that imply it"),
-          method(
-              DEFINITELY,
               "few",
               new FewProcessesRule(),
               "follows every schedule of the few processes that block the way"),
@@ -281,11 +239,6 @@ public final class RuleTable {
               "gate",
               BottleneckRule.AT_RARE_EVENTS,
               "finds a stretch that every schedule passes, and in which it can't be false"),
-          method(
-              DEFINITELY,
-              "interval",
-              SufficientConditionRule.REMAINING,
-              "looks for unavoidable local conditions that imply it"),
           method(BEFORE_SEARCH, "schedule", new TrialScheduleRule(), "tries a few schedules"),
           method(
               LastResortGoal.class,

@@ -27,10 +27,12 @@ public final class DisjunctionRule implements Rule<PossiblyGoal> {
 
   @Override
   public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
-    return Optional.of(solve(goal, context));
+    return goal.formula() instanceof Formula.Truth
+        ? Optional.empty()
+        : Optional.of(solve(goal, context));
   }
 
-  static Conclusion solve(PossiblyGoal goal, PlanningContext context) {
+  private static Conclusion solve(PossiblyGoal goal, PlanningContext context) {
     EventOrder order = goal.order();
     FormulaFactory formulas = context.formulas();
     ClassifiedDisjuncts sorted = new ClassifiedDisjuncts(goal.formula(), context);

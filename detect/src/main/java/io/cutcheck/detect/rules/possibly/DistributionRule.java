@@ -17,9 +17,9 @@ public final class DistributionRule implements Rule<ConjunctionGoal> {
 
   @Override
   public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
-    List<Formula> parts = goal.conjuncts().irregularParts();
-    int place = placeToSplit(parts);
-    if (place < 0) {
+    List<Formula> parts = FormulaFactory.conjuncts(goal.formula());
+    int place = ClassifiedDisjuncts.smallestDisjunction(parts);
+    if (place < 0 || ClassifiedDisjuncts.products(parts) > MOST_CASES) {
       return Optional.empty();
     }
     List<Formula> disjuncts = FormulaFactory.disjuncts(parts.get(place));
@@ -30,12 +30,5 @@ public final class DistributionRule implements Rule<ConjunctionGoal> {
       cases.add(disjuncts.get(i), () -> choice);
     }
     return Optional.of(cases.solve());
-  }
-
-  /** The place of the conjunct to split on, or -1. */
-  static int placeToSplit(List<Formula> parts) {
-    return ClassifiedDisjuncts.products(parts) > MOST_CASES
-        ? -1
-        : ClassifiedDisjuncts.smallestDisjunction(parts);
   }
 }

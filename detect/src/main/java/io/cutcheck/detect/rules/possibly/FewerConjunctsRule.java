@@ -47,7 +47,7 @@ public final class FewerConjunctsRule implements Rule<ConjunctionGoal> {
   }
 
   /** The step that drops all but these conjuncts. */
-  static UnaryOperator<Derivation> keeping(List<Formula> kept, PlanningContext context) {
+  private static UnaryOperator<Derivation> keeping(List<Formula> kept, PlanningContext context) {
     return rest -> new Derivation.Conjuncts(kept.stream().map(context::processesOf).toList(), rest);
   }
 }

@@ -6,6 +6,7 @@ import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.query.proof.Derivation;
 import java.util.Optional;
 
 /**
@@ -23,7 +24,10 @@ public final class SliceRule implements Rule<ConjunctionGoal> {
       return Optional.empty();
     }
     context.chargePasses(goal.order(), PASSES);
-    EventOrder slice = conjuncts.slice(goal.leastCut().orElseThrow()).orElseThrow();
+    if (goal.leastCut().isEmpty()) {
+      return Optional.of(Conclusion.refuted(Derivation.ELIMINATION));
+    }
+    EventOrder slice = conjuncts.slice(goal.leastCut().get()).orElseThrow();
     Formula others = context.formulas().all(conjuncts.irregularParts());
     return Optional.of(context.solve(PossiblyGoal.of(slice, others).withoutPivots()));
   }

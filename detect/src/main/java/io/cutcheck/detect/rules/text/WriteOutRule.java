@@ -11,6 +11,7 @@ import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.plan.SymbolicGoal;
 import io.cutcheck.detect.rules.definitely.DefinitelyGoal;
 import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.meter.OutOfSteps;
 import java.util.Deque;
@@ -24,9 +25,10 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  * of the nested domains, less what the run makes constant; if it is too large, the goal passes on.
  */
 public final class WriteOutRule implements Rule<SymbolicGoal> {
-  /** A deep predicate must leave steps for {@link RelaxationRule}. */
-  private static final long STEPS_IF_DEEP = 500_000_000;
+  /** With more nested names of processes than this, steps must be left for a join. */
+  private static final int MOST_NAMES = 2;
 
+  private static final long STEPS_IF_DEEP = 500_000_000;
   private static final int PASSES_IF_DEEP = 1_000;
 
   private static final long LEAST_PLANNING_STEPS = 5_000_000;
@@ -39,7 +41,7 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   @Override
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
     long steps =
-        RelaxedPredicate.isDeep(goal.predicate())
+        nestedProcessNames(goal.predicate()) > MOST_NAMES
             ? STEPS_IF_DEEP + context.stepsOfPasses(PASSES_IF_DEEP)
             : Long.MAX_VALUE;
     try {
@@ -61,6 +63,19 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
     } catch (MemoryLimit.Exceeded _) {
       return new Conclusion.TooLarge();
     }
+  }
+
+  private static int nestedProcessNames(Expr expr) {
+    int names = expr.children().stream().mapToInt(it -> nestedProcessNames(it)).max().orElse(0);
+    if (expr instanceof Expr.Aggregate aggregate) {
+      for (Expr.Clause clause : aggregate.clauses()) {
+        Expr.Domain domain = clause.domain();
+        if (domain instanceof Expr.Domain.Processes || domain instanceof Expr.Domain.ProcessPairs) {
+          names += domain.names().size();
+        }
+      }
+    }
+    return names;
   }
 
   private static Conclusion beforeSearch(
