@@ -1,8 +1,8 @@
 package io.cutcheck.detect.bind;
 
-import io.cutcheck.detect.causality.ClusterClocks;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Trace;

@@ -1,12 +1,12 @@
 package io.cutcheck.detect.bind;
 
-import io.cutcheck.detect.causality.ClusterClocks;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.fit.RunSchema;

@@ -2,14 +2,14 @@ package io.cutcheck.detect.bind;
 
 import static io.cutcheck.detect.bind.EventPolynomial.NO_EVENT;
 
-import io.cutcheck.detect.causality.ClusterClocks;
-import io.cutcheck.detect.causality.Reachability;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.order.ClusterClocks;
+import io.cutcheck.detect.order.Reachability;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;

@@ -102,7 +102,6 @@ public final class StepFunction implements Term {
     return step == values.length;
   }
 
-
   public boolean neverRises() {
     int step = 1;
     while (step < values.length && values[step] < values[step - 1]) {

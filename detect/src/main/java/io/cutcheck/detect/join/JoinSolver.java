@@ -1,8 +1,5 @@
 package io.cutcheck.detect.join;
 
-import io.cutcheck.detect.causality.ClusterClocks;
-import io.cutcheck.detect.causality.CutBounds;
-import io.cutcheck.detect.causality.Reachability;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalars;
@@ -11,8 +8,11 @@ import io.cutcheck.detect.join.column.ColumnStore;
 import io.cutcheck.detect.join.scan.JoinContext;
 import io.cutcheck.detect.join.scan.JoinExecution;
 import io.cutcheck.detect.join.scan.StepAccount;
+import io.cutcheck.detect.order.ClusterClocks;
+import io.cutcheck.detect.order.CutBounds;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.MovingCut;
+import io.cutcheck.detect.order.Reachability;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.meter.Meter;

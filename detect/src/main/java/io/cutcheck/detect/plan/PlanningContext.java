@@ -1,6 +1,5 @@
 package io.cutcheck.detect.plan;
 
-import io.cutcheck.detect.causality.ClusterClocks;
 import io.cutcheck.detect.formula.Dependencies;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaEvaluator;
@@ -9,6 +8,7 @@ import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.Normaliser;
 import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.sum.SumSolver;
 import io.cutcheck.query.meter.Meter;

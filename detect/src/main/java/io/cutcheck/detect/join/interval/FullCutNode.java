@@ -1,6 +1,6 @@
 package io.cutcheck.detect.join.interval;
 
-import io.cutcheck.detect.causality.CutBounds;
+import io.cutcheck.detect.order.CutBounds;
 import io.cutcheck.trace.Trace;
 
 /** {@code ended}: whether every process has done all its events. */

@@ -1,6 +1,6 @@
 package io.cutcheck.detect.join.interval;
 
-import io.cutcheck.detect.causality.Reachability;
+import io.cutcheck.detect.order.Reachability;
 
 /** {@code before(a, b)}. It only gains from an earlier a or a later b, so two corners bound it. */
 public final class HappensBeforeNode extends ScalarNode {

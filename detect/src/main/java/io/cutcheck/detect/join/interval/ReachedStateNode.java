@@ -1,6 +1,6 @@
 package io.cutcheck.detect.join.interval;
 
-import io.cutcheck.detect.causality.CutBounds;
+import io.cutcheck.detect.order.CutBounds;
 
 /** Whether the cut has reached a state: what makes an event or a message a member of its domain. */
 public final class ReachedStateNode extends ScalarNode {

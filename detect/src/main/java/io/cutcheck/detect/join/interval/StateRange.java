@@ -1,7 +1,7 @@
 package io.cutcheck.detect.join.interval;
 
-import io.cutcheck.detect.causality.CutBounds;
 import io.cutcheck.detect.join.algebra.StateTerm;
+import io.cutcheck.detect.order.CutBounds;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;

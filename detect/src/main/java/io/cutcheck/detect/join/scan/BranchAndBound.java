@@ -1,10 +1,10 @@
 package io.cutcheck.detect.join.scan;
 
-import io.cutcheck.detect.causality.CutBounds;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.detect.join.interval.SplitCandidates;
+import io.cutcheck.detect.order.CutBounds;
 import io.cutcheck.query.Modality;
 import java.util.ArrayList;
 import java.util.List;

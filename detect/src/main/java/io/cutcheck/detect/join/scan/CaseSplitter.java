@@ -1,8 +1,8 @@
 package io.cutcheck.detect.join.scan;
 
-import io.cutcheck.detect.causality.CutBounds;
 import io.cutcheck.detect.join.interval.NameCursor;
 import io.cutcheck.detect.join.interval.SplitCandidates;
+import io.cutcheck.detect.order.CutBounds;
 
 /** Runs a stage on part of the present case, or on both its halves, the earlier first. */
 final class CaseSplitter {

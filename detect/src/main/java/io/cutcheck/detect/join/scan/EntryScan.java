@@ -1,12 +1,12 @@
 package io.cutcheck.detect.join.scan;
 
-import io.cutcheck.detect.causality.CutBounds;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.interval.KeyHistory;
 import io.cutcheck.detect.join.interval.NameCursor;
 import io.cutcheck.detect.join.interval.ScalarNode;
 import io.cutcheck.detect.join.interval.StateRange;
+import io.cutcheck.detect.order.CutBounds;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 

@@ -1,11 +1,11 @@
 package io.cutcheck.detect.join.scan;
 
-import io.cutcheck.detect.causality.CutBounds;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.interval.ScalarNode;
+import io.cutcheck.detect.order.CutBounds;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.meter.OutOfSteps;

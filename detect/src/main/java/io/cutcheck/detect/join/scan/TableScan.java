@@ -1,10 +1,10 @@
 package io.cutcheck.detect.join.scan;
 
-import io.cutcheck.detect.causality.CutBounds;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.interval.KeyHistory;
 import io.cutcheck.detect.join.interval.NameCursor;
 import io.cutcheck.detect.join.interval.ScalarNode;
+import io.cutcheck.detect.order.CutBounds;
 import io.cutcheck.trace.MapVariable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;

@@ -1,8 +1,8 @@
 package io.cutcheck.detect.join.scan;
 
-import io.cutcheck.detect.causality.ClusterClocks;
-import io.cutcheck.detect.causality.CutBounds;
 import io.cutcheck.detect.join.interval.ScalarNode;
+import io.cutcheck.detect.order.ClusterClocks;
+import io.cutcheck.detect.order.CutBounds;
 import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;

@@ -1,6 +1,5 @@
-package io.cutcheck.detect.causality;
+package io.cutcheck.detect.order;
 
-import io.cutcheck.detect.order.EventOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

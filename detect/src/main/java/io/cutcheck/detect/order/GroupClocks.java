@@ -1,7 +1,5 @@
-package io.cutcheck.detect.causality;
+package io.cutcheck.detect.order;
 
-import io.cutcheck.detect.order.Edges;
-import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.trace.Events;
 import java.util.Arrays;
 

@@ -1,4 +1,4 @@
-package io.cutcheck.detect.causality;
+package io.cutcheck.detect.order;
 
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;

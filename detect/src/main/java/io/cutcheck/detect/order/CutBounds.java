@@ -1,7 +1,5 @@
-package io.cutcheck.detect.causality;
+package io.cutcheck.detect.order;
 
-import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
