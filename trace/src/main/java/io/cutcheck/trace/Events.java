@@ -38,15 +38,6 @@ public final class Events {
     return new Events(extended);
   }
 
-  /** The events of only these processes, which ascend, numbered afresh. The others have none. */
-  public Events keeping(int... kept) {
-    int[] starts = new int[first.length];
-    for (int process : kept) {
-      starts[process + 1] = countOf(process);
-    }
-    return new Events(PrefixSums.of(starts));
-  }
-
   public int processCount() {
     return first.length - 1;
   }

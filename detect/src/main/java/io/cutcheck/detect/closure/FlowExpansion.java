@@ -48,8 +48,7 @@ final class FlowExpansion {
     if (order.hasGroups()) {
       settleGroups(box, contraction);
     }
-    return new Flow(
-        order.inRun(from.toIntArray()), order.inRun(to.toIntArray()), amounts.toLongArray());
+    return new Flow(from.toIntArray(), to.toIntArray(), amounts.toLongArray());
   }
 
   private void settleGroups(EventBox box, Contraction contraction) {

@@ -57,6 +57,14 @@ public final class ClusterClocks {
     return clocks.get(cluster);
   }
 
+  /** The clocks of any few processes, which ascend. Those of a cluster are made only once. */
+  public GroupClocks clocksOf(int[] members) {
+    int cluster = clusterOf[members[0]];
+    return cluster != NONE && Arrays.equals(members, clusters.get(cluster))
+        ? clocksOf(members[0])
+        : new GroupClocks(order, members);
+  }
+
   int positionOf(int process) {
     return positions[process];
   }

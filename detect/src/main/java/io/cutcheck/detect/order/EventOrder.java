@@ -44,20 +44,6 @@ public final class EventOrder {
     this.ranks = trace.ranks();
   }
 
-  private EventOrder(EventOrder parent, ProcessProjection projection) {
-    this.trace = parent.trace;
-    this.events = projection.events;
-    this.needs = projection.needs;
-    this.sweep = projection.sweep;
-    this.least = parent.least();
-    this.greatest = parent.greatest();
-    Arrays.setAll(least, process -> Math.min(least[process], events.countOf(process)));
-    Arrays.setAll(greatest, process -> Math.min(greatest[process], events.countOf(process)));
-    this.joinsNext = new BitSet();
-    this.tiedToSuccessor = new BitSet();
-    this.forbiddenAfter = new BitSet();
-  }
-
   private EventOrder(EventOrder parent, Implications implications, int[] least, int[] greatest) {
     this.needs = implications.joinedWith(parent.needs);
     this.events = parent.events;
@@ -159,27 +145,8 @@ public final class EventOrder {
     return trace;
   }
 
-  /** The run's events, unless this is a projection. */
   public Events events() {
     return events;
-  }
-
-  /**
-   * The order of these processes, which ascend, by only the edges among them. It has all cuts of
-   * this order, restricted to them, and perhaps more. Its events are numbered afresh, so only
-   * formulas that read no messages can be decided on it.
-   */
-  public EventOrder projectOn(int[] processes) {
-    return new EventOrder(this, new ProcessProjection(this, processes));
-  }
-
-  /** These events as the run numbers them. May be the same array. */
-  public int[] inRun(int[] own) {
-    return events == trace.events()
-        ? own
-        : Arrays.stream(own)
-            .map(event -> trace.events().event(events.processOf(event), events.numberOf(event)))
-            .toArray();
   }
 
   /** The events that lead to a state which a local condition of the slice forbids. Only read it. */

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * onto the group: every order that it shows is real, but it misses what passes through outsiders.
  * Cost: the group's events times its size, in time and in memory.
  */
-final class GroupClocks {
+public final class GroupClocks {
   private final Events events;
   private final int[] members;
 
@@ -43,7 +43,7 @@ final class GroupClocks {
   }
 
   /** How many entries the clocks of such a group have. */
-  static long sizeOf(Events events, int[] members) {
+  public static long sizeOf(Events events, int[] members) {
     return Arrays.stream(members).mapToLong(it -> events.countOf(it) + 1L).sum() * members.length;
   }
 
@@ -52,12 +52,12 @@ final class GroupClocks {
   }
 
   /** No cut has the member in this state or a later one, and the other below the result. */
-  int least(int member, int state, int other) {
+  public int least(int member, int state, int other) {
     return least[member][state * members.length + other];
   }
 
   /** No cut has the member in this state or an earlier one, and the other above the result. */
-  int greatest(int member, int state, int other) {
+  public int greatest(int member, int state, int other) {
     return greatest[member][state * members.length + other];
   }
 

@@ -24,7 +24,7 @@ final class HubChain {
     int[] least = order.least();
     int[] greatest = order.greatest();
     int[] path = criticalPath(order);
-    int most = traffic(messages, order.inRun(path));
+    int most = traffic(messages, path);
     int busiest = NONE;
     for (int process = 0; process < least.length; process++) {
       int from = order.trace().events().first(process) + least[process];

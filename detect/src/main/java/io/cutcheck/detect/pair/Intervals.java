@@ -115,10 +115,9 @@ public final class Intervals {
     return order.leastCutWith(start(interval), start(other));
   }
 
-  /** The events that start intervals, in order and numbered as in the run. */
+  /** The events that start intervals, in order. */
   public int[] startsInOrder() {
-    return order.inRun(
-        Arrays.stream(byStart()).map(this::start).filter(event -> event != NO_EVENT).toArray());
+    return Arrays.stream(byStart()).map(this::start).filter(event -> event != NO_EVENT).toArray();
   }
 
   /** The intervals in the order of their starts. */

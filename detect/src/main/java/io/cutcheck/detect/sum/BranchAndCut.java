@@ -120,7 +120,7 @@ public final class BranchAndCut {
     return new NeverTrue(
         chain.isEmpty()
             ? windows.getFirst()
-            : new Derivation.TimeSplit(order.inRun(chain.toIntArray()), windows));
+            : new Derivation.TimeSplit(chain.toIntArray(), windows));
   }
 
   /** Each sum's own extreme over the whole order, on the side where the mixes have pushed it. */
@@ -233,7 +233,7 @@ public final class BranchAndCut {
       }
       halves.add(derivation);
     }
-    return new NeverTrue(new Derivation.TimeSplit(order.inRun(new int[] {event}), halves));
+    return new NeverTrue(new Derivation.TimeSplit(new int[] {event}, halves));
   }
 
   private int branchingEvent(List<MixMaximiser.Optimum> seen, double[] shares, SumBox target) {

@@ -45,8 +45,7 @@ final class CuttingPlane {
       open += Arrays.stream(weights, first + least[process], first + cut[process]).sum();
     }
     var beyond = (MaximumClosure.NotReached) closure.reach(open + 1, meter);
-    return new CuttingPlane(
-        factors, atLeastCut + open, order.inRun(order.timeline().chain()), beyond.windows());
+    return new CuttingPlane(factors, atLeastCut + open, order.timeline().chain(), beyond.windows());
   }
 
   boolean excludes(SumBox box) {

@@ -33,11 +33,7 @@ public final class SumSolver {
       case MaximumClosure.Reached(int[] cut) -> new Reached(cut);
       case MaximumClosure.NotReached(List<SumBound.Window> windows) ->
           new Bounded(
-              new SumBound(
-                  mixOf(order, sum),
-                  threshold - 1,
-                  order.inRun(order.timeline().chain()),
-                  windows));
+              new SumBound(mixOf(order, sum), threshold - 1, order.timeline().chain(), windows));
     };
   }
 

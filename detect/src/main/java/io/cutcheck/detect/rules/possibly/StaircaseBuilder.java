@@ -4,8 +4,9 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
-import io.cutcheck.detect.order.DenseVectorClocks;
+import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.GroupClocks;
 import io.cutcheck.detect.order.RadixSort;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.query.meter.Meter;
@@ -38,7 +39,8 @@ final class StaircaseBuilder {
   private final StepFunction[] values;
   private final long[] constants;
   private final boolean rising;
-  private final EventOrder own;
+  private final EventOrder order;
+  private final ClusterClocks clusters;
   private final Meter meter;
 
   StaircaseBuilder(Term.Extreme extreme, long factor, PlanningContext context) {
@@ -57,8 +59,9 @@ final class StaircaseBuilder {
     this.processes = context.processesOf(extreme);
     this.rising =
         Arrays.stream(values).mapToDouble(it -> it.value(it.size() - 1) - it.value(0)).sum() >= 0;
-    this.own = context.wholeRun().projectOn(processes);
-    context.chargePasses(own, 4 + processes.length);
+    this.order = context.wholeRun();
+    this.clusters = context.clusterClocks();
+    meter.charge(GroupClocks.sizeOf(order.events(), processes));
   }
 
   /** Whether the addend is an extreme of a few values of one process each, all always present. */
@@ -74,7 +77,7 @@ final class StaircaseBuilder {
   }
 
   Staircase build() {
-    DenseVectorClocks clocks = greatest ? new DenseVectorClocks(own, processes, rising) : null;
+    GroupClocks clocks = greatest ? clusters.clocksOf(processes) : null;
     int[] steps = new int[values.length]; // for each value, how many of its steps are passed
     long level = startingLevel();
     long cap = greatest ? Long.MAX_VALUE : Arrays.stream(constants).min().orElse(Long.MAX_VALUE);
@@ -88,7 +91,7 @@ final class StaircaseBuilder {
       }
       meter.charge((long) values.length * processes.length);
       level = Math.min(next, cap);
-      int event = greatest ? clocks.nearestCommon(firsts) : furthest(firsts);
+      int event = greatest ? nearestCommon(clocks, firsts) : furthest(firsts);
       if (event == NONE || !events.isEmpty() && events.topInt() == event) {
         levels.set(levels.size() - 1, level);
       } else {
@@ -96,7 +99,7 @@ final class StaircaseBuilder {
         levels.add(level);
       }
     }
-    return new Staircase(processes, rising, levels.toLongArray(), own.inRun(events.toIntArray()));
+    return new Staircase(processes, rising, levels.toLongArray(), events.toIntArray());
   }
 
   private long startingLevel() {
@@ -125,7 +128,7 @@ final class StaircaseBuilder {
         next = Math.min(next, valueOf(value, steps[i]));
         if (steps[i] > 0) {
           int state = value.start(rising ? steps[i] : value.size() - steps[i]);
-          firsts.add(own.events().event(value.process(), state));
+          firsts.add(order.events().event(value.process(), state));
         }
       }
     }
@@ -136,10 +139,35 @@ final class StaircaseBuilder {
     return value.value(rising ? passed : value.size() - 1 - passed);
   }
 
+  /** The latest event in the past of all of these, or if it falls the earliest in their future. */
+  private int nearestCommon(GroupClocks clocks, IntArrayList firsts) {
+    Events events = order.events();
+    int[] states = new int[processes.length];
+    Arrays.fill(states, rising ? Integer.MAX_VALUE : 0);
+    for (int i = 0; i < firsts.size(); i++) {
+      int member = Arrays.binarySearch(processes, events.processOf(firsts.getInt(i)));
+      int state = events.numberOf(firsts.getInt(i));
+      for (int other = 0; other < states.length; other++) {
+        states[other] =
+            rising
+                ? Math.min(states[other], clocks.least(member, state, other))
+                : Math.max(states[other], clocks.greatest(member, state - 1, other) + 1);
+      }
+    }
+    IntArrayList common = new IntArrayList(states.length);
+    for (int member = 0; member < states.length; member++) {
+      if (states[member] > 0 && states[member] <= events.countOf(processes[member])) {
+        common.add(events.event(processes[member], states[member]));
+      }
+    }
+    return common.isEmpty() ? NONE : furthest(common);
+  }
+
   private int furthest(IntArrayList events) {
-    int[] ranks = own.ranks();
+    int[] ranks = order.ranks();
     int best = events.getInt(0);
-    for (int event : events) {
+    for (int i = 1; i < events.size(); i++) {
+      int event = events.getInt(i);
       best = ranks[event] > ranks[best] == rising ? event : best;
     }
     return best;
