@@ -23,6 +23,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [definitely](definitely.md) | conjunctions with no clocks, and a schedule in linear time |
 | | [beyond the classes](beyond-the-classes.md) | bottlenecks that every schedule passes, schedules led by flows, and splits by value |
 | | [joins](joins.md) | invariants about one shard, key or message, decided as a database would |
+| | [pruning](pruning.md) | which rules stay, and why none counts on its place in the table |
 | | [writing-out-history](writing-out-history.md) | maps and earlier states as step functions, and sums whose products cancel |
 | | [bounded-skew](bounded-skew.md) | a bound on clocks as one more process, of ticks |
 | | [search](search.md) | the bounded search, for what no fast method decides |

@@ -1,0 +1,41 @@
+# Which rules stay
+
+## The problem
+
+The table of rules had grown to 49 entries, each added for one question. A trial had switched 14 of them off together and changed none of 325
+verdicts, but it had not tried Tollgate. And the table's own comment said that some orders of it would be wrong.
+
+## What was measured
+
+I switched the same 14 off in 0a21eca and ran `bench/guard.py` on all twelve suites: 622 questions, one run each, on a busy machine.
+Two verdicts were lost, so the trial had been too hopeful.
+
+| entry | without it | now |
+| --- | --- | --- |
+| `few` | `two_batches_ahead` is `incomplete` | stays |
+| the two late retries of `gate` | `newest_batch_is_20` is `incomplete`; `one_batch_ahead` takes 2.4 s instead of 0.4 | stay |
+| `shallow` | one question goes to the join: 2.8 s instead of 0.7 | deleted, with the step `relaxation` |
+| `project` | 14 questions had used it. Some got faster, and the worst lost 0.4 s | deleted, with the step `projected` |
+| `crossing` | `first` proves the same: 0.6 s instead of 0.2 | deleted, with the step `intermediate_value` |
+| exclusive guards of pairs | the sweep proves the same: 0.7 s instead of 0.5 | deleted |
+| one interval | `interval` proves the same: 0.17 s instead of 0.06 | deleted |
+| the hull of a disjunction; the two late retries of `interval` | nothing changed | deleted |
+| `distribute`, `two sides`, a join along one schedule | nothing changed | stay: see below |
+
+The last three are each the only rule for a plain shape of question: a sum under an `or`, two named processes that are compared for
+equality, and `definitely` of something that is too large to write out. No suite had such a question, which was the suites' fault.
+
+With `project` went the only order whose events were numbered afresh, which every rule that names an event had to translate back.
+
+## No rule counts on its place
+
+`slice` took for granted that `linear` had found a cut, and `distribute` that `slice` had taken all regular conjuncts away: in another order it
+would have dropped them, and given a false witness. A test now shuffles the table for each of 900 runs and compares with brute force. It also found
+that `cases` went round for ever on a constant unless `bounds` came first.
+
+## Two ways in which planning wasted its steps
+
+- A join that used up its share threw, and nothing caught that short of the planner. The verdict then blamed the size of the query. The driver now
+  tells a rule's own share from the question's steps, so no rule needs a `catch` of its own.
+- `distribute` and `conjuncts` call each other, and spent a billion steps on a run with 11 cuts. I did not tune either. The rules now get at most
+  5 million steps more than a search of all cuts could take, which covers every such pair of rules.
