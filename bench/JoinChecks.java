@@ -15,7 +15,7 @@ import java.util.Optional;
 
 /**
  * Times the independent checker's join rule alone, with no engine and no hints, on the questions
- * whose names match a pattern. Where it finds a true cut, it also times the check of that witness.
+ * whose names match a pattern.
  * Each figure is CPU time of the whole process, so it includes compiling.
  *
  * <p>{@code java -cp $JAR bench/JoinChecks.java RUN SUITE PATTERN}
@@ -32,12 +32,11 @@ final class JoinChecks {
         long start = cpuMillis();
         Optional<int[]> cut = checker.trueCut(predicate, List.of(), Meter.unlimited());
         long searched = cpuMillis();
-        cut.ifPresent(witness -> checker.witnessFault(predicate, witness, Meter.unlimited()));
         System.out.printf(
             "%-24s%5d ms %s%n",
             question.name(),
             searched - start,
-            cut.isEmpty() ? "never_held" : "held, witness " + (cpuMillis() - searched) + " ms");
+            cut.isEmpty() ? "never_held" : "held");
         total += searched - start;
       }
     }

@@ -3,8 +3,8 @@ package io.cutcheck.check;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
-import io.cutcheck.verify.join.CutEvaluator;
-import io.cutcheck.verify.join.CutEvaluator.BoundMember;
+import io.cutcheck.verify.witness.CutEvaluator;
+import io.cutcheck.verify.witness.CutEvaluator.BoundMember;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -46,8 +46,7 @@ final class AggregateSummary {
     this.fold = aggregate.fold();
     this.domain = aggregate.clauses().size() == 1 ? aggregate.clauses().getFirst().domain() : null;
     if (fold == Fold.ANY || fold == Fold.ALL) {
-      evaluator.forEachMemberWith(
-          fold == Fold.ANY, aggregate, around, (names, value, count) -> !add(names, value, count));
+      evaluator.forEachMemberWith(fold == Fold.ANY, aggregate, around, this::add);
       settled = !top.isEmpty();
     } else if (fold == Fold.COUNT) {
       evaluator.forEachMemberWith(true, aggregate, around, this::add);
@@ -58,11 +57,11 @@ final class AggregateSummary {
     }
   }
 
-  private boolean add(Supplier<List<BoundMember>> names, long value, long count) {
-    selected += count;
+  private boolean add(Supplier<List<BoundMember>> names, long value) {
+    selected++;
     if (value != 0) {
-      nonZero += count;
-      total += value * count;
+      nonZero++;
+      total += value;
       if (isOverMessagesInFlight() && facts.isLost(names.get().getFirst().member())) {
         anyLost = true;
         lostTotal += value;

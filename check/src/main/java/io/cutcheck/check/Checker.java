@@ -144,7 +144,9 @@ public final class Checker {
   private boolean isTrueAtEmptyCut(Question question, SafePoint safePoint) {
     int[] empty = new int[trace.processNames().size()];
     try {
-      return verifier.witnessFault(question, empty, certifier.meter(0, safePoint)).isEmpty();
+      return verifier
+          .witnessFault(question, empty, List.of(), certifier.meter(0, safePoint))
+          .isEmpty();
     } catch (OutOfSteps | CheckerLimitReached _) {
       return false;
     }
@@ -193,7 +195,7 @@ public final class Checker {
     String method = decision.method();
     return switch (decision) {
       case Decision.Held held -> {
-        Optional<String> fault = verifier.witnessFault(question, held.witness(), meter);
+        Optional<String> fault = verifier.witnessFault(question, held.witness(), List.of(), meter);
         if (fault.isPresent()) {
           throw new Unconfirmed(question, method, fault.get());
         }

@@ -10,7 +10,7 @@ import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
-import io.cutcheck.verify.join.CutEvaluator.BoundMember;
+import io.cutcheck.verify.witness.CutEvaluator.BoundMember;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

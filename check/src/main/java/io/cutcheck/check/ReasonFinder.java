@@ -6,10 +6,9 @@ import io.cutcheck.query.Query;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.verify.join.CheckedPredicate;
-import io.cutcheck.verify.join.CutEvaluator;
-import io.cutcheck.verify.join.JoinChecker;
+import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.TraceRun;
+import io.cutcheck.verify.witness.CutEvaluator;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,12 +18,12 @@ final class ReasonFinder {
   private static final long STEPS_PER_EVENT = 100;
 
   private final Trace trace;
-  private final JoinChecker checker;
+  private final Run run;
   private final EventDescriptions descriptions;
 
   ReasonFinder(Trace trace) {
     this.trace = trace;
-    this.checker = new JoinChecker(new TraceRun(trace));
+    this.run = new TraceRun(trace);
     this.descriptions = new EventDescriptions(trace);
   }
 
@@ -41,7 +40,7 @@ final class ReasonFinder {
       Query query, ClockSkew skew, int[] cut, SafePoint safePoint, boolean isVerdict) {
     long size = (long) trace.events().count() + trace.messages().count();
     Meter meter = Meter.of(STEPS + STEPS_PER_EVENT * size, safePoint);
-    CutEvaluator evaluator = checker.at(new CheckedPredicate(query.predicate(), skew), cut, meter);
+    var evaluator = new CutEvaluator(run, cut, skew, meter);
     var facts = new DecidingFacts(trace, cut, descriptions);
     List<String> sentences =
         new ArrayList<>(new PredicateWalk(query, evaluator, facts).sentences());

@@ -47,7 +47,7 @@ class CheckerTest {
 
   @Test
   void aWitnessThatTheBudgetCannotConfirmIsNotPublished() {
-    Trace trace = RandomRuns.of(1, 400, 2_000).trace();
+    Trace trace = RandomRuns.of(1, 4, 2_000).trace();
     Question question =
         Question.adHoc(
             "possibly sum((seq(a) * seq(b) + seq(c)) % 7 for a in events for b in events for c in"

@@ -74,6 +74,18 @@ class ArchitectureTest {
     slices().matching("io.cutcheck.detect.search.(*)..").should().beFreeOfCycles().check(PRODUCT);
   }
 
+  /** A witness is trusted on the word of this one package, the run and the query's syntax. */
+  @Test
+  void theWitnessEvaluatorUsesNoOtherPartOfTheChecker() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.cutcheck.verify.witness")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("io\\.cutcheck\\.verify\\.(?!witness\\.|run\\.(Run|MapChanges)\\b).*")
+        .check(PRODUCT);
+  }
+
   @Test
   void everyVerdictComesThroughTheChecker() {
     noClasses()

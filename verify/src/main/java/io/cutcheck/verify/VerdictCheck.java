@@ -15,6 +15,7 @@ import io.cutcheck.verify.rules.GroundChecker;
 import io.cutcheck.verify.rules.InvalidStep;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.CheckerLimitReached;
+import io.cutcheck.verify.witness.CutEvaluator;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -92,7 +93,7 @@ final class VerdictCheck {
     }
     Optional<String> fault;
     try {
-      fault = joins.witnessFault(predicate, cut, meter);
+      fault = at(cut).witnessFault(predicate.expr());
     } catch (ArithmeticException _) {
       fault = Optional.of("the predicate overflows at the witness");
     }
@@ -150,12 +151,16 @@ final class VerdictCheck {
   }
 
   private boolean isUnavoidable(Derivation steps) {
-    return joins.at(predicate, new int[run.processes()], meter).isTrue()
-        || joins.at(predicate, run.fullCut(), meter).isTrue()
+    return at(new int[run.processes()]).isTrue(predicate.expr())
+        || at(run.fullCut()).isTrue(predicate.expr())
         || steps instanceof Derivation.Bottleneck it
             && it.inside() instanceof Derivation.Join
             && isTrueThroughout(ground.inside(it, meter))
         || ground.isUnavoidable(predicate.expr(), steps, meter);
+  }
+
+  private CutEvaluator at(int[] cut) {
+    return new CutEvaluator(run, cut, predicate.skew(), meter);
   }
 
   private boolean isTrueThroughout(CutInterval cuts) {
@@ -166,7 +171,7 @@ final class VerdictCheck {
 
   /** No verdict is called false on the word of the rewriting alone. */
   private Finding disproved(String words, int[] cut) {
-    Optional<String> fault = joins.witnessFault(predicate, cut, meter);
+    Optional<String> fault = at(cut).witnessFault(predicate.expr());
     if (fault.isPresent()) {
       throw new IllegalStateException("the checker disagrees with itself: " + fault.get());
     }

@@ -15,18 +15,20 @@ import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.meter.SafePoint;
+import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Gap;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.ground.GroundingCache;
-import io.cutcheck.verify.join.CheckedPredicate;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.MeteredCache;
 import io.cutcheck.verify.rules.GroundChecker;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.TraceRun;
+import io.cutcheck.verify.witness.CutEvaluator;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -90,10 +92,14 @@ public final class Verifier {
   /**
    * Why this is no consistent cut at which the predicate is true. The query must fit the run.
    *
+   * @param hints the members to try first; they may be none, or wrong
    * @throws OutOfSteps if the meter runs out first
    */
-  public Optional<String> witnessFault(Question question, int[] cut, Meter meter) {
-    return joins.witnessFault(CheckedPredicate.of(UnsetKeys.resolved(question, run)), cut, meter);
+  public Optional<String> witnessFault(
+      Question question, int[] cut, List<Binding> hints, Meter meter) {
+    return new CutEvaluator(run, cut, question.skew(), meter)
+        .trying(hints)
+        .witnessFault(UnsetKeys.resolved(question, run).query().predicate());
   }
 
   /**

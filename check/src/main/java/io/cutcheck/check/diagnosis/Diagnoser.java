@@ -21,6 +21,7 @@ import io.cutcheck.verify.join.CheckedPredicate;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.run.TraceRun;
 import io.cutcheck.verify.term.CheckerLimitReached;
+import io.cutcheck.verify.witness.CutEvaluator;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -191,14 +192,15 @@ public final class Diagnoser {
                       found,
                       "Where a schedule that avoids it comes closest: ",
                       sentences);
-              CheckedPredicate loosened = bounded.apply(found.loosening().by(found.slack()));
+              Expr loosened = found.loosening().by(found.slack());
+              var atMiss =
+                  new CutEvaluator(new TraceRun(trace), found.cut(), question.skew(), meter);
               withinLimits(
                       () ->
                           Optional.of(
                               new ScheduleCuts(trace, schedule)
                                   .eventThatEnds(
-                                      found.cut(),
-                                      cut -> evaluator.at(loosened, cut, meter).isTrue())))
+                                      found.cut(), cut -> atMiss.at(cut).isTrue(loosened))))
                   .ifPresent(
                       slip ->
                           sentences.add(

@@ -1,6 +1,5 @@
 package io.cutcheck.verify.join;
 
-import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.Span;
@@ -14,6 +13,7 @@ import io.cutcheck.verify.interval.QuantifiedName;
 import io.cutcheck.verify.join.ExistentialBlock.DeclaredName;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.Ticks;
+import io.cutcheck.verify.witness.CutEvaluator;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
@@ -42,22 +42,6 @@ public final class JoinChecker {
   /** The ticks of a bound on skew, shared with this checker. */
   public Ticks ticks(BigDecimal skew) {
     return clocks.ticks(skew);
-  }
-
-  /** Evaluates the predicate, and parts of it, at one consistent cut. */
-  public CutEvaluator at(CheckedPredicate predicate, int[] cut, Meter meter) {
-    return new CutEvaluator(context(predicate, null, cut, cut, meter), predicate.expr());
-  }
-
-  /** Why this is no consistent cut at which the predicate is true, if it is none. */
-  public Optional<String> witnessFault(CheckedPredicate predicate, int[] cut, Meter meter) {
-    ClockSkew skew = predicate.skew();
-    return CutConsistency.fault(run, skew.bound().map(this::ticks), cut, meter)
-        .or(
-            () ->
-                at(predicate, cut, meter).isTrue()
-                    ? Optional.empty()
-                    : Optional.of("the predicate is false at the witness"));
   }
 
   /**
@@ -96,8 +80,11 @@ public final class JoinChecker {
     Expr expr = predicate.expr();
     for (Expr disjunct : expr instanceof Expr.Or or ? or.operands() : List.of(expr)) {
       if (CutTrend.isStable(run, disjunct)) {
-        var stable = new CheckedPredicate(disjunct, predicate.skew());
-        if (at(stable, upper, meter).isTrue()) {
+        var atEnd =
+            new NodeCompiler(context(predicate, null, upper, upper, meter))
+                .compile(disjunct, NameScope.EMPTY);
+        atEnd.evaluate();
+        if (atEnd.min != 0) {
           return Optional.of(upper);
         }
         continue;
@@ -116,7 +103,8 @@ public final class JoinChecker {
 
   /** No verdict is called false before the cut that shows it has been checked by itself. */
   private void requireWitness(CheckedPredicate predicate, int[] cut, Meter meter) {
-    Optional<String> fault = witnessFault(predicate, cut, meter);
+    Optional<String> fault =
+        new CutEvaluator(run, cut, predicate.skew(), meter).witnessFault(predicate.expr());
     if (fault.isPresent()) {
       throw new IllegalStateException("the checker disagrees with itself: " + fault.get());
     }

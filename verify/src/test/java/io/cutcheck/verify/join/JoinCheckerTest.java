@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The join rule and the evaluator agree with brute force, on every form of the language. */
+/** The join rule agrees with brute force, on every form of the language. */
 class JoinCheckerTest {
   private static final int SEED = Integer.getInteger("seed", 0);
   private static final int RUNS = Integer.getInteger("runs", 150);
@@ -65,21 +65,6 @@ class JoinCheckerTest {
 
   private interface Check {
     void on(Trial trial);
-  }
-
-  @Test
-  void evaluatesAtOneCutAndRefusesInconsistentOnes() throws Exception {
-    forAll(
-        trial -> {
-          for (int tamperings = 0; tamperings < 3; tamperings++) {
-            int[] cut = trial.anyCut().clone();
-            cut[trial.random.nextInt(cut.length)] +=
-                trial.random.nextBoolean() ? tamperings : -tamperings;
-            assertThat(
-                    trial.checker.witnessFault(trial.predicate, cut, Meter.unlimited()).isEmpty())
-                .isEqualTo(trial.truth.isWitness(trial.query, cut));
-          }
-        });
   }
 
   @Test

@@ -56,15 +56,15 @@ class LargeBucketsTest {
         "not any(before(sender(m), sender(n)) and ts(sender(n)) < ts(sender(m)) for m in sent for n"
             + " in sent)"
       })
-  void aWitnessTakesFarFewerStepsThanItHasPairs(String predicate) {
-    assertThat(witnessFault(predicate, Meter.of(2_000L * MESSAGES, SafePoint.ON_INTERRUPT)))
+  void aJoinTakesFarFewerStepsThanItHasPairs(String predicate) {
+    assertThat(falseAtTheEnd(predicate, Meter.of(2_000L * MESSAGES, SafePoint.ON_INTERRUPT)))
         .isEmpty();
   }
 
   @Test
-  void aWitnessCheckThatIsQuadraticCanBeLimitedAndCancelled() {
+  void aJoinThatIsQuadraticCanBeLimitedAndCancelled() {
     String predicate = "count((m.k + n.k) % 7 == 0 for m in sent for n in sent) > 0 + 0";
-    assertThatThrownBy(() -> witnessFault(predicate, Meter.of(10_000_000, SafePoint.ON_INTERRUPT)))
+    assertThatThrownBy(() -> falseAtTheEnd(predicate, Meter.of(10_000_000, SafePoint.ON_INTERRUPT)))
         .isInstanceOf(OutOfSteps.class);
     int[] safePoints = {0};
     SafePoint hundredth =
@@ -73,15 +73,15 @@ class LargeBucketsTest {
             throw new CancellationException();
           }
         };
-    assertThatThrownBy(() -> witnessFault(predicate, Meter.of(Long.MAX_VALUE, hundredth)))
+    assertThatThrownBy(() -> falseAtTheEnd(predicate, Meter.of(Long.MAX_VALUE, hundredth)))
         .isInstanceOf(CancellationException.class);
   }
 
-  private static Optional<String> witnessFault(String text, Meter meter) {
+  private static Optional<int[]> falseAtTheEnd(String text, Meter meter) {
     var predicate =
         new CheckedPredicate(Queries.parse("possibly " + text).predicate(), ClockSkew.UNBOUNDED);
     return new JoinChecker(new TraceRun(LOST))
-        .witnessFault(predicate, LOST.events().fullCut(), meter);
+        .trueCutIn(predicate.negated(), LOST.events().fullCut(), LOST.events().fullCut(), meter);
   }
 
   /**

@@ -1,0 +1,131 @@
+package io.cutcheck.verify.witness;
+
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.run.Run;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+
+/**
+ * Says whether one event precedes another, for {@code before}.
+ *
+ * <p>A path of messages is found by following the earlier event's future along a topological order,
+ * only as far as it is asked about. Under a bound on skew a path may also jump by the clocks. It
+ * needs at most one such jump: if it has two, then in a run that the bound allows, the start of the
+ * first precedes the end of the second by the clocks too.
+ */
+final class CausalOrder {
+  private static final int MOST_KEPT_ENTRIES = 4_000_000;
+
+  private final Run run;
+  private final Meter meter;
+  private final int[] order;
+  private final int[] firstReceipts;
+  private final int[] sends;
+  private final int[] position;
+  private final Int2ObjectMap<CausalFuture> futures = new Int2ObjectOpenHashMap<>();
+
+  /** Null without a bound on skew, and so are the two arrays. */
+  private final EventTimes times;
+
+  /** By event, the one with the least timestamp among itself and all that its messages reach. */
+  private int[] earliestAfter;
+
+  /** By event, the one with the greatest timestamp among itself and all whose messages reach it. */
+  private int[] latestBefore;
+
+  CausalOrder(Run run, ClockSkew skew, Meter meter) {
+    meter.charge(run.events());
+    this.run = run;
+    this.meter = meter;
+    order = run.topologicalOrder();
+    firstReceipts = run.firstReceipts();
+    sends = run.sendsReceived();
+    position = new int[order.length];
+    for (int i = 0; i < order.length; i++) {
+      position[order[i]] = i;
+    }
+    times = skew.bound().map(bound -> new EventTimes(run, bound)).orElse(null);
+    if (times != null) {
+      spreadTimestamps();
+    }
+  }
+
+  /** For two events of different processes. */
+  boolean precedes(int a, int b) {
+    if (times != null && times.precedes(earliestAfter[a], latestBefore[b])) {
+      return true;
+    }
+    if (position[a] > position[b]) {
+      return false;
+    }
+    if ((long) futures.size() * run.processes() > MOST_KEPT_ENTRIES) {
+      futures.clear();
+    }
+    return futures.computeIfAbsent(a, _ -> new CausalFuture(a)).has(b);
+  }
+
+  private void spreadTimestamps() {
+    meter.charge(8L * order.length);
+    latestBefore = new int[order.length];
+    Arrays.setAll(latestBefore, times::ifStamped);
+    earliestAfter = latestBefore.clone();
+    for (int event : order) {
+      if (run.number(event) > 1) {
+        latestBefore[event] = times.later(latestBefore[event], latestBefore[event - 1]);
+      }
+      for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
+        latestBefore[event] = times.later(latestBefore[event], latestBefore[sends[slot]]);
+      }
+    }
+    for (int i = order.length - 1; i >= 0; i--) {
+      int event = order[i];
+      if (run.number(event) > 1) {
+        earliestAfter[event - 1] = times.earlier(earliestAfter[event - 1], earliestAfter[event]);
+      }
+      for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
+        int send = sends[slot];
+        earliestAfter[send] = times.earlier(earliestAfter[send], earliestAfter[event]);
+      }
+    }
+  }
+
+  /** The events that one event reaches by messages, among those that have been looked at. */
+  private final class CausalFuture {
+    private static final int UNREACHED = Integer.MAX_VALUE;
+
+    /** By process, the first event that is reached. All its later ones are too. */
+    private final int[] firstReached = new int[run.processes()];
+
+    private int nextPosition;
+
+    CausalFuture(int start) {
+      meter.charge(firstReached.length / 8);
+      Arrays.fill(firstReached, UNREACHED);
+      firstReached[run.processOf(start)] = start;
+      nextPosition = position[start] + 1;
+    }
+
+    boolean has(int event) {
+      int process = run.processOf(event);
+      int from = nextPosition;
+      while (firstReached[process] == UNREACHED && nextPosition <= position[event]) {
+        lookAt(order[nextPosition++]);
+      }
+      meter.charge(nextPosition - from);
+      return firstReached[process] <= event;
+    }
+
+    private void lookAt(int event) {
+      int process = run.processOf(event);
+      for (int slot = firstReceipts[event];
+          slot < firstReceipts[event + 1] && firstReached[process] == UNREACHED;
+          slot++) {
+        if (firstReached[run.processOf(sends[slot])] <= sends[slot]) {
+          firstReached[process] = event;
+        }
+      }
+    }
+  }
+}

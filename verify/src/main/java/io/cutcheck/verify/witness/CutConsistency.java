@@ -1,0 +1,67 @@
+package io.cutcheck.verify.witness;
+
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.run.Run;
+import java.util.Optional;
+
+/** Checks, straight from the definition, that a witness is a consistent cut. */
+final class CutConsistency {
+  private CutConsistency() {}
+
+  static Optional<String> fault(Run run, ClockSkew skew, int[] cut, Meter meter) {
+    if (cut.length != run.processes()) {
+      return Optional.of(
+          "the witness has %d processes, and the run has %d"
+              .formatted(cut.length, run.processes()));
+    }
+    for (int process = 0; process < cut.length; process++) {
+      if (cut[process] < 0 || cut[process] > run.length(process)) {
+        return Optional.of(
+            "the witness gives %s %d events, and it has %d"
+                .formatted(run.names().get(process), cut[process], run.length(process)));
+      }
+    }
+    return missingSend(run, cut, meter)
+        .or(() -> skew.bound().flatMap(it -> beyondSkew(run, new EventTimes(run, it), cut)));
+  }
+
+  /** Every message that is received in the cut is sent in it. */
+  private static Optional<String> missingSend(Run run, int[] cut, Meter meter) {
+    int[] firstReceipts = run.firstReceipts();
+    int[] sends = run.sendsReceived();
+    for (int process = 0; process < cut.length; process++) {
+      meter.poll(cut[process]);
+      for (int event = run.first(process), end = event + cut[process]; event < end; event++) {
+        for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
+          if (!run.isIn(sends[slot], cut)) {
+            return Optional.of(
+                "the witness is not consistent: it has %s without the send at %s"
+                    .formatted(run.describe(event), run.describe(sends[slot])));
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The greatest timestamp inside is at most the least one outside, plus the skew. */
+  private static Optional<String> beyondSkew(Run run, EventTimes times, int[] cut) {
+    int inside = EventTimes.NONE;
+    int outside = EventTimes.NONE;
+    for (int process = 0; process < cut.length; process++) {
+      int edge = run.first(process) + cut[process];
+      for (int event = run.first(process); event < edge; event++) {
+        inside = times.later(inside, times.ifStamped(event));
+      }
+      for (int event = edge, end = run.first(process + 1); event < end; event++) {
+        outside = times.earlier(outside, times.ifStamped(event));
+      }
+    }
+    return times.precedes(outside, inside)
+        ? Optional.of(
+            "the witness is not consistent: it has %s without %s, which is earlier by more than the skew"
+                .formatted(run.describe(inside), run.describe(outside)))
+        : Optional.empty();
+  }
+}

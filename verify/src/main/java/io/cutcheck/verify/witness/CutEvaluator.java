@@ -1,0 +1,143 @@
+package io.cutcheck.verify.witness;
+
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Expr.Domain;
+import io.cutcheck.query.Expr.Fold;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.proof.Binding;
+import io.cutcheck.verify.run.Run;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Evaluates expressions at one cut, exactly. It can also evaluate a part of a query, given what the
+ * names around that part stand for, outermost first. The query must fit the run. Each method may
+ * throw {@link io.cutcheck.query.meter.OutOfSteps}. For one thread.
+ */
+public final class CutEvaluator {
+  /**
+   * What a name stands for.
+   *
+   * @param member the process, the message, or the key's number in its map
+   * @param state for a name that stands for a state, its number
+   */
+  public record BoundMember(String name, Domain domain, int member, int state) {}
+
+  /** Is shown the members of an aggregate. */
+  public interface MemberVisitor {
+    /**
+     * @param bound gives the aggregate's own names, during this call only
+     * @return whether to go on
+     */
+    boolean visit(Supplier<List<BoundMember>> bound, long value);
+  }
+
+  private final RunValues values;
+  private final int[] cut;
+  private final List<Binding> hints;
+
+  public CutEvaluator(Run run, int[] cut, ClockSkew skew, Meter meter) {
+    this(new RunValues(run, skew, meter), cut, List.of());
+  }
+
+  private CutEvaluator(RunValues values, int[] cut, List<Binding> hints) {
+    this.values = values;
+    this.cut = cut.clone();
+    this.hints = hints;
+  }
+
+  /** An evaluator for another cut, which shares this one's indexes of the run and its meter. */
+  public CutEvaluator at(int[] otherCut) {
+    return new CutEvaluator(values, otherCut, hints);
+  }
+
+  /** An evaluator that tries these members first. That changes its speed, and never a value. */
+  public CutEvaluator trying(List<Binding> members) {
+    return new CutEvaluator(values, cut, members);
+  }
+
+  /** Why this is no consistent cut at which the predicate is true, if it is none. */
+  public Optional<String> witnessFault(Expr predicate) {
+    return CutConsistency.fault(values.run, values.skew, cut, values.meter)
+        .or(
+            () ->
+                isTrue(predicate)
+                    ? Optional.empty()
+                    : Optional.of("the predicate is false at the witness"));
+  }
+
+  /** This method and those below take it that the cut is consistent. */
+  public boolean isTrue(Expr predicate) {
+    return value(predicate, List.of()) != 0;
+  }
+
+  /** A boolean is 0 or 1, and a string is its code. */
+  public long value(Expr expr, List<BoundMember> around) {
+    return compiler(around).compile(expr).value();
+  }
+
+  /** The value of an expression that is used as a map's key, as that key's text. */
+  public String keyText(Expr key, List<BoundMember> around) {
+    CompiledExpr compiled = compiler(around).compile(key);
+    return compiled.isText() ? values.run.text(compiled.value()) : Long.toString(compiled.value());
+  }
+
+  /** Visits each selected member of the aggregate, with its body's value. */
+  public void forEachMember(
+      Expr.Aggregate aggregate, List<BoundMember> around, MemberVisitor visitor) {
+    var loops = new AggregateCompiler(trying(List.of()).compiler(around), aggregate.clauses());
+    visit(loops, loops.compile(aggregate.body()), loops.names, visitor);
+  }
+
+  /**
+   * Visits only those whose boolean body has this value, which may be far quicker. Of an {@code
+   * any} or {@code all}, it visits only the first that it finds.
+   */
+  public void forEachMemberWith(
+      boolean body, Expr.Aggregate aggregate, List<BoundMember> around, MemberVisitor visitor) {
+    boolean onlyFirst = aggregate.fold() == Fold.ANY || aggregate.fold() == Fold.ALL;
+    ExprCompiler compiler = (onlyFirst ? this : trying(List.of())).compiler(around);
+    var loops = new AggregateCompiler(compiler, aggregate.clauses());
+    loops.require(aggregate.body(), body);
+    visit(
+        loops,
+        CompiledExpr.constant(body ? 1 : 0),
+        onlyFirst ? List.of() : loops.names,
+        (bound, value) -> visitor.visit(bound, value) && !onlyFirst);
+  }
+
+  /** No member of the {@code distinct} names is skipped for reading like another. */
+  private static void visit(
+      AggregateCompiler loops, CompiledExpr value, List<LoopName> distinct, MemberVisitor visitor) {
+    Supplier<List<BoundMember>> bound =
+        () -> loops.names.stream().map(CutEvaluator::describe).toList();
+    CompiledExpr stops =
+        CompiledExpr.of(
+            () -> visitor.visit(bound, value.value()) ? 0 : 1,
+            distinct.stream().map(CompiledExpr::memberOf).toList());
+    loops.loops(Fold.ANY, stops).value();
+  }
+
+  private static BoundMember describe(LoopName name) {
+    return name.isState()
+        ? new BoundMember(
+            name.text,
+            name.domain,
+            PackedState.process(name.member),
+            PackedState.number(name.member))
+        : new BoundMember(name.text, name.domain, (int) name.member, 0);
+  }
+
+  private ExprCompiler compiler(List<BoundMember> around) {
+    var compiler = new ExprCompiler(values, cut, hints, Map.of());
+    for (BoundMember bound : around) {
+      var name = new LoopName(bound.name(), bound.domain());
+      name.member = name.memberFor(bound.member(), bound.state(), cut);
+      compiler = compiler.with(name);
+    }
+    return compiler;
+  }
+}

@@ -1,0 +1,122 @@
+package io.cutcheck.verify.witness;
+
+import io.cutcheck.query.Expr.Domain;
+import io.cutcheck.query.Expr.MessageStage;
+import io.cutcheck.query.Glob;
+import io.cutcheck.verify.run.Run;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+
+/** Goes through the members that one domain has at the cut. */
+final class DomainScan {
+  /** The state whose history or keys these are; for other domains a constant. */
+  final CompiledExpr source;
+
+  /** For a domain of processes or their events, those that its glob matches. */
+  final int[] processes;
+
+  private final RunValues values;
+  private final Run run;
+  private final int[] cut;
+  private final Domain domain;
+
+  /** Null, unless the members are keys of a map that has some. */
+  private final MapHistory map;
+
+  /** The keys that are present once {@link #replayedProcess} has made the changes so far. */
+  private final IntSet present = new IntLinkedOpenHashSet();
+
+  private int replayedProcess = -1;
+  private int replayedEnd;
+
+  DomainScan(Domain domain, ExprCompiler outer) {
+    this.values = outer.values();
+    this.run = values.run;
+    this.cut = outer.cut();
+    this.domain = domain;
+    map =
+        switch (domain) {
+          case Domain.PresentKeys it -> values.map(it.map().map()).orElse(null);
+          default -> null;
+        };
+    CompiledExpr state = domain.source().map(outer::state).orElse(CompiledExpr.constant(0));
+    source = map == null ? state : state.forMap(map, null);
+    processes =
+        run.matching(
+            switch (domain) {
+              case Domain.Processes it -> it.glob();
+              case Domain.ProcessPairs it -> it.glob();
+              case Domain.EventStates it -> it.glob();
+              default -> Glob.ALL;
+            });
+  }
+
+  /** Shows the members to the test, in order, until it is true of one. */
+  boolean anyMatch(LongPredicate test) {
+    return switch (domain) {
+      case Domain.Processes _, Domain.ProcessPairs _ ->
+          IntStream.of(processes).anyMatch(process -> test.test(stateAtCut(process)));
+      case Domain.EventStates _ ->
+          IntStream.of(processes).anyMatch(process -> anyState(1, stateAtCut(process), test));
+      case Domain.StateHistory _ -> anyState(0, source.value(), test);
+      case Domain.MessageSet it ->
+          IntStream.of(processes).anyMatch(process -> anyMessage(process, it.stage(), test));
+      case Domain.PresentKeys _ -> map != null && keysIn(source.value()).anyMatch(test::test);
+      case Domain.AllKeys it ->
+          run.map(it.map()).stream()
+              .anyMatch(all -> IntStream.range(0, all.keyCount()).anyMatch(test::test));
+    };
+  }
+
+  long stateAtCut(int process) {
+    return PackedState.of(process, cut[process]);
+  }
+
+  private static boolean anyState(int first, long last, LongPredicate test) {
+    for (long state = PackedState.of(PackedState.process(last), first); state <= last; state++) {
+      if (test.test(state)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean anyMessage(int sender, MessageStage stage, LongPredicate test) {
+    int first = run.firstSent(run.first(sender));
+    int end = run.firstSent(run.first(sender) + cut[sender]);
+    values.meter.charge(end - first);
+    for (int message = first; message < end; message++) {
+      boolean isMember =
+          switch (stage) {
+            case SENT -> true;
+            case RECEIVED -> run.isReceived(message, cut);
+            case IN_FLIGHT -> !run.isReceived(message, cut);
+          };
+      if (isMember && test.test(message)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Replays the process's changes: from where the last call stopped if it can, else afresh. */
+  private IntStream keysIn(long state) {
+    int end = map.endOfChanges(state);
+    if (replayedProcess != PackedState.process(state) || replayedEnd > end) {
+      replayedProcess = PackedState.process(state);
+      replayedEnd = map.changes.first(replayedProcess);
+      present.clear();
+    }
+    values.meter.charge(2L * (end - replayedEnd));
+    for (; replayedEnd < end; replayedEnd++) {
+      if (map.changes.isRemoval(replayedEnd)) {
+        present.remove(map.changes.key(replayedEnd));
+      } else {
+        present.add(map.changes.key(replayedEnd));
+      }
+    }
+    return present.intStream();
+  }
+}

@@ -1,0 +1,257 @@
+package io.cutcheck.verify.witness;
+
+import static io.cutcheck.verify.witness.CompiledExpr.constant;
+import static io.cutcheck.verify.witness.CompiledExpr.equality;
+import static io.cutcheck.verify.witness.CompiledExpr.of;
+
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Expr.Domain;
+import io.cutcheck.query.Expr.StateRef;
+import io.cutcheck.query.Relation;
+import io.cutcheck.query.proof.Binding;
+import io.cutcheck.trace.ValueType;
+import io.cutcheck.verify.run.MapChanges;
+import io.cutcheck.verify.run.Run;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongBinaryOperator;
+
+/**
+ * Gives each form of the language its meaning at one cut, as in sections 3 and 7 of the contract.
+ * Whatever the run lacks reads as 0. Arithmetic throws where it would pass 64 bits.
+ *
+ * @param scope the names in reach
+ */
+record ExprCompiler(RunValues values, int[] cut, List<Binding> hints, Map<String, LoopName> scope) {
+  private static final int MOST_PARTS = 4;
+
+  /** The same with one more name, which hides any outer one. */
+  ExprCompiler with(LoopName name) {
+    Map<String, LoopName> inner = new HashMap<>(scope);
+    inner.put(name.text, name);
+    return new ExprCompiler(values, cut, hints, inner);
+  }
+
+  CompiledExpr compile(Expr expr) {
+    Run run = values.run;
+    return switch (expr) {
+      case Expr.IntegerLiteral it -> constant(it.value());
+      case Expr.BooleanLiteral it -> constant(flag(it.value()));
+      case Expr.StringLiteral it -> constant(run.code(it.value())).asText(true);
+      case Expr.VariableOf it ->
+          state(it.state())
+              .attribute(values.lastAssigned(process -> run.assignments(it.variable(), process)))
+              .asText(isString(run.variableType(it.variable())));
+      case Expr.NameOf it -> state(it.state()).attribute(values::name).asText(true);
+      case Expr.StateProperty it ->
+          state(it.state())
+              .attribute(values.property(it.property()))
+              .asText(it.property() == Expr.Property.LABEL);
+      case Expr.FieldOf it -> {
+        IntToLongFunction field = run.field(it.field());
+        yield member(it.message())
+            .attribute(message -> field.applyAsLong((int) message))
+            .asText(isString(run.fieldType(it.field())));
+      }
+      case Expr.EnvelopeOf it ->
+          member(it.message())
+              .attribute(values.envelope(it.part()))
+              .asText(it.part() == Expr.Envelope.SRC || it.part() == Expr.Envelope.DST);
+      case Expr.MapEntry it -> entry(it.map(), it.key(), false);
+      case Expr.HasKey it -> entry(it.map(), it.key(), true).negatedIf(it.negated());
+      case Expr.MapSize(Expr.MapRef map, _) ->
+          run.map(map.map())
+              .map(it -> state(map.state()).attribute(values.lastAssigned(it::sizes)))
+              .orElse(constant(0));
+      case Expr.KeyName it -> key(it.name(), false);
+      case Expr.Before it ->
+          binary((a, b) -> flag(values.isBefore(a, b)), state(it.earlier()), state(it.later()));
+      case Expr.SameState it ->
+          equality(state(it.left()), state(it.right())).negatedIf(it.negated());
+      case Expr.SameMessage it ->
+          equality(member(it.left()), member(it.right())).negatedIf(it.negated());
+      case Expr.Ended _ -> constant(flag(Arrays.equals(cut, run.fullCut())));
+      case Expr.Not it -> compile(it.operand()).negatedIf(true);
+      case Expr.And it -> junction(false, it.operands());
+      case Expr.Or it -> junction(true, it.operands());
+      case Expr.Conditional it ->
+          conditional(compile(it.condition()), compile(it.then()), compile(it.otherwise()));
+      case Expr.Comparison it -> comparison(it.relation(), it.left(), it.right());
+      case Expr.InList it -> membership(it.value(), it.literals()).negatedIf(it.negated());
+      case Expr.Arithmetic it ->
+          binary(operation(it.operator()), compile(it.left()), compile(it.right()));
+      case Expr.Negate it -> binary(Math::subtractExact, constant(0), compile(it.operand()));
+      case Expr.Abs it -> {
+        CompiledExpr operand = compile(it.operand());
+        yield of(() -> Math.absExact(operand.value()), operand);
+      }
+      case Expr.Extreme it -> extreme(it.greatest() ? Math::max : Math::min, it.operands());
+      case Expr.Aggregate it -> aggregate(it);
+    };
+  }
+
+  /**
+   * {@code any(a or b ...)} is {@code any(a ...) or any(b ...)}, and each of those can look up its
+   * own equalities. But hints lead straight to the tuple of an outermost one, so that stays whole.
+   */
+  private CompiledExpr aggregate(Expr.Aggregate it) {
+    boolean isAny = it.fold() == Expr.Fold.ANY;
+    boolean splits =
+        isAny
+            ? it.body() instanceof Expr.Or
+            : it.fold() == Expr.Fold.ALL && it.body() instanceof Expr.And;
+    List<Expr> parts = it.body().children();
+    if (!splits || parts.size() > MOST_PARTS || scope.isEmpty() && !hints.isEmpty()) {
+      return new AggregateCompiler(this, it.clauses()).fold(it.fold(), it.body());
+    }
+    return junction(
+        isAny,
+        parts.stream()
+            .<Expr>map(part -> new Expr.Aggregate(it.fold(), part, it.clauses(), it.span()))
+            .toList());
+  }
+
+  CompiledExpr state(StateRef reference) {
+    return switch (reference) {
+      case StateRef.Bound it -> member(it.name());
+      case StateRef.Named it -> {
+        int process = values.run.named(it.process());
+        yield constant(PackedState.of(process, cut[process]));
+      }
+      case StateRef.Previous it ->
+          state(it.state()).attribute(state -> PackedState.number(state) == 0 ? state : state - 1);
+      case StateRef.Sender it -> member(it.message()).attribute(values::sender);
+      case StateRef.Receiver it -> member(it.message()).attribute(values::receiver);
+    };
+  }
+
+  private CompiledExpr member(String name) {
+    return CompiledExpr.memberOf(scope.get(name));
+  }
+
+  /** A key is an integer if all keys of its map are, unless its text is asked for. */
+  private CompiledExpr key(String name, boolean asText) {
+    String mapName =
+        scope.get(name).domain instanceof Domain.PresentKeys present
+            ? present.map().map()
+            : ((Domain.AllKeys) scope.get(name).domain).map();
+    MapChanges map = values.run.map(mapName).orElse(null);
+    if (map == null) {
+      return constant(0); // never evaluated, since the name has no members
+    }
+    return asText || !map.hasIntegerKeys()
+        ? member(name).attribute(key -> map.keyCode((int) key)).asText(true)
+        : member(name).attribute(key -> map.keyInteger((int) key));
+  }
+
+  /** The value at a key, or whether the key is present. An integer stands for its decimal text. */
+  private CompiledExpr entry(Expr.MapRef reference, Expr keyExpr, boolean presence) {
+    MapHistory map = values.map(reference.map()).orElse(null);
+    if (map == null) {
+      return constant(0);
+    }
+    MapChanges changes = map.changes;
+    CompiledExpr key = compile(keyExpr);
+    CompiledExpr number =
+        key.isText()
+            ? of(() -> changes.keyOfCode(key.value()), key)
+            : of(() -> changes.keyOfInteger(key.value()), key);
+    CompiledExpr state = state(reference.state()).forMap(map, new CompiledExpr.MapKey(map, number));
+    return of(
+            () -> {
+              int change = map.entry(state.value(), (int) number.value());
+              return change == MapHistory.ABSENT ? 0 : presence ? 1 : changes.value(change);
+            },
+            state,
+            number)
+        .asText(!presence && changes.type() == ValueType.STRING);
+  }
+
+  /** A key that is compared with a string is compared as its text. */
+  CompiledExpr comparison(Relation relation, Expr left, Expr right) {
+    CompiledExpr plainLeft = compile(left);
+    CompiledExpr plainRight = compile(right);
+    boolean asText = plainLeft.isText() || plainRight.isText();
+    CompiledExpr a = left instanceof Expr.KeyName it ? key(it.name(), asText) : plainLeft;
+    CompiledExpr b = right instanceof Expr.KeyName it ? key(it.name(), asText) : plainRight;
+    return switch (relation) {
+      case EQUAL -> equality(a, b);
+      case NOT_EQUAL -> of(() -> flag(a.value() != b.value()), a, b);
+      case LESS -> of(() -> flag(a.value() < b.value()), a, b);
+      case AT_MOST -> of(() -> flag(a.value() <= b.value()), a, b);
+      case GREATER -> of(() -> flag(a.value() > b.value()), a, b);
+      case AT_LEAST -> of(() -> flag(a.value() >= b.value()), a, b);
+    };
+  }
+
+  /** A key is compared as its text, since its list may have both integers and strings. */
+  private CompiledExpr membership(Expr sought, List<Expr> literals) {
+    CompiledExpr value = sought instanceof Expr.KeyName it ? key(it.name(), true) : compile(sought);
+    LongSet listed = new LongOpenHashSet();
+    for (Expr literal : literals) {
+      listed.add(
+          sought instanceof Expr.KeyName && literal instanceof Expr.IntegerLiteral it
+              ? values.run.code(Long.toString(it.value()))
+              : compile(literal).value());
+    }
+    return of(() -> flag(listed.contains(value.value())), value);
+  }
+
+  /** "Or" is settled by a true operand, and "and" by a false one. */
+  private CompiledExpr junction(boolean settling, List<Expr> exprs) {
+    CompiledExpr[] operands = exprs.stream().map(this::compile).toArray(CompiledExpr[]::new);
+    return of(
+        () -> {
+          for (CompiledExpr operand : operands) {
+            if (operand.isTrue() == settling) {
+              return flag(settling);
+            }
+          }
+          return flag(!settling);
+        },
+        operands);
+  }
+
+  private CompiledExpr extreme(LongBinaryOperator pick, List<Expr> exprs) {
+    int half = exprs.size() / 2;
+    return half == 0
+        ? compile(exprs.getFirst())
+        : binary(
+            pick,
+            extreme(pick, exprs.subList(0, half)),
+            extreme(pick, exprs.subList(half, exprs.size())));
+  }
+
+  private static CompiledExpr conditional(CompiledExpr test, CompiledExpr a, CompiledExpr b) {
+    return of(() -> test.isTrue() ? a.value() : b.value(), test, a, b)
+        .asText(a.isText() || b.isText());
+  }
+
+  private static LongBinaryOperator operation(Expr.Operator operator) {
+    return switch (operator) {
+      case ADD -> Math::addExact;
+      case SUBTRACT -> Math::subtractExact;
+      case MULTIPLY -> Math::multiplyExact;
+      case DIVIDE -> Math::floorDiv;
+      case REMAINDER -> Math::floorMod;
+    };
+  }
+
+  private static CompiledExpr binary(LongBinaryOperator operation, CompiledExpr a, CompiledExpr b) {
+    return of(() -> operation.applyAsLong(a.value(), b.value()), a, b);
+  }
+
+  private static boolean isString(Optional<ValueType> type) {
+    return type.equals(Optional.of(ValueType.STRING));
+  }
+
+  private static long flag(boolean truth) {
+    return truth ? 1 : 0;
+  }
+}
