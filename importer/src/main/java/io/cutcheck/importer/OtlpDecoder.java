@@ -22,13 +22,13 @@ final class OtlpDecoder {
 
   private OtlpDecoder() {}
 
-  static List<OtlpSpan> decode(String source, byte[] input, int maxBytes)
+  static List<OtlpSpan> decode(String source, byte[] input, OtlpLimits limits)
       throws ImportException, IOException {
-    byte[] bytes = decompress(source, input, maxBytes);
+    byte[] bytes = decompress(source, input, limits.bytes());
     // A protobuf request starts with the byte of a line feed, so JSON may start as it does.
     if (bytes.length > 0 && bytes[0] <= OtlpProtobufDecoder.FIRST_BYTE && bytes[0] >= 0) {
       try {
-        return OtlpProtobufDecoder.decode(bytes);
+        return new OtlpProtobufDecoder(source, limits).decode(bytes);
       } catch (InvalidProtocolBufferException e) {
         String start = new String(bytes, 0, Math.min(bytes.length, SNIFFED_BYTES), UTF_8);
         if (!JSON_START.matcher(start).matches()) {
@@ -36,7 +36,8 @@ final class OtlpDecoder {
         }
       }
     }
-    return OtlpJsonDecoder.decode(source, new String(bytes, UTF_8).replaceFirst("\\A\uFEFF", ""));
+    return OtlpJsonDecoder.decode(
+        source, new String(bytes, UTF_8).replaceFirst("\\A\uFEFF", ""), limits);
   }
 
   private static byte[] decompress(String source, byte[] input, int maxBytes)

@@ -2,12 +2,17 @@ package io.cutcheck.importer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
 import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -23,10 +28,11 @@ import org.eclipse.jetty.util.Callback;
  * an agent which sends everything to one endpoint sees no errors.
  */
 final class OtlpExportHandler extends Handler.Abstract {
-  private static final int MAX_REQUEST_BYTES = 64 << 20;
+  private static final int CHUNK_BYTES = 1 << 16;
   private static final int GRPC_HEADER_BYTES = 5;
   private static final String GRPC_OK = "0";
   private static final String GRPC_INVALID_ARGUMENT = "3";
+  private static final String GRPC_UNAVAILABLE = "14";
   private static final String GRPC_SERVICES = "/opentelemetry.proto.collector.";
   private static final Set<String> TRACES =
       Set.of("/v1/traces", GRPC_SERVICES + "trace.v1.TraceService/Export");
@@ -37,10 +43,20 @@ final class OtlpExportHandler extends Handler.Abstract {
           GRPC_SERVICES + "metrics.v1.MetricsService/Export",
           GRPC_SERVICES + "logs.v1.LogsService/Export");
 
-  private final OtlpImporter importer;
+  /** Addresses, and names that nobody can register. */
+  private static final Pattern NOT_A_DOMAIN =
+      Pattern.compile("[^.]+|[0-9.]+|\\[.*]|.+\\.(localhost|internal)", Pattern.CASE_INSENSITIVE);
 
-  OtlpExportHandler(OtlpImporter importer) {
+  private final OtlpImporter importer;
+  private final InetSocketAddress address;
+
+  /** For the bodies of all requests that are being read, or wait for the importer. */
+  private final Semaphore bufferBytes = new Semaphore(4 * OtlpLimits.REQUEST.bytes());
+
+  /** The address is the one that is listened on, resolved. */
+  OtlpExportHandler(OtlpImporter importer, InetSocketAddress address) {
     this.importer = importer;
+    this.address = address;
   }
 
   @Override
@@ -49,24 +65,40 @@ final class OtlpExportHandler extends Handler.Abstract {
     String type = Objects.toString(request.getHeaders().get(HttpHeader.CONTENT_TYPE), "");
     boolean grpc = type.startsWith("application/grpc");
     boolean json = type.startsWith("application/json");
+    if (!request.getMethod().equals("POST") || !TRACES.contains(path) && !DROPPED.contains(path)) {
+      return refuse(response, HttpStatus.NOT_FOUND_404, "POST traces to /v1/traces", done);
+    }
+    if (mayBeFromAWebPage(request)) {
+      String why =
+          "a request has an Origin, or a foreign domain as its Host; export to the address that is"
+              + " listened on";
+      importer.recordRefusal(new ImportException(why));
+      return refuse(response, HttpStatus.FORBIDDEN_403, why, done);
+    }
+    var body = new ByteArrayOutputStream();
     try {
-      if (!request.getMethod().equals("POST")
-          || !TRACES.contains(path) && !DROPPED.contains(path)) {
-        return refuse(response, HttpStatus.NOT_FOUND_404, "POST traces to /v1/traces", done);
-      }
       if (!grpc && !json && !type.startsWith("application/x-protobuf")) {
         throw new ImportException("the Content-Type \"" + type + "\" is none of OTLP's");
       }
-      byte[] body = body(request);
+      if (!read(request, body)) {
+        String why = "too many large exports at once; send it again";
+        importer.recordRefusal(new ImportException(why));
+        return grpc
+            ? answerGrpc(response, GRPC_UNAVAILABLE, why, done)
+            : refuse(response, HttpStatus.SERVICE_UNAVAILABLE_503, why, done);
+      }
       if (TRACES.contains(path)) {
-        importer.add(
-            Request.getRemoteAddr(request), grpc ? message(body) : body, MAX_REQUEST_BYTES);
+        add(
+            Request.getRemoteAddr(request),
+            grpc ? message(body.toByteArray()) : body.toByteArray());
       }
     } catch (ImportException e) {
       importer.recordRefusal(e);
       return grpc
           ? answerGrpc(response, GRPC_INVALID_ARGUMENT, e.getMessage(), done)
           : refuse(response, HttpStatus.BAD_REQUEST_400, e.getMessage(), done);
+    } finally {
+      bufferBytes.release(body.size());
     }
     if (grpc) {
       return answerGrpc(response, GRPC_OK, "", done);
@@ -76,12 +108,42 @@ final class OtlpExportHandler extends Handler.Abstract {
     return true;
   }
 
-  private static byte[] body(Request request) throws ImportException, IOException {
-    byte[] body = Content.Source.asInputStream(request).readNBytes(MAX_REQUEST_BYTES + 1);
-    if (body.length > MAX_REQUEST_BYTES) {
-      throw new ImportException("a request is over " + MAX_REQUEST_BYTES + " bytes");
+  /**
+   * A page can reach a loopback port by pointing its own domain at it (DNS rebinding). Browsers
+   * send an Origin with every POST, and exporters don't. Beyond loopback any name may be this
+   * machine's.
+   */
+  private boolean mayBeFromAWebPage(Request request) {
+    String host = Objects.toString(request.getHttpURI().getHost(), "localhost");
+    return request.getHeaders().contains(HttpHeader.ORIGIN)
+        || address.getAddress().isLoopbackAddress()
+            && !host.equalsIgnoreCase(address.getHostString())
+            && !NOT_A_DOMAIN.matcher(host).matches();
+  }
+
+  /** Takes a permit for each byte that it adds to the body. Returns false if those run out. */
+  private boolean read(Request request, ByteArrayOutputStream body)
+      throws ImportException, IOException {
+    InputStream in = Content.Source.asInputStream(request);
+    for (byte[] chunk; (chunk = in.readNBytes(CHUNK_BYTES)).length > 0; ) {
+      if (body.size() + chunk.length > OtlpLimits.REQUEST.bytes()) {
+        throw new ImportException("a request is over " + OtlpLimits.REQUEST.bytes() + " bytes");
+      }
+      if (!bufferBytes.tryAcquire(chunk.length)) {
+        return false;
+      }
+      body.writeBytes(chunk);
     }
-    return body;
+    return true;
+  }
+
+  /** On a small heap the limits may not suffice. The run must still say that it lacks spans. */
+  private void add(String source, byte[] export) throws ImportException, IOException {
+    try {
+      importer.add(source, export, OtlpLimits.REQUEST);
+    } catch (OutOfMemoryError e) {
+      throw new ImportException(source + ": too large for the heap; export smaller batches");
+    }
   }
 
   private static byte[] message(byte[] body) throws ImportException {

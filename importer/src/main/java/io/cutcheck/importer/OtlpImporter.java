@@ -1,13 +1,18 @@
 package io.cutcheck.importer;
 
+import io.cutcheck.importer.OtlpSpan.SpanOrigin;
 import io.cutcheck.importer.RunBuilder.ImportedEvent;
 import io.cutcheck.importer.RunBuilder.ImportedLog;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -22,14 +27,24 @@ public final class OtlpImporter {
           + " ends before its client span does, unless the client failed or was the shorter."
           + " Timestamps of different instances are never compared";
   private static final long NANOS_PER_MILLI = 1_000_000;
-  private static final int MAX_FILE_BYTES = 1 << 30;
 
   /** A span is at least two events, and the reader admits four million by default. */
   private static final int MAX_SPANS = 2_000_000;
 
   private final Map<String, OtlpSpan> spans = new LinkedHashMap<>();
+  private final Set<SpanOrigin> origins = new HashSet<>();
+  private long bytesLeft;
   private int refusals;
   private String firstRefusal;
+
+  /** Spans may take half the heap. The rest is for decoding, and for making the run. */
+  public OtlpImporter() {
+    this(Runtime.getRuntime().maxMemory() / 2);
+  }
+
+  OtlpImporter(long memoryBytes) {
+    bytesLeft = memoryBytes;
+  }
 
   /**
    * Adds the spans of one export request, or of several in a row. If it fails, none is added.
@@ -37,13 +52,13 @@ public final class OtlpImporter {
    * @param source the input's name in messages
    */
   public void add(String source, byte[] export) throws ImportException, IOException {
-    add(source, export, MAX_FILE_BYTES);
+    add(source, export, OtlpLimits.FILE);
   }
 
-  synchronized void add(String source, byte[] export, int maxBytes)
+  synchronized void add(String source, byte[] export, OtlpLimits limits)
       throws ImportException, IOException {
     Map<String, OtlpSpan> added = new LinkedHashMap<>();
-    for (OtlpSpan span : OtlpDecoder.decode(source, export, maxBytes)) {
+    for (OtlpSpan span : OtlpDecoder.decode(source, export, limits)) {
       if (span.id() == null || span.end() < span.start()) {
         throw new ImportException(
             "%s: the span \"%s\" (%s) has no id, has no end, or ends before it starts"
@@ -55,9 +70,29 @@ public final class OtlpImporter {
       }
       added.put(span.id(), span);
     }
+    added.keySet().removeIf(spans::containsKey);
+    keep(source, added);
+  }
+
+  private void keep(String source, Map<String, OtlpSpan> added) throws ImportException {
     if (spans.size() + added.size() > MAX_SPANS) {
       throw new ImportException(source + ": over " + MAX_SPANS + " spans; import a shorter run");
     }
+    // By identity: an origin may be large, and is in memory once for each export that has it.
+    Set<SpanOrigin> theirOrigins = Collections.newSetFromMap(new IdentityHashMap<>());
+    added.values().forEach(span -> theirOrigins.add(span.origin()));
+    long bytes = added.values().stream().mapToLong(OtlpSpan::memoryBytes).sum();
+    for (SpanOrigin origin : theirOrigins) {
+      bytes += OtlpSpan.memoryBytes(origin.process() + origin.scope(), origin.resource());
+      if (bytes > bytesLeft) {
+        throw new ImportException(
+            source
+                + ": the spans fill the heap; import a shorter run, or give it more, as in"
+                + " CUTCHECK_JAVA_OPTS=-Xmx8g");
+      }
+    }
+    bytesLeft -= bytes;
+    origins.addAll(theirOrigins);
     spans.putAll(added);
   }
 
@@ -98,6 +133,7 @@ public final class OtlpImporter {
                 .filter(cause -> !cause.process().equals(point.process()))
                 .forEach(cause -> run.link(events.get(cause), event)));
     warnOfEarlyResponses(warnings);
+    warnings.addAll(new MergedInstances(origins).warnings());
     List<String> notes = notes();
     ImportResult.ImportedRun imported = run.finish("otlp", initialValues, notes);
     InitialValue.requireProcesses(initialValues, List.of(run));
@@ -189,6 +225,7 @@ public final class OtlpImporter {
               + " parents or linked spans are not in the input; without them, events may look"
               + " concurrent that were not");
     }
+    new MergedInstances(origins).note().ifPresent(notes::add);
     notes.add("spans don't show what was sent, so this can't answer questions about inflight");
     return notes;
   }

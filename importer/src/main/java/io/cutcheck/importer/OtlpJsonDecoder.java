@@ -1,7 +1,9 @@
 package io.cutcheck.importer;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.cutcheck.importer.OtlpSpan.SpanEvent;
@@ -24,9 +26,13 @@ final class OtlpJsonDecoder {
 
   private OtlpJsonDecoder() {}
 
-  static List<OtlpSpan> decode(String source, String text) throws ImportException, IOException {
+  static List<OtlpSpan> decode(String source, String text, OtlpLimits limits)
+      throws ImportException, IOException {
     List<OtlpSpan> spans = new ArrayList<>();
-    try (JsonParser parser = JSON.createParser(text)) {
+    var constraints = StreamReadConstraints.builder().maxTokenCount(2 * limits.fields()).build();
+    JsonParser parser =
+        JsonFactory.builder().streamReadConstraints(constraints).build().createParser(text);
+    try (parser) {
       while (parser.nextToken() != null) {
         JsonNode request = JSON.readTree(parser);
         if (request != null) {
@@ -34,6 +40,9 @@ final class OtlpJsonDecoder {
         }
       }
     } catch (JsonProcessingException e) {
+      if (parser.currentTokenCount() > constraints.getMaxTokenCount()) {
+        throw limits.tooManyFields(source);
+      }
       throw new ImportException(
           source,
           e.getLocation() == null ? 1 : e.getLocation().getLineNr(),

@@ -1,7 +1,11 @@
 package io.cutcheck.importer;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
 import io.cutcheck.importer.OtlpSpan.SpanEvent;
 import io.cutcheck.importer.OtlpSpan.SpanOrigin;
 import io.cutcheck.importer.OtlpSpan.SpanRole;
@@ -12,6 +16,7 @@ import io.opentelemetry.proto.trace.v1.ResourceSpans;
 import io.opentelemetry.proto.trace.v1.ScopeSpans;
 import io.opentelemetry.proto.trace.v1.Span;
 import io.opentelemetry.proto.trace.v1.Status;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -25,10 +30,20 @@ final class OtlpProtobufDecoder {
   /** A request starts with the tag of its only field. */
   static final byte FIRST_BYTE = 0x0A;
 
-  private OtlpProtobufDecoder() {}
+  /** As deep as protobuf's own parser goes. */
+  private static final int DEEPEST = 100;
+
+  private final String source;
+  private final OtlpLimits limits;
+  private long fields;
+
+  OtlpProtobufDecoder(String source, OtlpLimits limits) {
+    this.source = source;
+    this.limits = limits;
+  }
 
   /** Decodes one request, or several that each follow their length, as the Collector saves them. */
-  static List<OtlpSpan> decode(byte[] bytes) throws InvalidProtocolBufferException {
+  List<OtlpSpan> decode(byte[] bytes) throws IOException, ImportException {
     List<OtlpSpan> spans = new ArrayList<>();
     ByteBuffer rest = ByteBuffer.wrap(bytes);
     if (bytes[0] == FIRST_BYTE) {
@@ -46,8 +61,36 @@ final class OtlpProtobufDecoder {
     return spans;
   }
 
-  private static void addSpans(ByteBuffer request, List<OtlpSpan> spans)
-      throws InvalidProtocolBufferException {
+  /** Walks a message without building it. */
+  private void countFields(CodedInputStream in, Descriptor type, int depth)
+      throws IOException, ImportException {
+    for (int tag; (tag = in.readTag()) != 0; ) {
+      if (++fields > limits.fields()) {
+        throw limits.tooManyFields(source);
+      }
+      int wireType = WireFormat.getTagWireType(tag);
+      if (depth > DEEPEST
+          || wireType == WireFormat.WIRETYPE_START_GROUP
+          || wireType == WireFormat.WIRETYPE_END_GROUP) {
+        throw new InvalidProtocolBufferException("it has groups, or is nested too deeply");
+      }
+      FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
+      if (wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED
+          && field != null
+          && field.getType() == FieldDescriptor.Type.MESSAGE) {
+        int outer = in.pushLimit(in.readRawVarint32());
+        countFields(in, field.getMessageType(), depth + 1);
+        in.popLimit(outer);
+      } else {
+        in.skipField(tag);
+      }
+    }
+  }
+
+  private void addSpans(ByteBuffer request, List<OtlpSpan> spans)
+      throws IOException, ImportException {
+    countFields(
+        CodedInputStream.newInstance(request), ExportTraceServiceRequest.getDescriptor(), 0);
     for (ResourceSpans resource :
         ExportTraceServiceRequest.parseFrom(request).getResourceSpansList()) {
       Map<String, Object> about = attributes(resource.getResource().getAttributesList());

@@ -28,7 +28,8 @@ public final class OtlpReceiver implements AutoCloseable {
     connector.setPort(address.getPort());
     connector.open();
     server.addConnector(connector);
-    server.setHandler(new GracefulHandler(new OtlpExportHandler(importer)));
+    var resolved = new InetSocketAddress(address.getHostString(), address.getPort());
+    server.setHandler(new GracefulHandler(new OtlpExportHandler(importer, resolved)));
     server.setStopTimeout(STOP_TIMEOUT_MILLIS);
     LifeCycle.start(server);
   }

@@ -24,6 +24,8 @@ record OtlpSpan(
     Map<String, Object> attributes,
     List<SpanEvent> events) {
 
+  private static final int ENTRY_BYTES = 128;
+
   /** OpenTelemetry's span kind, as far as it decides order. */
   enum SpanRole {
     CLIENT,
@@ -34,7 +36,7 @@ record OtlpSpan(
   record SpanEvent(long time, String name, Map<String, Object> attributes) {}
 
   /** The service instance that recorded a span, and the instrumentation library within it. */
-  record SpanOrigin(String process, String service, String scope) {
+  record SpanOrigin(String process, String service, String scope, Map<String, Object> resource) {
     static SpanOrigin of(Map<String, Object> resource, String scope) {
       String service = resource.getOrDefault("service.name", "unknown_service").toString();
       Stream<String> keys =
@@ -46,7 +48,12 @@ record OtlpSpan(
               .filter(Objects::nonNull)
               .map(part -> "@" + part)
               .reduce(service, String::concat);
-      return new SpanOrigin(process, service, scope);
+      return new SpanOrigin(process, service, scope, resource);
+    }
+
+    /** Whether two instances of the service would have different names. */
+    boolean namesItsInstance() {
+      return resource.containsKey("service.instance.id") || resource.containsKey("process.pid");
     }
   }
 
@@ -62,6 +69,21 @@ record OtlpSpan(
   /** The ids of the spans that started before this one: its parent, and those it links to. */
   List<String> causes() {
     return Stream.concat(Stream.ofNullable(parent), links.stream()).distinct().toList();
+  }
+
+  /** Roughly what it takes on the heap, apart from its origin, which spans share. */
+  long memoryBytes() {
+    return memoryBytes(id + parent + name, attributes)
+        + links.stream().mapToLong(link -> memoryBytes(link, Map.of())).sum()
+        + events.stream().mapToLong(event -> memoryBytes(event.name(), event.attributes())).sum();
+  }
+
+  static long memoryBytes(String text, Map<String, Object> attributes) {
+    long bytes = 2 * ENTRY_BYTES + text.length();
+    for (var attribute : attributes.entrySet()) {
+      bytes += ENTRY_BYTES + attribute.getKey().length() + attribute.getValue().toString().length();
+    }
+    return bytes;
   }
 
   long duration() {

@@ -17,7 +17,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
 class OtlpDecoderTest {
-  private static final int LIMIT = 1_000;
+  private static final OtlpLimits LIMIT = new OtlpLimits(1_000, 1_000);
 
   /** The lengths include the one at which a protobuf request starts as JSON might, with "\n{". */
   @Test
@@ -49,7 +49,7 @@ class OtlpDecoderTest {
         .hasMessageStartingWith("in: not OTLP traces in protobuf");
     assertThatThrownBy(() -> OtlpDecoder.decode("in", Arrays.copyOf(gzip(proto), 20), LIMIT))
         .hasMessageStartingWith("in: can't be decompressed");
-    assertThatThrownBy(() -> OtlpDecoder.decode("in", gzip(new byte[LIMIT + 1]), LIMIT))
+    assertThatThrownBy(() -> OtlpDecoder.decode("in", gzip(new byte[LIMIT.bytes() + 1]), LIMIT))
         .hasMessageContaining("over 1000 bytes");
   }
 

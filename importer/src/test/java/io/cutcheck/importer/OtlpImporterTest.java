@@ -155,6 +155,37 @@ class OtlpImporterTest {
         .hasMessageContaining("causal_cycle");
   }
 
+  @Test
+  void instancesThatAreMergedIntoOneProcessEarnAWarning() throws Exception {
+    String twoPods =
+        export("web", span("a", "", "1", 1, 2, ""))
+            + export("web", span("b", "", "1", 3, 4, ""))
+                .replace("\"stringValue\":\"1\"", "\"stringValue\":\"2\"");
+    assertThat(read(twoPods).warnings()).isEmpty();
+    assertThat(read(twoPods).notes()).noneMatch(note -> note.contains("service.instance.id"));
+
+    ImportResult merged = read(twoPods.replace("service.instance.id", "k8s.pod.name"));
+    assertThat(merged.warnings())
+        .singleElement()
+        .asString()
+        .startsWith("web: 2 instances, which differ in k8s.pod.name, are merged");
+    assertThat(merged.notes()).anyMatch(note -> note.contains("service.instance.id"));
+  }
+
+  @Test
+  void spansThatWouldFillTheHeapAreRefusedAndTheEarlierOnesKept() throws Exception {
+    var importer = new OtlpImporter(15_000);
+    String large =
+        ",\"events\":[{\"name\":\"%s\",\"timeUnixNano\":1}]".formatted("x".repeat(10_000));
+    byte[] first = export("web", span("a", "", "1", 1, 2, large)).getBytes(UTF_8);
+    byte[] second = export("web", span("b", "", "1", 1, 2, large)).getBytes(UTF_8);
+    importer.add("first", first);
+    importer.add("a retry", first);
+
+    assertThatThrownBy(() -> importer.add("second", second)).hasMessageContaining("fill the heap");
+    assertThat(importer.finish(List.of()).runs().getFirst().events()).isEqualTo(3);
+  }
+
   private static List<String> links(Trace trace) {
     return IntStream.range(0, trace.messages().count())
         .mapToObj(

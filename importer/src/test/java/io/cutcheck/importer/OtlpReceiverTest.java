@@ -1,8 +1,10 @@
 package io.cutcheck.importer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import io.opentelemetry.api.common.Attributes;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanKind;
@@ -10,15 +12,20 @@ import io.opentelemetry.api.trace.StatusCode;
 import io.opentelemetry.context.Context;
 import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
 import io.opentelemetry.exporter.otlp.trace.OtlpGrpcSpanExporter;
+import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceRequest;
+import io.opentelemetry.proto.trace.v1.ScopeSpans;
 import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
 import io.opentelemetry.sdk.trace.export.SpanExporter;
+import java.io.BufferedOutputStream;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -80,6 +87,51 @@ class OtlpReceiverTest {
     ImportResult imported = importer.finish(List.of());
     assertThat(imported.runs().getFirst().events()).isEqualTo(2);
     assertThat(imported.warnings()).anyMatch(text -> text.startsWith("2 exports were refused"));
+  }
+
+  /** Each is a few kilobytes, and under the limit on bytes when it is decompressed. */
+  @Test
+  void anExportOfMillionsOfEmptyPartsIsRefusedBeforeTheyAreBuilt() throws Exception {
+    byte[] json = ("{\"resourceSpans\":[" + "{},".repeat(3_000_000) + "{}]}").getBytes(UTF_8);
+    var protobuf = ExportTraceServiceRequest.newBuilder();
+    protobuf
+        .addResourceSpansBuilder()
+        .addAllScopeSpans(Collections.nCopies(3_000_000, ScopeSpans.getDefaultInstance()));
+    try (OtlpReceiver receiver = new OtlpReceiver(ANY_PORT, importer)) {
+      for (byte[] bomb : List.of(json, protobuf.build().toByteArray())) {
+        assertThat(post(receiver, "Host: localhost", Zstd.compress(bomb)))
+            .startsWith("HTTP/1.1 400")
+            .contains("export smaller batches");
+      }
+    }
+  }
+
+  @Test
+  void aWebPageCannotAddSpans() throws Exception {
+    byte[] empty = "{}".getBytes(UTF_8);
+    try (OtlpReceiver receiver = new OtlpReceiver(ANY_PORT, importer)) {
+      for (String foreign :
+          List.of("Host: evil.example", "Host: 127.0.0.1\r\nOrigin: http://evil.example")) {
+        assertThat(post(receiver, foreign, empty)).startsWith("HTTP/1.1 403");
+      }
+      for (String own : List.of("localhost:4318", "[::1]:4318", "host.docker.internal")) {
+        assertThat(post(receiver, "Host: " + own, empty)).startsWith("HTTP/1.1 200");
+      }
+    }
+  }
+
+  /** The whole answer. Java's HTTP client would not send these headers. */
+  private static String post(OtlpReceiver receiver, String headers, byte[] body) throws Exception {
+    try (var socket = new Socket(receiver.endpoint().getHost(), receiver.endpoint().getPort())) {
+      String head =
+          "POST /v1/traces HTTP/1.1\r\nContent-Type: application/json\r\nConnection: close\r\n"
+              + (headers + "\r\nContent-Length: " + body.length + "\r\n\r\n");
+      var out = new BufferedOutputStream(socket.getOutputStream());
+      out.write(head.getBytes(UTF_8));
+      out.write(body);
+      out.flush();
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
   }
 
   private static int post(OtlpReceiver receiver, String path, String type, String body)
