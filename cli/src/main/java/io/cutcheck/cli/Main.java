@@ -1,15 +1,18 @@
 package io.cutcheck.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST;
 
 import io.cutcheck.query.Report;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.util.LinkedHashMap;
 import java.util.List;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
@@ -19,6 +22,7 @@ import picocli.CommandLine.ScopeType;
     name = "cutcheck",
     version = "cutcheck " + Report.ENGINE,
     description = "Decides what could, or must, have held in a distributed run, from its logs.",
+    commandListHeading = "",
     footerHeading = "%nExamples:%n",
     footer = {
       "  cutcheck demo",
@@ -29,37 +33,37 @@ import picocli.CommandLine.ScopeType;
       "rejected logs or an invalid query; 3 incomplete; 4 the tool or cluster failed."
     })
 public final class Main {
-  /** In the order of the help text. Each has a {@link Command} and returns its exit code. */
-  private static final List<Class<?>> COMMANDS =
+  /**
+   * Commands under one heading of the help. Each has a {@link Command} and returns its exit code.
+   */
+  private record CommandGroup(String heading, List<Class<?>> commands) {}
+
+  private static final List<CommandGroup> GROUPS =
       List.of(
-          // Checking
-          DemoCommand.class,
-          InspectCommand.class,
-          CheckCommand.class,
-          ViewCommand.class,
-          ExplainCommand.class,
-          CutsCommand.class,
-
-          // Verifying
-          VerifyCommand.class,
-
-          // Making and importing runs
-          GenerateCommand.class,
-          ImportCommand.class,
-
-          // The cluster
-          NodeCommand.class,
-          SubmitCommand.class,
-          CancelCommand.class,
-          DigestCommand.class,
-          ListCommand.class,
-          PinCommand.class,
-          DeleteCommand.class,
-          NightCommand.class,
-          ClusterCommand.class,
-
-          // The shell
-          Completion.class);
+          new CommandGroup(
+              "Check runs on this machine",
+              List.of(
+                  DemoCommand.class,
+                  InspectCommand.class,
+                  CheckCommand.class,
+                  ViewCommand.class,
+                  ExplainCommand.class,
+                  CutsCommand.class,
+                  VerifyCommand.class)),
+          new CommandGroup("Make runs", List.of(GenerateCommand.class, ImportCommand.class)),
+          new CommandGroup(
+              "Use a cluster",
+              List.of(
+                  SubmitCommand.class,
+                  DigestCommand.class,
+                  ListCommand.class,
+                  CancelCommand.class,
+                  PinCommand.class,
+                  DeleteCommand.class)),
+          new CommandGroup(
+              "Operate a cluster",
+              List.of(NodeCommand.class, ClusterCommand.class, LoadTestCommand.class)),
+          new CommandGroup("Set up the shell", List.of(Completion.class)));
 
   @Option(
       names = {"-h", "--help"},
@@ -86,7 +90,11 @@ public final class Main {
   }
 
   /** Runs one command line, and returns its exit code. Only results go to {@code out}. */
-  static int run(PrintWriter out, PrintWriter err, String... arguments) {
+  static int run(PrintWriter out, PrintWriter err, String... words) {
+    String[] arguments = words.clone();
+    if (arguments.length > 0 && arguments[0].equals("night")) {
+      arguments[0] = nameOf(LoadTestCommand.class); // Its name in 1.0.
+    }
     int exit;
     try {
       exit =
@@ -111,13 +119,28 @@ public final class Main {
 
   /** Reflecting on a command is slow, so where the arguments name one, the others are left out. */
   private static CommandLine commandLine(String... arguments) {
+    List<Class<?>> all = GROUPS.stream().flatMap(group -> group.commands().stream()).toList();
     List<Class<?>> named =
-        COMMANDS.stream()
+        all.stream()
             .filter(type -> arguments.length > 0 && nameOf(type).equals(arguments[0]))
             .toList();
     CommandLine line = new CommandLine(new Main());
-    (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
+    (named.isEmpty() ? all : named).forEach(line::addSubcommand);
+    line.getHelpSectionMap().put(SECTION_KEY_COMMAND_LIST, Main::listInGroups);
     return line;
+  }
+
+  private static String listInGroups(Help help) {
+    var text = new StringBuilder();
+    for (CommandGroup group : GROUPS) {
+      var commands = new LinkedHashMap<String, Help>();
+      group.commands().stream()
+          .map(Main::nameOf)
+          .filter(help.subcommands()::containsKey)
+          .forEach(name -> commands.put(name, help.subcommands().get(name)));
+      text.append("%n%s:%n".formatted(group.heading())).append(help.commandList(commands));
+    }
+    return text.toString();
   }
 
   private static String nameOf(Class<?> command) {

@@ -24,6 +24,7 @@ final class S3Options {
 
   @Option(
       names = "--store-endpoint",
+      converter = HttpUrlConverter.class,
       paramLabel = "URL",
       description = "The service that has those buckets, if it is not AWS.")
   private Optional<URI> endpoint = Optional.empty();

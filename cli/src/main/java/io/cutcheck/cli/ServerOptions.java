@@ -16,6 +16,7 @@ final class ServerOptions {
   @Option(
       names = "--server",
       split = ",",
+      converter = HttpUrlConverter.class,
       paramLabel = "URL",
       description = "Nodes of the cluster. Give several, to get past one that is down.")
   private List<URI> urls = List.of();
@@ -33,9 +34,7 @@ final class ServerOptions {
   private Path authority;
 
   List<URI> urls() {
-    if (urls.isEmpty()
-        || !urls.stream()
-            .allMatch(url -> url.getHost() != null && url.toString().matches("https?://.*"))) {
+    if (urls.isEmpty()) {
       throw new UsageError("--server needs one or more URLs, such as http://127.0.0.1:7700");
     }
     return urls;

@@ -176,6 +176,22 @@ class CheckCommandTest {
   }
 
   @Test
+  void helpListsTheCommandsInGroups() {
+    assertThat(cutcheck("--help").out())
+        .containsSubsequence("on this machine:", "check", "Use a cluster:", "submit", "load-test");
+    assertThat(cutcheck("cluster", "--help").out()).contains("rebuild").doesNotContain("Make runs");
+  }
+
+  @Test
+  void aServerThatIsNoUrlIsAUsageError() {
+    for (String server : List.of("127.0.0.1:7700", "localhost:7700", "n1", "http://n1:77000")) {
+      Ran ran = cutcheck("list", "batches", "--server", server);
+      assertThat(ran.exit()).isEqualTo(2);
+      assertThat(ran.err()).contains(server, "http://").doesNotContain("Exception");
+    }
+  }
+
+  @Test
   void theProgressBarIsClearedBeforeResultsArePrinted() {
     StringWriter err = new StringWriter();
     ProgressLine progress = new ProgressLine(new PrintWriter(err), 2, "run", true);

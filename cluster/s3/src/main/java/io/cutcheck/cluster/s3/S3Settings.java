@@ -19,11 +19,6 @@ public record S3Settings(
     if (endpoint.isPresent() && store.isEmpty() && sources.isEmpty()) {
       throw new IllegalArgumentException("--store-endpoint needs --store or --source-bucket");
     }
-    if (endpoint
-        .filter(url -> url.getHost() == null || !url.toString().matches("https?://.*"))
-        .isPresent()) {
-      throw new IllegalArgumentException("--store-endpoint must be like https://s3.example.com");
-    }
   }
 
   public boolean isUsed() {

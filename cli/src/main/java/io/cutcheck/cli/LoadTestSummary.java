@@ -6,9 +6,9 @@ import io.cutcheck.cluster.night.RunScore;
 import java.io.PrintWriter;
 import java.util.Locale;
 
-/** Summarises the record of a {@code cutcheck night} load test, as text and as an exit code. */
-final class NightSummary {
-  private NightSummary() {}
+/** Summarises the record of {@code cutcheck load-test}, as text and as an exit code. */
+final class LoadTestSummary {
+  private LoadTestSummary() {}
 
   static void print(NightRecord record, PrintWriter out) {
     NightScore score = record.score();

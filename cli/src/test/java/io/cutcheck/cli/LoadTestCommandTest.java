@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class NightCommandTest {
+class LoadTestCommandTest {
   @TempDir private static Path scratch;
   private static TestCluster cluster;
 
@@ -34,10 +34,10 @@ class NightCommandTest {
     Path one = Files.writeString(scratch.resolve("1.json"), first.out());
     Path two = Files.writeString(scratch.resolve("2.json"), second.out());
 
-    Ran merged = cutcheck("night", "--merge", one, two);
+    Ran merged = cutcheck("load-test", "--merge", one, two);
     assertThat(merged.exit()).as(second.err()).isZero();
     assertThat(merged.out()).contains("8 of 8 runs decided", "wrong verdicts: 0");
-    assertThat(cutcheck("night", "--merge", one).exit()).isEqualTo(4);
+    assertThat(cutcheck("night", "--merge", one).exit()).as("by its name in 1.0").isEqualTo(4);
   }
 
   @Test
@@ -63,7 +63,7 @@ class NightCommandTest {
   private static Ran night(int seed, String servers, Object... more) {
     Stream<Object> usual =
         Stream.of(
-            "night",
+            "load-test",
             "--server",
             servers,
             "--seed",

@@ -25,20 +25,21 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 @Command(
-    name = "night",
+    name = "load-test",
     description =
-        "Upload a night of generated runs, and compare every verdict with the planted truth.",
+        "Load a cluster with a night of generated runs, and compare every verdict with the planted"
+            + " truth.",
     sortOptions = false,
     footerHeading = "%nExamples:%n",
     footer = {
-      "  cutcheck night --server http://127.0.0.1:7700 --seed 3 --runs 200",
+      "  cutcheck load-test --server http://127.0.0.1:7700 --seed 3 --runs 200",
       "On each of 50 machines, and then on one:",
-      "  cutcheck night --runs 20000 --full-size --share 7/50 --dir runs --prepare",
-      "  cutcheck night --runs 20000 --full-size --share 7/50 --dir runs \\",
+      "  cutcheck load-test --runs 20000 --full-size --share 7/50 --dir runs --prepare",
+      "  cutcheck load-test --runs 20000 --full-size --share 7/50 --dir runs \\",
       "    --server $URLS --start-at 1799020800 --json > share7.json",
-      "  cutcheck night --merge share*.json"
+      "  cutcheck load-test --merge share*.json"
     })
-final class NightCommand implements Callable<Integer> {
+final class LoadTestCommand implements Callable<Integer> {
   private static final Pattern SHARE = Pattern.compile("(\\d{1,6})/(\\d{1,6})");
 
   @Spec private CommandSpec spec;
@@ -161,10 +162,10 @@ final class NightCommand implements Callable<Integer> {
       if (json) {
         out.println(record.toJson());
       }
-      NightSummary.print(record, json ? spec.commandLine().getErr() : out);
-      return NightSummary.exitCode(record).number();
+      LoadTestSummary.print(record, json ? spec.commandLine().getErr() : out);
+      return LoadTestSummary.exitCode(record).number();
     } catch (IllegalArgumentException e) {
-      throw new UsageError("night: " + e.getMessage());
+      throw new UsageError("load-test: " + e.getMessage());
     }
   }
 
@@ -206,7 +207,7 @@ final class NightCommand implements Callable<Integer> {
         err.println("warning: this share starts late, as --start-at has passed");
       }
       err.println("uploading");
-      return night.drive(clusterCores, run -> NightSummary.printTrouble(run, err));
+      return night.drive(clusterCores, run -> LoadTestSummary.printTrouble(run, err));
     }
   }
 
