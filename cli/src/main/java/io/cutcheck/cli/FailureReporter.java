@@ -1,6 +1,7 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.ZstdLibrary;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -42,6 +43,8 @@ final class FailureReporter {
           err.println(subject + ": permission denied: " + denied.getFile());
       case IOException io ->
           err.println(subject + ": " + (io.getMessage() == null ? io : io.getMessage()));
+      case LinkageError error when ZstdLibrary.isCauseOf(error) ->
+          err.println(subject + ": " + ZstdLibrary.advice(error));
       case OutOfMemoryError _ ->
           err.printf(
               "%s: out of memory in a heap of %d MiB, so there is no verdict;"

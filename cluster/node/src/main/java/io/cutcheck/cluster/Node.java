@@ -42,6 +42,7 @@ import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
+import io.cutcheck.trace.ZstdLibrary;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -86,6 +87,7 @@ public final class Node implements AutoCloseable {
     this.settings = settings;
     try {
       lock(settings.data());
+      ZstdLibrary.load(settings.data());
       coordination = own(Coordination.connect(settings.place()));
       disk = new DiskWatchdog(settings.data().resolve("probe"), coordination::setMember);
       tasks = own(new BackgroundTasks());

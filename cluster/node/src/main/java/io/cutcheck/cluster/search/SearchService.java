@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.search;
 
 import io.cutcheck.check.CheckOptions;
-import io.cutcheck.check.DiskSpill;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.BackgroundTasks;
@@ -49,7 +48,7 @@ public final class SearchService {
 
   public SearchService(
       SearchSettings settings,
-      CheckOptions usual,
+      CheckOptions options,
       Catalog catalog,
       Peers peers,
       RunStore store,
@@ -57,9 +56,7 @@ public final class SearchService {
       TraceLoader loader,
       BackgroundTasks tasks) {
     this.settings = settings;
-    this.options =
-        usual.withSpill(
-            DiskSpill.in(store.scratch().folder()).leaving(store.scratch().reserveBytes()));
+    this.options = options;
     this.catalog = catalog;
     this.peers = peers;
     this.checkpoints = new CheckpointStore(catalog, store);

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.services;
 
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.check.DiskSpill;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
@@ -70,9 +72,14 @@ public record NodeServices(
     var suites = new SuiteCache(catalog);
     var owners = new OwnerSelector(peers, store::nodesFor, tasks.random(), columns.isOn());
     var publisher = new VerdictPublisher(catalog, store, metrics);
+    // A node may have no temporary folder that it can write to.
+    CheckOptions options =
+        settings
+            .options()
+            .withSpill(
+                DiskSpill.in(store.scratch().folder()).leaving(store.scratch().reserveBytes()));
     var searches =
-        new SearchService(
-            search, settings.options(), catalog, peers, store, scheduler, loader, tasks);
+        new SearchService(search, options, catalog, peers, store, scheduler, loader, tasks);
     var executor =
         new JobExecutor(catalog, peers, publisher, searches::optionsFor, owners, metrics, tasks);
     var dispatcher = new JobDispatcher(catalog, peers, scheduler, loader, suites, executor, tasks);
@@ -86,7 +93,7 @@ public record NodeServices(
             recorder,
             dispatcher,
             tasks);
-    var onDemand = new OnDemandWork(scheduler, loader, settings.options(), clock);
+    var onDemand = new OnDemandWork(scheduler, loader, options, clock);
     var proofs = new ProofService(suites, publisher, onDemand);
     var digests = new DigestBuilder(catalog, publisher, clock);
     return new NodeServices(
