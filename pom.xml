@@ -34,6 +34,10 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <format.flags>--dry-run --set-exit-if-changed</format.flags>
+    <!-- Long fuzzing and planted bugs run only in the profile "long". -->
+    <excludedGroups>long</excludedGroups>
+    <!-- Test classes run side by side, in a JVM for every four cores. -->
+    <forkCount>0.25C</forkCount>
   </properties>
 
   <dependencyManagement>
@@ -327,6 +331,12 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>long</id>
+      <properties>
+        <excludedGroups/>
+      </properties>
+    </profile>
     <profile>
       <!-- Someone who only installs the libraries needs the formatter and PMD no more than the tests. -->
       <id>skip-checks</id>

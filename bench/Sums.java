@@ -1,6 +1,7 @@
 import io.cutcheck.detect.closure.MaximumClosure;
 import io.cutcheck.detect.order.Implications;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.Messages;
@@ -24,7 +25,7 @@ import java.util.function.IntToLongFunction;
  */
 final class Sums {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-  private static final String ROW = "%-14s %20s %7s %7s %7s %7s %7s %7s %7s%n";
+  private static final String ROW = "%-14s %20s %7s %7s %7s %7s %7s%n";
 
   public static void main(String[] runs) throws Exception {
     for (String run : runs) {
@@ -32,8 +33,7 @@ final class Sums {
       EventOrder order = EventOrder.of(trace);
       long shared = millis(() -> EventOrder.of(trace).timeline()) - millis(() -> EventOrder.of(trace));
       System.out.printf("%n%s: the timeline, shared by all sums, takes %d%n", run, shared);
-      System.out.printf(
-          ROW, "weights", "maximum", "max/5", "max", "max+1", "+10%", "exact", "proof", "+10%");
+      System.out.printf(ROW, "weights", "maximum", "max/5", "max", "max+1", "+10%", "exact");
       Map<String, long[]> weights = weights(trace);
       weights.forEach((name, weight) -> measure(name, order, weight));
       measure("sliced credits", slice(order), weights.get("credits"));
@@ -41,7 +41,7 @@ final class Sums {
   }
 
   private static void measure(String name, EventOrder order, long[] weights) {
-    long maximum = new MaximumClosure(order, weights).maximum();
+    long maximum = maximum(order, weights);
     long above = maximum + maximum / 10 + 1;
     System.out.printf(
         ROW,
@@ -51,15 +51,26 @@ final class Sums {
         decide(order, weights, maximum, true),
         decide(order, weights, maximum + 1, false),
         decide(order, weights, above, false),
-        millis(() -> new MaximumClosure(order, weights).maximum()),
-        millis(() -> new MaximumClosure(order, weights).flow(maximum + 1)),
-        millis(() -> new MaximumClosure(order, weights).flow(above)));
+        millis(() -> maximum(order, weights)));
+  }
+
+  /** What the open events of the heaviest cut weigh. */
+  private static long maximum(EventOrder order, long[] weights) {
+    int[] least = order.least();
+    int[] cut = new MaximumClosure(order, weights).heaviestCut(Meter.unlimited());
+    long sum = 0;
+    for (int process = 0; process < cut.length; process++) {
+      int first = order.events().first(process);
+      sum += Arrays.stream(weights, first + least[process], first + cut[process]).sum();
+    }
+    return sum;
   }
 
   private static long decide(EventOrder order, long[] weights, long bound, boolean expected) {
     return millis(
         () -> {
-          if (new MaximumClosure(order, weights).cutWeighingAtLeast(bound).isPresent() != expected) {
+          var result = new MaximumClosure(order, weights).reach(bound, Meter.unlimited());
+          if (result instanceof MaximumClosure.Reached != expected) {
             throw new AssertionError("wrong answer for " + bound);
           }
         });

@@ -8,6 +8,11 @@
   </parent>
   <artifactId>cutcheck-cli</artifactId>
 
+  <properties>
+    <!-- One JVM hands out the ports. The tests run side by side on threads. -->
+    <forkCount>1</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.cutcheck</groupId>

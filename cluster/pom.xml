@@ -25,6 +25,11 @@
     <module>local</module>
   </modules>
 
+  <properties>
+    <!-- One JVM hands out a module's ports. Its tests run side by side on threads. -->
+    <forkCount>1</forkCount>
+  </properties>
+
   <dependencyManagement>
     <dependencies>
       <dependency>

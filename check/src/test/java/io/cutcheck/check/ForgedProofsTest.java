@@ -25,12 +25,14 @@ import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Takes real proofs to claims that brute force says are false, as they are and altered at random.
  * All must be refused.
  */
+@Tag("long")
 class ForgedProofsTest {
   private static final int RUNS = Integer.getInteger("runs", 300);
   private static final CheckOptions WITH_PROOFS = CheckOptions.DEFAULT.withProofs(true);

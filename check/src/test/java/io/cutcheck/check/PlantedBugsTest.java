@@ -19,12 +19,14 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Plants a bug at each branch of detection in turn. Brute force only keeps the score: certifying
  * must stop every wrong verdict without it.
  */
+@Tag("long")
 class PlantedBugsTest {
   private static final int RUNS = 150;
   private static final int TRIALS_A_BUG = Integer.getInteger("trials", 120);

@@ -11,6 +11,7 @@ import io.cutcheck.trace.Trace;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Moves a threshold across the point where the answer changes, against brute force. A random one
  * seldom lands there, and only there are the costlier methods needed.
  */
+@Tag("long")
 class ThresholdsTest {
   private static final long FIRST_SEED = Long.getLong("seed", 0);
   private static final long RUNS = Long.getLong("runs", 120);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The reader against {@link ReferenceReader}, on random runs, whole and damaged. */
@@ -63,6 +64,7 @@ class DifferentialTest {
     assertThat(ReferenceReader.assertAgrees(RandomLogs.of(random, 12_000))).isEmpty();
   }
 
+  @Tag("long")
   @Test
   void damagedRunsGiveTheSameTraceOrATrueProblem() throws IOException {
     var seen = EnumSet.noneOf(Problem.Code.class);

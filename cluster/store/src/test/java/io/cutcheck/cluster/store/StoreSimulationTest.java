@@ -21,12 +21,14 @@ import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Repair, clean-up, retention and recovery, each on many seeded histories in virtual time. */
+@Tag("long")
 class StoreSimulationTest {
   private static final Duration FORTNIGHT = Duration.ofDays(14);
 
