@@ -8,8 +8,14 @@ package io.cutcheck.detect.closure;
  * @param windowStep how many new nodes each window takes in
  * @param windowOverlap how many nodes it keeps of the one before
  * @param repairStepsPerNode how long the windows' flow is repaired before it is thrown away
+ * @param sparseness a sum is sparse if at most one event in so many changes it
  */
 record ClosureTuning(
-    int glanceEvents, int boxEvents, int windowStep, int windowOverlap, int repairStepsPerNode) {
-  static final ClosureTuning DEFAULT = new ClosureTuning(1 << 16, 1 << 14, 4096, 2048, 8);
+    int glanceEvents,
+    int boxEvents,
+    int windowStep,
+    int windowOverlap,
+    int repairStepsPerNode,
+    int sparseness) {
+  static final ClosureTuning DEFAULT = new ClosureTuning(1 << 16, 1 << 14, 4096, 2048, 8, 4);
 }

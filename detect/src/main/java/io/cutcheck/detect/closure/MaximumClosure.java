@@ -12,9 +12,10 @@ import java.util.concurrent.atomic.AtomicReference;
  * 1976; Chase and Garg 1998).
  *
  * <p>The order's own sweep gives a lower bound and the {@link TickCeiling} an upper one. Flows are
- * solved only for a bound between the two, and only in the windows where it could be reached. Safe
- * to share between threads. Some work is kept for the next question, but neither an answer nor the
- * steps that are charged for it depend on earlier questions.
+ * solved only for a bound between the two, and only in the windows where it could be reached, or on
+ * a {@link SparseNetwork} if those are too many. Safe to share between threads. Some work is kept
+ * for the next question, but neither an answer nor the steps that are charged for it depend on
+ * earlier questions.
  */
 public final class MaximumClosure {
   /** Whether some cut reaches a bound. */
@@ -23,8 +24,11 @@ public final class MaximumClosure {
   /** An early cut that does. */
   public record Reached(int[] cut) implements Result {}
 
-  /** None does. The ceiling shows it outside these windows of the order's timeline. */
-  public record NotReached(List<SumBound.Window> windows) implements Result {}
+  /** None does. The ceiling shows it outside these windows of the ticks that the chain gives. */
+  public record NotReached(int[] chain, List<SumBound.Window> windows) implements Result {}
+
+  /** With more ticks than one in so many at the bound, the windows cover much of the run. */
+  private static final int TICKS_PER_HIGH_TICK = 4;
 
   private final EventOrder order;
   private final long[] weightOfEvent;
@@ -56,7 +60,27 @@ public final class MaximumClosure {
       meter.charge(order.openCount());
       cut = firstInSweep(bound, order.openCount());
     }
-    return cut.isPresent() ? new Reached(cut.get()) : solver.reach(bound);
+    if (cut.isPresent()) {
+      return new Reached(cut.get());
+    }
+    return refuteSparsely(bound, meter).orElseGet(() -> solver.reach(bound));
+  }
+
+  /** Worth a try where windows would cover much of the run, and few events weigh anything. */
+  private Optional<Result> refuteSparsely(long bound, Meter meter) {
+    if (order.hasGroups()
+        || ceiling().ticksReaching(bound) <= order.timeline().lastTick() / TICKS_PER_HIGH_TICK
+        || ceiling().weightyEvents() > order.openCount() / tuning.sparseness()) {
+      return Optional.empty();
+    }
+    meter.charge(2L * order.openCount());
+    SparseNetwork sparse = new SparseNetwork(order, weightOfEvent);
+    SlidingWindowFlow.solve(sparse.network, bound, tuning, meter);
+    if (sparse.network.surplus() >= bound) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new NotReached(new int[0], List.of(new SumBound.Window(0, 0, sparse.flow()))));
   }
 
   /** The least of the cuts that weigh most. */

@@ -20,6 +20,16 @@ final class RankedBitSet {
     return (int) (words[number >> 6] >>> number) & 1;
   }
 
+  /** The least member from this number on, or {@link Integer#MAX_VALUE}. */
+  int next(int from) {
+    int word = from >> 6;
+    long bits = words[word] & -1L << from;
+    while (bits == 0 && ++word < words.length) {
+      bits = words[word];
+    }
+    return bits == 0 ? Integer.MAX_VALUE : word << 6 | Long.numberOfTrailingZeros(bits);
+  }
+
   /** The members, counted from 0 in ascending order. Add no more after this. */
   Numbering numbering() {
     int[] before = new int[words.length + 1];

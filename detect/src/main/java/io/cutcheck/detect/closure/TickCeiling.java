@@ -29,6 +29,7 @@ final class TickCeiling {
   private int front;
   private int back;
   private long current;
+  private int weightyEvents;
 
   TickCeiling(EventOrder order, long[] weightOfEvent) {
     timeline = order.timeline();
@@ -45,6 +46,19 @@ final class TickCeiling {
 
   long at(int tick) {
     return heights[tick];
+  }
+
+  /** How many open events weigh anything. */
+  int weightyEvents() {
+    return weightyEvents;
+  }
+
+  int ticksReaching(long bound) {
+    int ticks = 0;
+    for (int tick = 0; tick <= timeline.lastTick(); tick++) {
+      ticks += heights[tick] >= bound ? 1 : 0;
+    }
+    return ticks;
   }
 
   /** The first tick where the ceiling is highest. */
@@ -81,6 +95,7 @@ final class TickCeiling {
         -1; // the first event, from the last weighty one on, that leads to an allowed state
     for (int start = from; start < to; start += BATCH) {
       int count = weighty(weightOfEvent, start, Math.min(to, start + BATCH), batch);
+      weightyEvents += count;
       for (int i = 0; i < count; i++) {
         int event = batch[i];
         if (nextAllowed < event) {

@@ -74,7 +74,7 @@ final class WindowSolver {
       }
       windows.add(new SumBound.Window(next.firstTick, next.lastTick, solved.flow));
     }
-    return new MaximumClosure.NotReached(windows);
+    return new MaximumClosure.NotReached(timeline.chain(), windows);
   }
 
   /** The least of the heaviest cuts. No other of them has an earlier tick. */

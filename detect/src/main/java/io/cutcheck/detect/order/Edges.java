@@ -72,6 +72,20 @@ public final class Edges {
     return first[event];
   }
 
+  /** The event that the edge leaves, by binary search. */
+  public int source(int edge) {
+    int low = 0;
+    for (int high = first.length - 1; high - low > 1; ) {
+      int middle = (low + high) >>> 1;
+      if (first[middle] <= edge) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
   public int target(int edge) {
     return targets[edge];
   }

@@ -31,9 +31,8 @@ public final class SumSolver {
     long open = threshold - sum.weightAt(order.least());
     return switch (closureOf(order, sum, meter).reach(open, meter)) {
       case MaximumClosure.Reached(int[] cut) -> new Reached(cut);
-      case MaximumClosure.NotReached(List<SumBound.Window> windows) ->
-          new Bounded(
-              new SumBound(mixOf(order, sum), threshold - 1, order.timeline().chain(), windows));
+      case MaximumClosure.NotReached(int[] chain, List<SumBound.Window> windows) ->
+          new Bounded(new SumBound(mixOf(order, sum), threshold - 1, chain, windows));
     };
   }
 

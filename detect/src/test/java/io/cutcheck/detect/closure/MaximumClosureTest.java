@@ -83,8 +83,7 @@ class MaximumClosureTest {
         assertThat(problem.isCut(cut)).isTrue();
         assertThat(problem.weightOf(cut)).isGreaterThanOrEqualTo(bound);
       } else {
-        assertThat(problem.boundProvedBy(((MaximumClosure.NotReached) result).windows()))
-            .isLessThan(bound);
+        assertThat(problem.boundProvedBy((MaximumClosure.NotReached) result)).isLessThan(bound);
       }
       if (random.nextInt(4) == 0) {
         assertThat(problem.weightOf(asked.heaviestCut(meter))).isEqualTo(maximum);

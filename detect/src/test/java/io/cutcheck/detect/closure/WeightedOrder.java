@@ -29,7 +29,8 @@ record WeightedOrder(EventOrder order, long[] weights, ClosureTuning tuning) {
             1 << random.nextInt(9),
             1 << random.nextInt(7),
             random.nextInt(40),
-            random.nextInt(4));
+            random.nextInt(4),
+            random.nextInt(1, 3));
     return new WeightedOrder(
         order, weights(trace, random), random.nextInt(4) == 0 ? ClosureTuning.DEFAULT : small);
   }
@@ -105,7 +106,11 @@ record WeightedOrder(EventOrder order, long[] weights, ClosureTuning tuning) {
   }
 
   /** The ceiling outside the windows, and in each window the bound that its flow gives. */
-  long boundProvedBy(List<SumBound.Window> windows) {
+  long boundProvedBy(MaximumClosure.NotReached proof) {
+    List<SumBound.Window> windows = proof.windows();
+    if (proof.chain().length == 0 && !windows.isEmpty()) {
+      return boundIn(order.least(), order.greatest(), windows.getFirst().flow());
+    }
     Timeline timeline = order.timeline();
     TickCeiling ceiling = new TickCeiling(order, weights);
     BitSet inWindow = new BitSet();
