@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A crash may delay a job, but never loses it or changes its answer. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("long")
 class JobFaultsTest {
   private static final String CRASH_AT = "CUTCHECK_CRASH_AT";
 

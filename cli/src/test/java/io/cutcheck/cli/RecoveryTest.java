@@ -11,6 +11,7 @@ import io.cutcheck.testkit.Machine;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** The catalog goes back in time or is lost, and ZooKeeper servers are destroyed and replaced. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("long")
 class RecoveryTest {
   @TempDir private Path folder;
 

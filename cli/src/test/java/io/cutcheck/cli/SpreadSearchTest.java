@@ -33,12 +33,14 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** One search on four real nodes, whose report must be the local one whatever befalls them. */
+@Tag("long")
 class SpreadSearchTest {
   private static final int NODES = 4;
   private static final long AMPLE = 1_000_000_000_000L;
