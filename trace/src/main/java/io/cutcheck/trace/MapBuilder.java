@@ -113,7 +113,7 @@ final class MapBuilder {
   }
 
   private int addKey(JsonString text) {
-    memory.spend(MemoryAccount.STRING + (long) MemoryAccount.TEXT_BYTE * text.length);
+    memory.spend(MemoryAccount.MAP_KEY + (long) MemoryAccount.TEXT_BYTE * text.length);
     int key = keys.add(text.bytes, text.from, text.length);
     if (KEY_WORDS * key == byKey.length) {
       byKey = Arrays.copyOf(byKey, 2 * byKey.length);
@@ -167,6 +167,14 @@ final class MapBuilder {
     memory.spend(MemoryAccount.MAP_CHANGE);
     countByProcess[process]++;
     changes.add(state, 2 * (byKey[at + RANK] - 1) + removal);
+  }
+
+  /** Frees what only parsing needs, which is most of what a key costs, for the merge. */
+  void endParsing() {
+    byKey = null;
+    keyByInteger = null;
+    added = null;
+    keys.dropIndex();
   }
 
   /** The keys that have had a value, in the order in which they got their first. */

@@ -19,6 +19,7 @@ final class MapMerger {
 
   /** Pieces are added in process order. */
   void add(MapBuilder map, PartOffsets offsets) {
+    map.endParsing();
     map.owners.stream().forEach(process -> owners.set(offsets.firstProcess() + process));
     if (map.type != null) {
       pieces.add(new Piece(map, offsets));
@@ -38,6 +39,7 @@ final class MapMerger {
       }
       keysOfPieces.add(keys);
     }
+    keyTexts.dropIndex();
   }
 
   /** Adds the keys' texts to the run's strings. Only this step can't run beside other maps'. */

@@ -15,6 +15,7 @@ final class MemoryAccount {
   static final int OVERSIZED_TIMESTAMP = 160;
   static final int NAME = 768;
   static final int STRING = 128;
+  static final int MAP_KEY = 176;
   static final int TEXT_BYTE = 3;
 
   private static final int DRAWN_AT_ONCE = 1 << 18;

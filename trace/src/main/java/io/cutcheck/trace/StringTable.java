@@ -86,6 +86,12 @@ final class StringTable {
     return size++;
   }
 
+  /** Frees all but the texts. Nothing can be found or added afterwards. */
+  void dropIndex() {
+    heads = null;
+    slots = null;
+  }
+
   String get(int number) {
     return ByteWords.decode(texts, starts[number], starts[number + 1] - starts[number]);
   }

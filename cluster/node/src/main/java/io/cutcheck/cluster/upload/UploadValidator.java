@@ -77,13 +77,29 @@ public final class UploadValidator {
     queued.run();
     Trace trace = null;
     try {
-      trace = read(permit, logs, source -> Traces.read(source, limits.withMemoryBytes(memory)));
+      trace = read(permit, logs, source -> parse(source, memory));
       permit.resize(TraceLoader.memoryToCheck(trace.memoryBytes(), trace.events().count()));
       return new ValidatedRun(trace, permit);
     } finally {
       if (trace == null) {
         permit.close();
       }
+    }
+  }
+
+  /**
+   * Odd logs can take up to about twice what the reader counts. If such a run exhausts the heap
+   * with most of the node's memory granted, no later try will do better, so it gets half the limit.
+   * A run that is within that was not to blame.
+   */
+  private Trace parse(RunSource logs, long memory) throws RejectedRun, IOException {
+    try {
+      return Traces.read(logs, limits.withMemoryBytes(memory));
+    } catch (OutOfMemoryError e) {
+      if (memory <= scheduler.memoryBytes() / 2) {
+        throw e;
+      }
+      return Traces.read(logs, limits.withMemoryBytes(memory / 2));
     }
   }
 
