@@ -19,5 +19,10 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -3,10 +3,10 @@ package io.cutcheck.cli;
 import static io.cutcheck.cli.Ran.cutcheck;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.security.Credentials;
 import io.cutcheck.cluster.security.Role;
+import io.cutcheck.testkit.CompanyAuthority;
 import io.cutcheck.testkit.Eventually;
 import java.io.IOException;
 import java.net.Socket;
@@ -23,12 +23,13 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 class CompanyCertificatesTest {
   @TempDir private Path folder;
+  private CompanyAuthority issuer;
 
   @Test
   void certificatesChangeWithoutAStopAndTheirNamesAreChecked() throws Exception {
-    openssl("req -x509 -newkey rsa:2048 -nodes -subj /CN=company -keyout ca.key -out ca.pem");
-    Path company = folder.resolve("ca.pem");
-    String nodes = issue("DNS:n1.ci.example.com,IP:127.0.0.1");
+    issuer = CompanyAuthority.create(folder);
+    Path company = issuer.certificate();
+    String nodes = issuer.issue("DNS:n1.ci.example.com,IP:127.0.0.1");
     try (var cluster = TestCluster.secured(folder.resolve("cluster"), 3)) {
       Path credentials = cluster.credentials().authorityFile().getParent();
       Path formerAuthority =
@@ -70,20 +71,6 @@ class CompanyCertificatesTest {
     }
   }
 
-  @Test
-  void aCompanysAuthorityNeedsTheNodesNames() throws Exception {
-    openssl("req -x509 -newkey rsa:2048 -nodes -subj /CN=company -keyout ca.key -out ca.pem");
-    Path credentials = folder.resolve("credentials");
-    Credentials.create(credentials, List.of());
-    Files.writeString(credentials.resolve("ca.pem"), Files.readString(folder.resolve("ca.pem")));
-    Files.writeString(credentials.resolve("node.pem"), issue("DNS:n1.ci.example.com"));
-    assertThatThrownBy(() -> Credentials.read(credentials))
-        .hasMessageContaining("node-names must list");
-    Files.writeString(credentials.resolve("node-names"), "*.example.com");
-    assertThatThrownBy(() -> Credentials.read(credentials).requireAcceptable())
-        .hasMessageContaining("is not a node's");
-  }
-
   private Ran submit(TestCluster cluster, String servers, Path authority, String name)
       throws IOException {
     Path scratch = Files.createTempDirectory(folder, name);
@@ -113,7 +100,7 @@ class CompanyCertificatesTest {
     Path own = Files.createTempDirectory(folder, "machine");
     Credentials.create(own, List.of());
     Files.writeString(own.resolve("ca.pem"), Files.readString(nodes.resolve("ca.pem")));
-    Files.writeString(own.resolve("node.pem"), issue(name));
+    Files.writeString(own.resolve("node.pem"), issuer.issue(name));
     Files.writeString(own.resolve("node-names"), "*.example.com\n*.ci.example.com");
     try (Socket socket =
         Credentials.read(own).tls().getSocketFactory().createSocket("127.0.0.1", port)) {
@@ -122,24 +109,5 @@ class CompanyCertificatesTest {
     } catch (IOException refused) {
       return false;
     }
-  }
-
-  private String issue(String names) throws Exception {
-    openssl(
-        "req -x509 -CA ca.pem -CAkey ca.key -newkey rsa:2048 -nodes -subj /CN=machine -keyout"
-            + " leaf.key -out leaf.pem -addext basicConstraints=CA:FALSE -addext subjectAltName="
-            + names);
-    return Files.readString(folder.resolve("leaf.key"))
-        + Files.readString(folder.resolve("leaf.pem"));
-  }
-
-  private void openssl(String arguments) throws Exception {
-    Process process =
-        new ProcessBuilder(("openssl " + arguments).split(" "))
-            .directory(folder.toFile())
-            .redirectErrorStream(true)
-            .start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor()).as(output).isZero();
   }
 }

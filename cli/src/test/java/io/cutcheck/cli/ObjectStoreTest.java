@@ -4,8 +4,10 @@ import static io.cutcheck.cli.Ran.cutcheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.testkit.Eventually;
 import io.cutcheck.testkit.Machine;
+import io.cutcheck.testkit.TestS3;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -25,7 +27,7 @@ class ObjectStoreTest {
 
   @Test
   void allNodesMayBeDestroyedTogetherAndTheBucketBringsEverythingBack() throws Exception {
-    try (var s3 = TestS3.start(folder)) {
+    try (var s3 = startS3()) {
       Sample run = Sample.of(folder, "run", 1);
       String report;
       try (var cluster = TestCluster.up(folder.resolve("first"), 3, s3.flags())) {
@@ -65,7 +67,7 @@ class ObjectStoreTest {
 
   @Test
   void aSecondClusterIsRefusedWhileTheOwnerLivesAndADisplacedOwnerSaysSo() throws Exception {
-    try (var s3 = TestS3.start(folder);
+    try (var s3 = startS3();
         var first = TestCluster.up(folder.resolve("first"), 1, s3.flags());
         var second = TestCluster.up(folder.resolve("second"), 1)) {
       Api owner = first.api(0);
@@ -98,7 +100,7 @@ class ObjectStoreTest {
 
   @Test
   void aStoreThatIsDownOrReturnsWrongBytesGivesAnErrorAndNeverAnAnswer() throws Exception {
-    try (var s3 = TestS3.start(folder);
+    try (var s3 = startS3();
         var cluster = TestCluster.up(folder.resolve("cluster"), 1, s3.flags())) {
       Api api = cluster.api(0);
       Sample run = Sample.of(folder, "run", 1).upload(api);
@@ -130,7 +132,7 @@ class ObjectStoreTest {
 
   @Test
   void runsExpireFromTheBucket() throws Exception {
-    try (var s3 = TestS3.start(folder);
+    try (var s3 = startS3();
         var cluster = TestCluster.up(folder.resolve("cluster"), 1, s3.flags("--retention=4s"))) {
       cluster.api(0).put("/v1/runs/run", Sample.of(folder, "run", 1).bytes()).is(201);
       assertThat(s3.objectsOf("run")).isNotEmpty();
@@ -141,7 +143,7 @@ class ObjectStoreTest {
 
   @Test
   void submitChecksRunsThatLieInAnAllowedBucket() throws Exception {
-    try (var s3 = TestS3.start(folder);
+    try (var s3 = startS3();
         var cluster =
             TestCluster.up(
                 folder.resolve("cluster"),
@@ -191,6 +193,10 @@ class ObjectStoreTest {
       assertThat(submit.apply("s3://logs/*").err()).contains("--source-bucket");
       cluster.api(0).put("/v1/runs/x?from=s3://logs/night/../nightly/secret", "").is(400);
     }
+  }
+
+  private TestS3 startS3() throws IOException {
+    return TestS3.start(Ran.REPOSITORY, folder, FreePorts.freeBlock(1));
   }
 
   private static List<JsonNode> reports(Ran ran) throws IOException {

@@ -106,17 +106,6 @@ class SecuredClusterTest {
   }
 
   @Test
-  void credentialsFromBeforeTheAdminTokenStillWork() throws Exception {
-    Credentials made = Credentials.create(scratch.resolve("old"), List.of());
-    Files.delete(made.tokenFile(Role.ADMIN));
-
-    Credentials old = Credentials.read(scratch.resolve("old"));
-
-    assertThat(old.roleOf(made.token(Role.WRITE))).contains(Role.WRITE);
-    assertThat(old.roleOf(made.token(Role.ADMIN))).isEmpty();
-  }
-
-  @Test
   void noTokenGoesInPlainTextOrToAnotherCluster() throws Exception {
     URI plain = URI.create("http://" + cluster.url(0).getAuthority() + "/healthz");
     assertThatThrownBy(() -> status(ours.tls(), "GET", plain, null))

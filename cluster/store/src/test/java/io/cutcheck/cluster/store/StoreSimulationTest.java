@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
-import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
@@ -286,22 +285,6 @@ class StoreSimulationTest {
 
             assertThat(stores.diskOf(stores.anyNode()).setAside().manifests("run")).hasSize(2);
           }
-        });
-  }
-
-  @Test
-  void anUploadThatChoseItsReplicasBeforeADrainCannotCommitAfterIt() {
-    SimulatedCluster.play(
-        0,
-        cluster -> {
-          Catalog catalog = cluster.start("n0", "").catalog();
-          catalog.open();
-          RunEntry before = catalog.runs().read("paused");
-          catalog.draining().update(_ -> Set.of("n1"));
-          var record =
-              new RunRecord(
-                  Sha256.of(new byte[1]), List.of("n1"), List.of(), 1, 1, 1, true, "", 0, 0);
-          assertThat(catalog.change(before).put(record).commit()).isFalse();
         });
   }
 

@@ -1,7 +1,5 @@
-package io.cutcheck.cluster.simulation;
+package io.cutcheck.cluster.catalog;
 
-import io.cutcheck.cluster.catalog.Znode;
-import io.cutcheck.cluster.catalog.ZnodeOp;
 import java.util.HashMap;
 import java.util.List;
 import java.util.NavigableMap;
@@ -10,27 +8,30 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 
-/** Znodes in memory, with every earlier state of them, so that a reader can lag. */
-final class VersionedTree {
+/**
+ * The rules of a {@link ZnodeTree}, in memory, for this module's tests and for the simulation. It
+ * keeps every earlier state, so that a reader can lag.
+ */
+public final class VersionedTree {
   /** A znode from one transaction on. It is null once deleted. */
   private record Revision(long transaction, Znode znode, Revision before) {}
 
   private final NavigableMap<String, Revision> revisions = new TreeMap<>();
   private long latest;
 
-  VersionedTree() {
+  public VersionedTree() {
     revisions.put("", new Revision(0, new Znode(new byte[0], 0, 0, 0, 0), null));
   }
 
-  long latest() {
+  public long latest() {
     return latest;
   }
 
-  Optional<Znode> read(String path, long transaction) {
+  public Optional<Znode> read(String path, long transaction) {
     return Optional.ofNullable(at(revisions.get(path), transaction)).map(Revision::znode);
   }
 
-  List<String> children(String parent, long transaction) {
+  public List<String> children(String parent, long transaction) {
     return revisions.subMap(parent + "/", parent + "0").keySet().stream()
         .filter(path -> parentOf(path).equals(parent) && read(path, transaction).isPresent())
         .map(path -> path.substring(parent.length() + 1))
@@ -38,7 +39,7 @@ final class VersionedTree {
   }
 
   /** Applies all or nothing, by ZooKeeper's rules. */
-  boolean commit(List<ZnodeOp> operations, long millis) {
+  public boolean commit(List<ZnodeOp> operations, long millis) {
     var changed = new HashMap<String, Znode>();
     Function<String, Znode> current =
         path -> changed.containsKey(path) ? changed.get(path) : read(path, latest).orElse(null);
@@ -72,7 +73,7 @@ final class VersionedTree {
   }
 
   /** Forgets everything after that transaction. */
-  void rollBack(long transaction) {
+  public void rollBack(long transaction) {
     revisions.replaceAll((_, revision) -> at(revision, transaction));
     revisions.values().removeIf(Objects::isNull);
   }

@@ -1,8 +1,5 @@
-package io.cutcheck.cli;
+package io.cutcheck.testkit;
 
-import io.cutcheck.cluster.common.FreePorts;
-import io.cutcheck.testkit.Eventually;
-import io.cutcheck.testkit.Machine;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -13,14 +10,14 @@ import java.util.stream.Stream;
 
 /**
  * A real S3 server, S3Proxy, with the buckets "store" and "logs". Each object is a file under
- * {@link #folder}.
+ * {@link #folder}. The build of {@code s3} fetches the server, and a module's pom sets its keys.
  */
-record TestS3(Machine server, URI endpoint, Path folder) implements AutoCloseable {
-  static TestS3 start(Path home) throws IOException {
+public record TestS3(Machine server, URI endpoint, Path folder) implements AutoCloseable {
+  public static TestS3 start(Path repository, Path home, int port) throws IOException {
     Path folder = home.resolve("buckets");
     Files.createDirectories(folder.resolve("store"));
     Files.createDirectories(folder.resolve("logs"));
-    URI endpoint = URI.create("http://127.0.0.1:" + FreePorts.freeBlock(1));
+    URI endpoint = URI.create("http://127.0.0.1:" + port);
     Path settings =
         Files.write(
             home.resolve("s3proxy.conf"),
@@ -39,7 +36,10 @@ record TestS3(Machine server, URI endpoint, Path folder) implements AutoCloseabl
             "-Xmx256m",
             "-XX:TieredStopAtLevel=1",
             "-jar",
-            Path.of("target/dependency/s3proxy.jar").toAbsolutePath().toString(),
+            repository
+                .resolve("cluster/s3/target/dependency/s3proxy.jar")
+                .toAbsolutePath()
+                .toString(),
             "--properties",
             settings.toString());
     var s3 =
@@ -48,7 +48,7 @@ record TestS3(Machine server, URI endpoint, Path folder) implements AutoCloseabl
     return s3;
   }
 
-  void startServer() throws IOException {
+  public void startServer() throws IOException {
     server.start();
     Eventually.holds(
         "the S3 server",
@@ -58,13 +58,13 @@ record TestS3(Machine server, URI endpoint, Path folder) implements AutoCloseabl
         });
   }
 
-  String[] flags(String... more) {
+  public String[] flags(String... more) {
     return Stream.concat(
             Stream.of("--store=s3://store/prod", "--store-endpoint=" + endpoint), Stream.of(more))
         .toArray(String[]::new);
   }
 
-  List<Path> objectsOf(String run) throws IOException {
+  public List<Path> objectsOf(String run) throws IOException {
     Path prefix = folder.resolve("store/prod/runs/" + run);
     try (Stream<Path> objects = Files.exists(prefix) ? Files.list(prefix) : Stream.empty()) {
       return objects.toList();

@@ -1,0 +1,58 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.Closeable;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** A ZooKeeper session that lags as far as it may: it sees the tree as of its own last write. */
+final class LaggingSession implements ZnodeTree {
+  private final VersionedTree tree;
+  private long seen;
+
+  private LaggingSession(VersionedTree tree) {
+    this.tree = tree;
+    seen = tree.latest();
+  }
+
+  /** One node's view of the catalog in that tree. */
+  static Catalog open(VersionedTree tree) throws Unavailable {
+    var catalog = new Catalog(new LaggingSession(tree), Clock.SYSTEM);
+    catalog.open();
+    return catalog;
+  }
+
+  @Override
+  public long session() {
+    return 1;
+  }
+
+  @Override
+  public List<Optional<Znode>> read(List<String> paths) {
+    return paths.stream().map(path -> tree.read(path, seen)).toList();
+  }
+
+  @Override
+  public List<String> children(String parent) {
+    return tree.children(parent, seen);
+  }
+
+  @Override
+  public boolean commit(List<ZnodeOp> operations) {
+    boolean applied = tree.commit(operations, 0);
+    seen = tree.latest();
+    return applied;
+  }
+
+  @Override
+  public Optional<Znode> readAndWatch(String path, Consumer<String> listener) {
+    throw new UnsupportedOperationException("watches are tested in the simulation");
+  }
+
+  @Override
+  public Closeable watchCreations(String parent, Consumer<String> created, Runnable missed) {
+    throw new UnsupportedOperationException("watches are tested in the simulation");
+  }
+}

@@ -1,0 +1,123 @@
+package io.cutcheck.cluster.client;
+
+import static java.net.http.HttpRequest.BodyPublishers.ofString;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.cutcheck.cluster.common.FreePorts;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What is repeated and what is not, against plain HTTP servers that fail in given ways. */
+class RetryingSenderTest {
+  private static final Duration PATIENT = Duration.ofMinutes(1);
+
+  /** In place of a status: the connection is closed without an answer. */
+  private static final int HANG_UP = -1;
+
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final Queue<String> received = new ConcurrentLinkedQueue<>();
+
+  @AfterEach
+  void stop() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void aCallIsRepeatedInFullThroughFailuresAndOverload() throws Exception {
+    URI server = answering(503, HANG_UP, 500, 429, 408, 201);
+    try (var sender = new RetryingSender(List.of(server), "secret", null, PATIENT)) {
+      assertThat(sender.send("PUT", "/path", ofString("body")).statusCode()).isEqualTo(201);
+    }
+    assertThat(received).hasSize(6).containsOnly("PUT /path Bearer secret body");
+  }
+
+  @Test
+  void aRefusalIsNotRepeated() throws Exception {
+    try (var sender = new RetryingSender(List.of(answering(422, 201)), null, null, PATIENT)) {
+      assertThat(sender.send("PUT", "/path", ofString("")).statusCode()).isEqualTo(422);
+    }
+    assertThat(received).hasSize(1);
+  }
+
+  @Test
+  void aServerThatIsDownOrFrozenIsPassedOver() throws Exception {
+    URI down = URI.create("http://127.0.0.1:" + FreePorts.freeBlock(1));
+    try (var neverAccepting = new ServerSocket(0)) {
+      URI frozen = URI.create("http://127.0.0.1:" + neverAccepting.getLocalPort());
+      try (var sender =
+          new RetryingSender(List.of(down, frozen, answering(200)), null, null, PATIENT)) {
+        for (int call = 0; call < 2; call++) {
+          assertThat(sender.send("PUT", "/path", ofString("")).statusCode()).isEqualTo(200);
+        }
+      }
+    }
+  }
+
+  @Test
+  void whenPatienceRunsOutTheLastAnswerIsTheError() throws Exception {
+    try (var sender = new RetryingSender(List.of(answering(503)), null, null, Duration.ZERO)) {
+      assertThatThrownBy(() -> sender.send("PUT", "/path", ofString("")))
+          .hasMessageEndingWith("answer 503")
+          .isInstanceOfSatisfying(ClusterException.class, e -> assertThat(e.isRefusal()).isFalse());
+    }
+  }
+
+  @Test
+  void onlyASuccessfulDownloadReplacesTheFile(@TempDir Path folder) throws Exception {
+    String earlier = "an earlier and much longer download";
+    Path file = Files.writeString(folder.resolve("file"), earlier);
+    try (var sender = new RetryingSender(List.of(answering(403, 200)), null, null, PATIENT)) {
+      sender.download("/path", file);
+      assertThat(file).hasContent(earlier);
+      sender.download("/path", file);
+      assertThat(file).hasContent("{\"detail\":\"answer 200\"}");
+    }
+  }
+
+  /** Starts a server that gives these statuses in turn, and then the last one for ever. */
+  private URI answering(int... statuses) throws IOException {
+    var left = new ConcurrentLinkedQueue<>(IntStream.of(statuses).boxed().toList());
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/path", call -> answer(call, left.size() > 1 ? left.remove() : left.element()));
+    server.start();
+    servers.add(server);
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  private void answer(HttpExchange call, int status) throws IOException {
+    try (call) {
+      String body = new String(call.getRequestBody().readAllBytes(), UTF_8);
+      received.add(
+          String.join(
+              " ",
+              call.getRequestMethod(),
+              call.getRequestURI().getPath(),
+              call.getRequestHeaders().getFirst("Authorization"),
+              body));
+      if (status != HANG_UP) {
+        byte[] detail = ("{\"detail\":\"answer " + status + "\"}").getBytes(UTF_8);
+        call.getResponseHeaders().add("Retry-After", "0");
+        call.sendResponseHeaders(status, detail.length);
+        call.getResponseBody().write(detail);
+      }
+    }
+  }
+}
