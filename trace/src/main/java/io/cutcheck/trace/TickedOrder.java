@@ -22,12 +22,15 @@ public final class TickedOrder {
     this.ticks = ticks;
     this.realEvents = plain.events().count();
     int[] latestTick = new int[realEvents];
-    boolean[] needsTick = new boolean[realEvents];
-    followMessages(latestTick, needsTick);
+    for (int event = 0; event < realEvents; event++) {
+      latestTick[event] = ticks.lastInPast(event);
+    }
     this.sorted = sortBy(latestTick);
     this.firstNeed = new int[realEvents + ticks.count() + 1];
     IntArrayList edges = new IntArrayList(plain.messages().count() + realEvents);
-    addNeedsOfEvents(needsTick, edges);
+    for (int process = 0; process < plain.events().processCount(); process++) {
+      addNeedsOfEvents(process, latestTick, edges);
+    }
     addNeedsOfTicks(edges);
     this.needs = edges.toIntArray();
   }
@@ -55,25 +58,6 @@ public final class TickedOrder {
     return sorted;
   }
 
-  /** Finds the last tick in each event's past, and whether only its own timestamp puts it there. */
-  private void followMessages(int[] latestTick, boolean[] needsTick) {
-    Events events = plain.events();
-    Messages messages = plain.messages();
-    int[] sends = messages.sendsReceived();
-    int[] ofProcess = new int[events.processCount()];
-    for (int event : plain.order()) {
-      int process = events.processOf(event);
-      int known = ofProcess[process];
-      for (int slot = messages.firstReceipt(event);
-          slot < messages.firstReceipt(event + 1);
-          slot++) {
-        known = Math.max(known, latestTick[sends[slot]]);
-      }
-      needsTick[event] = ticks.lastBefore(event) > known;
-      latestTick[event] = ofProcess[process] = Math.max(known, ticks.lastBefore(event));
-    }
-  }
-
   /** Each tick, and then the events whose past ends with it, in the run's own order. */
   private TopologicalSort.Sorted sortBy(int[] latestTick) {
     int[] next = new int[ticks.count() + 2];
@@ -94,17 +78,20 @@ public final class TickedOrder {
     return new TopologicalSort.Sorted(order, ranks);
   }
 
-  private void addNeedsOfEvents(boolean[] needsTick, IntArrayList edges) {
-    Messages messages = plain.messages();
-    int[] sends = messages.sendsReceived();
-    for (int event = 0; event < realEvents; event++) {
-      for (int slot = messages.firstReceipt(event);
-          slot < messages.firstReceipt(event + 1);
-          slot++) {
+  /** An event needs a tick only if its own timestamp puts that in its past, and nothing else. */
+  private void addNeedsOfEvents(int process, int[] latestTick, IntArrayList edges) {
+    int[] receipts = plain.messages().firstReceipts();
+    int[] sends = plain.messages().sendsReceived();
+    int known = 0;
+    int end = plain.events().first(process + 1);
+    for (int event = plain.events().first(process); event < end; event++) {
+      for (int slot = receipts[event]; slot < receipts[event + 1]; slot++) {
         edges.add(sends[slot]);
+        known = Math.max(known, latestTick[sends[slot]]);
       }
-      if (needsTick[event]) {
-        edges.add(eventOf(ticks.lastBefore(event)));
+      if (latestTick[event] > known) {
+        known = latestTick[event];
+        edges.add(eventOf(known));
       }
       firstNeed[event + 1] = edges.size();
     }

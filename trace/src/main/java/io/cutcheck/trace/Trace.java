@@ -31,6 +31,7 @@ public final class Trace {
   private final boolean sealed;
   private final List<String> warnings;
   private final Optional<TickedOrder> ticked;
+  private TimestampRanks timestampRanks;
 
   Trace(
       List<String> processNames,
@@ -146,6 +147,14 @@ public final class Trace {
 
   public Timestamps timestamps() {
     return timestamps;
+  }
+
+  /** Made when first asked for. The timestamps must all be comparable. */
+  public synchronized TimestampRanks timestampRanks() {
+    if (timestampRanks == null) {
+      timestampRanks = new TimestampRanks(this);
+    }
+    return timestampRanks;
   }
 
   public Strings strings() {

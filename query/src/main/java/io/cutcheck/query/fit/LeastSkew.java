@@ -1,11 +1,10 @@
 package io.cutcheck.query.fit;
 
-import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.TimestampRanks;
 import io.cutcheck.trace.Timestamps;
 import io.cutcheck.trace.Trace;
 import java.math.BigDecimal;
-import java.util.Arrays;
 
 /**
  * The least bound on clock skew that does not contradict a run: the most by which {@code ts} ever
@@ -22,36 +21,40 @@ public record LeastSkew(BigDecimal skew, int earlier, int later) {
   /** One pass over the run, whose timestamps must all be comparable. */
   public static LeastSkew of(Trace trace) {
     Timestamps times = trace.timestamps();
-    Events events = trace.events();
+    TimestampRanks ranks = trace.timestampRanks();
+    BigDecimal skew = BigDecimal.ZERO;
+    Timestamps.SkewOrder byClock = times.within(skew);
+    int later = NONE;
+    for (int event = 0; event < trace.events().count(); event++) {
+      int latest = ranks.latestInPast(event);
+      if (latest > ranks.of(event)
+          && times.has(event)
+          && byClock.precedes(event, ranks.example(latest))) {
+        skew = times.exact(ranks.example(latest)).subtract(times.exact(event));
+        byClock = times.within(skew);
+        later = event;
+      }
+    }
+    return new LeastSkew(skew, later == NONE ? NONE : latestBefore(later, trace), later);
+  }
+
+  /** The event in this one's past that has the greatest timestamp, found by walking back to it. */
+  private static int latestBefore(int later, Trace trace) {
+    TimestampRanks ranks = trace.timestampRanks();
     Messages messages = trace.messages();
-    int[] sends = messages.sendsReceived();
-    LeastSkew least = new LeastSkew(BigDecimal.ZERO, NONE, NONE);
-    Timestamps.SkewOrder byClock = times.within(least.skew);
-    int[] latestInPast = new int[events.count()];
-    int[] latestOfProcess = new int[events.processCount()];
-    Arrays.fill(latestOfProcess, NONE);
-    for (int event : trace.order()) {
-      int process = events.processOf(event);
-      int latest = latestOfProcess[process];
+    int latest = ranks.latestInPast(later);
+    int event = later;
+    while (ranks.of(event) != latest) {
+      int next = event - 1;
       for (int slot = messages.firstReceipt(event);
           slot < messages.firstReceipt(event + 1);
           slot++) {
-        latest = later(times, latest, latestInPast[sends[slot]]);
+        int send = messages.sendsReceived()[slot];
+        next = ranks.latestInPast(send) == latest ? send : next;
       }
-      if (times.has(event)) {
-        if (latest != NONE && byClock.precedes(event, latest)) {
-          least = new LeastSkew(times.exact(latest).subtract(times.exact(event)), latest, event);
-          byClock = times.within(least.skew);
-        }
-        latest = later(times, latest, event);
-      }
-      latestInPast[event] = latestOfProcess[process] = latest;
+      event = next;
     }
-    return least;
-  }
-
-  private static int later(Timestamps times, int one, int other) {
-    return one == NONE || (other != NONE && times.compare(other, one) >= 0) ? other : one;
+    return event;
   }
 
   /** The least skew as a suite would give it. */

@@ -1,0 +1,114 @@
+package io.cutcheck.trace;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+
+/**
+ * Numbers a run's different timestamps from 1, in ascending order, so that they compare as ints.
+ * Rank 0 stands for no timestamp. Every bound on clock skew is derived from these.
+ */
+public final class TimestampRanks {
+  /** Integer timestamps are sorted by counting if they span at most so many values an event. */
+  private static final int MOST_VALUES_PER_EVENT = 4;
+
+  private final int[] own;
+  private final int[] latestInPast;
+
+  /** An event of each rank, from rank 1 on. */
+  private final IntArrayList examples = new IntArrayList();
+
+  /** The run's timestamps must all be comparable. */
+  TimestampRanks(Trace trace) {
+    Timestamps times = trace.timestamps();
+    own = new int[trace.events().count()];
+    long least = Long.MAX_VALUE;
+    long greatest = Long.MIN_VALUE;
+    for (int event = 0; event < own.length; event++) {
+      if (times.has(event)) {
+        least = Math.min(least, times.floorOf(event));
+        greatest = Math.max(greatest, times.floorOf(event));
+      }
+    }
+    long width = greatest - least;
+    boolean dense = width >= 0 && width < (long) MOST_VALUES_PER_EVENT * own.length;
+    if (times.any() && times.allIntegers() && dense) {
+      rankByCounting(times, least, (int) width + 1);
+    } else {
+      rankBySorting(times);
+    }
+    latestInPast = followMessages(trace);
+  }
+
+  /** The greatest rank. */
+  public int count() {
+    return examples.size();
+  }
+
+  /** The rank of the event's own timestamp. */
+  public int of(int event) {
+    return own[event];
+  }
+
+  /** The greatest rank in the event's causal past, the event included. */
+  public int latestInPast(int event) {
+    return latestInPast[event];
+  }
+
+  /** An event whose timestamp has this rank. */
+  public int example(int rank) {
+    return examples.getInt(rank - 1);
+  }
+
+  private void rankByCounting(Timestamps times, long least, int width) {
+    int[] byTime = new int[width];
+    Arrays.fill(byTime, -1);
+    for (int event = 0; event < own.length; event++) {
+      if (times.has(event)) {
+        byTime[(int) (times.floorOf(event) - least)] = event;
+      }
+    }
+    for (int time = 0; time < width; time++) {
+      if (byTime[time] >= 0) {
+        examples.add(byTime[time]);
+        byTime[time] = examples.size();
+      }
+    }
+    for (int event = 0; event < own.length; event++) {
+      own[event] = times.has(event) ? byTime[(int) (times.floorOf(event) - least)] : 0;
+    }
+  }
+
+  private void rankBySorting(Timestamps times) {
+    IntArrayList timed = new IntArrayList();
+    for (int event = 0; event < own.length; event++) {
+      if (times.has(event)) {
+        timed.add(event);
+      }
+    }
+    IntArrays.mergeSort(timed.elements(), 0, timed.size(), times::compare);
+    for (int event : timed) {
+      if (examples.isEmpty() || times.compare(examples.topInt(), event) != 0) {
+        examples.add(event);
+      }
+      own[event] = examples.size();
+    }
+  }
+
+  private int[] followMessages(Trace trace) {
+    Events events = trace.events();
+    int[] receipts = trace.messages().firstReceipts();
+    int[] sends = trace.messages().sendsReceived();
+    int[] latest = own.clone();
+    int[] ofProcess = new int[events.processCount()];
+    for (int event : trace.order()) {
+      int process = events.processOf(event);
+      int known = Math.max(latest[event], ofProcess[process]);
+      for (int slot = receipts[event]; slot < receipts[event + 1]; slot++) {
+        known = Math.max(known, latest[sends[slot]]);
+      }
+      latest[event] = ofProcess[process] = known;
+    }
+    return latest;
+  }
+}
