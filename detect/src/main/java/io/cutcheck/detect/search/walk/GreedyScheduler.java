@@ -24,12 +24,12 @@ public final class GreedyScheduler {
   private final FalseCutWalker stepper;
   private final int[] due;
   private final IntArrayList waiting = new IntArrayList();
-  private final IntArrayList stepped = new IntArrayList();
+  private final Schedule.Builder schedule = new Schedule.Builder();
   private long tries;
 
   private GreedyScheduler(Program program, BitSet risky) {
     space = program.space();
-    stepper = new FalseCutWalker(program, risky);
+    stepper = new FalseCutWalker(program, risky, move -> schedule.run(space.laneOf(move), 1));
     due = space.least();
   }
 
@@ -38,22 +38,19 @@ public final class GreedyScheduler {
     Monotonicity monotonicity = new Monotonicity(program);
     BitSet risky = monotonicity.risky();
     EventOrder order = program.space().order();
-    int[] lanes = new GreedyScheduler(program, risky).follow(asSwept(order, risky), deadEnds);
-    if (lanes == null) {
-      lanes =
-          new GreedyScheduler(program, risky)
-              .follow(asNeeded(order, risky, monotonicity), deadEnds);
-    }
-    return Optional.ofNullable(lanes)
-        .map(found -> () -> LazyScheduler.replay(program, risky, found));
+    return new GreedyScheduler(program, risky)
+        .follow(asSwept(order, risky), deadEnds)
+        .or(
+            () ->
+                new GreedyScheduler(program, risky)
+                    .follow(asNeeded(order, risky, monotonicity), deadEnds));
   }
 
   /** As {@link #avoid}, with a topological order of all events for its plan. */
   public static Optional<Supplier<Schedule>> along(Program program, int[] events) {
     BitSet risky = new Monotonicity(program).risky();
     IntArrayList plan = IntArrayList.toList(Arrays.stream(events).filter(risky::get));
-    return Optional.ofNullable(new GreedyScheduler(program, risky).follow(plan, _ -> {}))
-        .map(found -> () -> LazyScheduler.replay(program, risky, found));
+    return new GreedyScheduler(program, risky).follow(plan, _ -> {});
   }
 
   private static IntArrayList asSwept(EventOrder order, BitSet risky) {
@@ -86,10 +83,10 @@ public final class GreedyScheduler {
     return plan;
   }
 
-  /** The lanes that were stepped, or null if no way was found. */
-  private int[] follow(IntArrayList plan, Consumer<int[]> deadEnds) {
+  /** Empty if no way was found. */
+  private Optional<Supplier<Schedule>> follow(IntArrayList plan, Consumer<int[]> deadEnds) {
     if (!stepper.start()) {
-      return null;
+      return Optional.empty();
     }
     CutWalker walker = stepper.walker();
     long limit = LEAST_WORK + WORK_PER_EVENT * space.moves();
@@ -108,11 +105,11 @@ public final class GreedyScheduler {
     }
     int[] cut = walker.positions();
     if (Arrays.equals(cut, space.greatest())) {
-      return stepped.toIntArray();
+      return Optional.of(schedule::build);
     }
     Arrays.setAll(cut, process -> cut[process] - space.order().events().first(process));
     deadEnds.accept(cut);
-    return null;
+    return Optional.empty();
   }
 
   private boolean retry() {
@@ -131,7 +128,6 @@ public final class GreedyScheduler {
     tries++;
     boolean moved = stepper.step(lane);
     if (moved) {
-      stepped.add(lane);
       stepper.walker().forget();
     }
     return moved;
