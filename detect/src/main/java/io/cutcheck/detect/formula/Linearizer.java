@@ -1,15 +1,11 @@
 package io.cutcheck.detect.formula;
 
 import io.cutcheck.detect.formula.Term.Addend;
-import io.cutcheck.detect.order.RadixSort;
 import io.cutcheck.query.Relation;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +14,6 @@ import java.util.Optional;
 /** Recognises comparisons of linear sums, and collects each sum into one part a process. */
 public final class Linearizer {
   private record Collected(List<StepFunction> parts, long constant) {}
-
-  private interface Changes {
-    void add(int event, long amount);
-  }
 
   private final Trace trace;
   private final FormulaFactory formulas;
@@ -99,7 +91,8 @@ public final class Linearizer {
     formulas.meter().charge(size);
     List<StepFunction> parts = sum instanceof InFlightSum flight ? flight.parts.get() : List.of();
     if (parts.isEmpty()) {
-      List<StepFunction> all = size > trace.events().count() / 16 ? dense(sum) : sparse(sum);
+      List<StepFunction> all =
+          size > trace.events().count() / 16 ? dense(sum) : sparse(sum, (int) size);
       parts = all.stream().filter(part -> part.size() > 1).toList();
       if (sum instanceof InFlightSum flight) {
         flight.parts.set(parts);
@@ -145,62 +138,15 @@ public final class Linearizer {
     }
   }
 
-  private List<StepFunction> sparse(Term sum) {
-    Events events = trace.events();
-    IntArrayList changing = new IntArrayList();
-    LongArrayList amounts = new LongArrayList();
-    forEachChange(
-        sum,
-        (event, amount) -> {
-          changing.add(event);
-          amounts.add(amount);
-        });
-    long[] keys = new long[changing.size()];
-    Arrays.setAll(keys, i -> (long) changing.getInt(i) << Integer.SIZE | i);
-    int[] sorted = RadixSort.lowHalvesByHigh(keys, events.count());
-    List<StepFunction> parts = new ArrayList<>();
-    StepFunction.Builder part = new StepFunction.Builder();
-    for (int next = 0; next < sorted.length; ) {
-      int process = events.processOf(changing.getInt(sorted[next]));
-      part.start(process, sorted.length);
-      long total = 0;
-      while (next < sorted.length && changing.getInt(sorted[next]) < events.first(process + 1)) {
-        int event = changing.getInt(sorted[next]);
-        total += amounts.getLong(sorted[next++]);
-        if (next == sorted.length || changing.getInt(sorted[next]) != event) {
-          part.set(event - events.first(process) + 1, total);
-        }
-      }
-      parts.add(part.build());
-    }
-    return parts;
-  }
-
-  private void forEachChange(Term sum, Changes changes) {
+  private List<StepFunction> sparse(Term sum, int size) {
+    SparseChanges changes = new SparseChanges(2 * size);
     for (Addend addend : TermFactory.addends(sum)) {
       if (addend.term() instanceof StepFunction steps) {
-        forEachChange(steps, changes);
+        changes.add(steps, trace.events());
       } else {
-        forEachChange((InFlightSum) addend.term(), addend.factor(), changes);
+        changes.add((InFlightSum) addend.term(), addend.factor(), trace.messages());
       }
     }
-  }
-
-  private void forEachChange(StepFunction steps, Changes changes) {
-    int beforeFirst = trace.events().first(steps.process()) - 1;
-    for (int step = 1; step < steps.size(); step++) {
-      changes.add(beforeFirst + steps.start(step), steps.value(step) - steps.value(step - 1));
-    }
-  }
-
-  private void forEachChange(InFlightSum flight, long factor, Changes changes) {
-    Messages messages = trace.messages();
-    for (int entry = 0; entry < flight.size(); entry++) {
-      int message = flight.message(entry);
-      changes.add(messages.sendEvent(message), factor * flight.weight(entry));
-      if (messages.receiveEvent(message) != Messages.LOST) {
-        changes.add(messages.receiveEvent(message), -factor * flight.weight(entry));
-      }
-    }
+    return changes.byProcess(trace.events());
   }
 }
