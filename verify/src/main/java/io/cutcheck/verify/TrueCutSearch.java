@@ -33,7 +33,9 @@ record TrueCutSearch(JoinChecker joins, GroundChecker ground, ClockSkew skew, Me
     return anywhere(
         predicate,
         derivation.orElse(
-            isRelational(predicate) ? Derivation.JOIN_AS_WRITTEN : Derivation.BOUNDS));
+            isRelational(predicate)
+                ? Derivation.JOIN_AS_WRITTEN
+                : new Derivation.Induction(Derivation.BOUNDS)));
   }
 
   private Optional<int[]> anywhere(Expr predicate, Derivation step) {

@@ -16,6 +16,7 @@ import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Sum;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
+import io.cutcheck.verify.term.TermBuilder;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +42,8 @@ final class RandomDerivations {
     var order = new HappenedBefore(run, Optional.empty());
     Meter meter = Meter.unlimited();
     addSums(
-        Grounding.of(query.predicate(), order, new GroundingCache(run), meter),
+        Grounding.of(
+            query.predicate(), order, new GroundingCache(run), new TermBuilder(meter), meter),
         new LinearForms(run, meter));
   }
 
@@ -60,14 +62,15 @@ final class RandomDerivations {
   Derivation next() {
     return random.nextInt(4) == 0
         ? new Derivation.Relaxation(List.of(any(spans)), List.of(any(spans), any(spans)), next(2))
-        : next(3);
+        : random.nextInt(4) == 0 ? new Derivation.Induction(next(2)) : next(3);
   }
 
   private Derivation next(int depth) {
     int[] chain = chain();
     int process = random.nextInt(run.processes());
     return switch (random.nextInt(depth == 0 ? 4 : 14)) {
-      case 0, 1 -> Derivation.BOUNDS;
+      case 0 -> Derivation.BOUNDS;
+      case 1 -> Derivation.INVARIANT;
       case 2 -> new Derivation.MutualExclusion(chain);
       case 3 -> new Derivation.DirectMessages(process);
       case 4 -> new Derivation.TimeSplit(chain, several(chain.length + 1, () -> next(depth - 1)));

@@ -115,7 +115,11 @@ final class AggregateExpansion {
     if (index == null) {
       index =
           new MemberLookup(
-              grounding, aggregate, loop, DomainMembers.of(grounding, aggregate, loop, source));
+              grounding,
+              aggregate,
+              loop,
+              depth == plan.loops().size() - 1,
+              DomainMembers.of(grounding, aggregate, loop, source));
       indexes.get(depth).put(source, index);
     }
     return index;

@@ -44,38 +44,32 @@ public final class Grounding {
   /**
    * What is known of an expression.
    *
-   * @param inputs all that it reads through its free names, if it has an aggregate and those are
-   *     plain reads; else nothing
+   * @param inputs if it has an aggregate, its {@link NameUses#inputs}; else nothing
    * @param terms by the values of the inputs, or else by that of its only free name
    */
   private record Known(List<String> free, List<Expr> inputs, Map<Object, GroundTerm> terms) {
     static Known of(Expr expr) {
-      List<Expr> reads = NameUses.uses(expr).stream().map(NameUses.Use::reader).toList();
-      boolean plain =
-          reads.stream()
-              .allMatch(it -> it instanceof Expr.VariableOf || it instanceof Expr.FieldOf);
-      return new Known(
-          NameUses.of(expr), plain && hasAggregate(expr) ? reads : List.of(), new HashMap<>());
-    }
-
-    private static boolean hasAggregate(Expr expr) {
-      return expr instanceof Expr.Aggregate
-          || expr.children().stream().anyMatch(Known::hasAggregate);
+      List<Expr> inputs = NameUses.hasAggregate(expr) ? NameUses.inputs(expr) : List.of();
+      return new Known(NameUses.of(expr), inputs, new HashMap<>());
     }
   }
 
-  private Grounding(HappenedBefore order, GroundingCache columns, Meter meter) {
+  private Grounding(HappenedBefore order, GroundingCache columns, TermBuilder terms, Meter meter) {
     this.run = order.run();
     this.columns = columns;
     this.meter = meter;
-    this.terms = new TermBuilder(meter);
+    this.terms = terms;
     this.states = new StateReader(order, columns, terms, meter);
   }
 
   /** The predicate must fit the run. */
   public static GroundTerm of(
-      Expr predicate, HappenedBefore order, GroundingCache columns, Meter meter) {
-    return new Grounding(order, columns, meter).ground(predicate, null);
+      Expr predicate,
+      HappenedBefore order,
+      GroundingCache columns,
+      TermBuilder terms,
+      Meter meter) {
+    return new Grounding(order, columns, terms, meter).ground(predicate, null);
   }
 
   /** What does not depend on all the names around it, or on which they are, is worked out once. */

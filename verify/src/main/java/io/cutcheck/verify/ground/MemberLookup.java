@@ -17,17 +17,17 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * The members of one loop, indexed so that an inner loop skips those that can't match the names
- * around it. An equality is a hash join. A condition that needs a key to be present visits only the
- * processes that ever have that key.
+ * around it. An equality is a hash join. An expression that reads a process only at some keys is
+ * the same on all processes that never have them, so one of those can answer for all.
  */
 final class MemberLookup {
   private final Grounding grounding;
@@ -35,56 +35,40 @@ final class MemberLookup {
   private final List<Member> members;
   private final List<Function<Bindings, List<Member>>> lookups = new ArrayList<>();
 
-  MemberLookup(Grounding grounding, Expr.Aggregate aggregate, Loop loop, List<Member> members) {
+  MemberLookup(
+      Grounding grounding,
+      Expr.Aggregate aggregate,
+      Loop loop,
+      boolean isInnermost,
+      List<Member> members) {
     this.grounding = grounding;
     this.name = loop.name();
     this.members = members;
+    boolean ofProcesses =
+        loop.domain() instanceof Domain.Processes || loop.domain() instanceof Domain.ProcessPairs;
     for (Condition condition : loop.joining()) {
-      if (condition.expr() instanceof Expr.Comparison it) {
-        boolean equal =
-            it.relation() == (condition.negated() ? Relation.NOT_EQUAL : Relation.EQUAL);
-        for (Expr side : List.of(it.left(), it.right())) {
-          Expr other = side == it.left() ? it.right() : it.left();
-          if (!NameUses.of(other).contains(name)) {
-            if (equal && NameUses.of(side).equals(List.of(name))) {
-              addHashJoin(side, other);
-            } else if (side instanceof Expr.MapEntry entry) {
-              addKeyLookup(
-                  loop, entry.map(), entry.key(), outer -> isFalseAtZero(condition, side, outer));
-            }
-          }
-        }
-      } else if (condition.expr() instanceof Expr.HasKey it
-          && it.negated() == condition.negated()) {
-        addKeyLookup(loop, it.map(), it.key(), _ -> true);
+      if (condition.expr() instanceof Expr.Comparison it
+          && it.relation() == (condition.negated() ? Relation.NOT_EQUAL : Relation.EQUAL)) {
+        addHashJoin(it.left(), it.right());
+        addHashJoin(it.right(), it.left());
+      }
+      if (ofProcesses) {
+        addKeyLookup(
+            condition.expr(),
+            (_, without) -> grounding.all(List.of(condition), without).max() == 0,
+            false);
       }
     }
-    if (aggregate.clauses().size() == 1
-        && loop.domain() instanceof Domain.Processes
-        && aggregate.body() instanceof Expr.MapEntry it) {
-      if (aggregate.fold() == Fold.SUM) {
-        addKeyLookup(loop, it.map(), it.key(), _ -> true);
-      } else if ((aggregate.fold() == Fold.MIN || aggregate.fold() == Fold.MAX)
-          && loop.joining().isEmpty()) {
-        addKeyLookup(loop, it.map(), it.key(), _ -> true);
-        lookups.replaceAll(holders -> holders.andThen(this::withOneZero));
-      }
+    Expr body = aggregate.body();
+    if (ofProcesses && isInnermost && aggregate.fold() == Fold.SUM) {
+      addKeyLookup(
+          body, (_, without) -> Constant.ZERO.equals(grounding.ground(body, without)), false);
+    } else if (loop.domain() instanceof Domain.Processes
+        && isInnermost
+        && (aggregate.fold() == Fold.MIN || aggregate.fold() == Fold.MAX)
+        && loop.joining().isEmpty()) {
+      addKeyLookup(body, (member, _) -> member.selected.min() == 1, true);
     }
-  }
-
-  /**
-   * For a minimum or maximum, one process that is always selected stands for all that lack the key.
-   */
-  private List<Member> withOneZero(List<Member> holders) {
-
-    for (int i = 0; holders != members && i < Math.min(members.size(), holders.size() + 1); i++) {
-      Member member = members.get(i);
-      grounding.meter.charge(1 + holders.size() / 4);
-      if (member.selected.min() == 1 && !holders.contains(member)) {
-        return Stream.concat(holders.stream(), Stream.of(member)).toList();
-      }
-    }
-    return members;
   }
 
   List<Member> all() {
@@ -107,6 +91,9 @@ final class MemberLookup {
 
   /** Only members whose side is the same at every cut are indexed. A key may be read as text. */
   private void addHashJoin(Expr side, Expr other) {
+    if (NameUses.of(other).contains(name) || !NameUses.of(side).equals(List.of(name))) {
+      return;
+    }
     Long2ObjectMap<List<Member>> byValue = new Long2ObjectOpenHashMap<>();
     for (Member member : members) {
       GroundTerm value = grounding.ground(side, new Bindings(name, member.value, null));
@@ -135,45 +122,60 @@ final class MemberLookup {
         });
   }
 
-  /** {@code needsKey} says whether a process that never has the key can be skipped. */
-  private void addKeyLookup(Loop loop, MapRef map, Expr key, Predicate<Bindings> needsKey) {
-    boolean ofProcesses =
-        loop.domain() instanceof Domain.Processes || loop.domain() instanceof Domain.ProcessPairs;
-    ChangesByKey index = grounding.states.map(map.map()).orElse(null);
-    if (!ofProcesses
-        || index == null
-        || !map.state().boundName().equals(Optional.of(name))
-        || NameUses.of(key).contains(name)) {
+  /**
+   * Visits only the processes that ever have a key that the expression reads.
+   *
+   * @param speaksForRest whether that is enough, given a member that has none of the keys
+   * @param keepsOne whether that member is visited too
+   */
+  private void addKeyLookup(
+      Expr expr, BiPredicate<Member, Bindings> speaksForRest, boolean keepsOne) {
+    List<Expr> reads =
+        NameUses.uses(expr).stream()
+            .filter(use -> use.name().equals(name))
+            .map(NameUses.Use::reader)
+            .toList();
+    if (reads.isEmpty()
+        || NameUses.hasAggregate(expr)
+        || !reads.stream().allMatch(it -> it instanceof Expr.MapEntry || it instanceof Expr.HasKey)
+        || reads.stream().anyMatch(it -> NameUses.of(it.children().getFirst()).contains(name))) {
       return;
     }
     Member[] byProcess = new Member[grounding.run.processes()];
-    members.forEach(member -> byProcess[((State) member.value).process()] = member);
+    members.forEach(member -> byProcess[processOf(member)] = member);
     lookups.add(
         outer -> {
-          OptionalInt wanted = grounding.constantKey(index, key, outer);
-          if (wanted.isEmpty()
-              || !needsKey.test(new Bindings(name, members.getFirst().value, outer))) {
+          BitSet holders = new BitSet();
+          if (!reads.stream().allMatch(read -> addHolders(read, outer, holders))) {
             return members;
           }
-          IntArrayList holders = index.holders(wanted.getAsInt());
-          grounding.meter.charge(4L * holders.size());
-          List<Member> found = new ArrayList<>(holders.size());
-          for (int i = 0; i < holders.size(); i++) {
-            if (byProcess[holders.getInt(i)] != null) {
-              found.add(byProcess[holders.getInt(i)]);
-            }
+          Member other =
+              members.stream().filter(it -> !holders.get(processOf(it))).findFirst().orElse(null);
+          if (other == null || !speaksForRest.test(other, new Bindings(name, other.value, outer))) {
+            return members;
           }
-          return found;
+          holders.set(processOf(other), keepsOne);
+          return holders.stream().mapToObj(it -> byProcess[it]).filter(Objects::nonNull).toList();
         });
   }
 
-  private boolean isFalseAtZero(Condition condition, Expr side, Bindings bindings) {
-    Expr.Comparison it = (Expr.Comparison) condition.expr();
-    boolean onLeft = side == it.left();
-    GroundTerm other = grounding.comparand(onLeft ? it.right() : it.left(), side, bindings);
-    GroundTerm atZero =
-        grounding.compare(
-            it.relation(), onLeft ? Constant.ZERO : other, onLeft ? other : Constant.ZERO);
-    return condition.negated() ? atZero.min() == 1 : atZero.max() == 0;
+  /** False if the key depends on the cut. */
+  private boolean addHolders(Expr read, Bindings outer, BitSet holders) {
+    MapRef map = read instanceof Expr.MapEntry entry ? entry.map() : ((Expr.HasKey) read).map();
+    ChangesByKey index = grounding.states.map(map.map()).orElse(null);
+    if (index == null) {
+      return true;
+    }
+    OptionalInt key = grounding.constantKey(index, read.children().getFirst(), outer);
+    if (key.isPresent()) {
+      IntArrayList ofKey = index.holders(key.getAsInt());
+      grounding.meter.charge(4L * ofKey.size());
+      ofKey.forEach(holders::set);
+    }
+    return key.isPresent();
+  }
+
+  private static int processOf(Member member) {
+    return ((State) member.value).process();
   }
 }

@@ -5,8 +5,10 @@ import io.cutcheck.query.Expr.Clause;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.StateRef;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Finds where an expression uses names that it does not bind. */
 final class NameUses {
@@ -43,6 +45,43 @@ final class NameUses {
     }
     expr.children().forEach(child -> uses.addAll(uses(child)));
     return uses;
+  }
+
+  /**
+   * The largest parts of an expression that use only its free names and have no aggregate. It
+   * depends on those names through these parts alone. Nothing, if there is no such list.
+   */
+  static List<Expr> inputs(Expr expr) {
+    List<Expr> inputs = new ArrayList<>();
+    return addInputs(expr, Set.of(), inputs) ? inputs : List.of();
+  }
+
+  private static boolean addInputs(Expr expr, Set<String> inner, List<Expr> inputs) {
+    if (expr instanceof Expr.Aggregate aggregate) {
+      Set<String> bound = new HashSet<>(inner);
+      for (Clause clause : aggregate.clauses()) {
+        boolean hasInnerSource = source(clause.domain()).stream().allMatch(bound::contains);
+        bound.addAll(clause.domain().names());
+        if (!hasInnerSource
+            || !clause.filter().stream().allMatch(it -> addInputs(it, bound, inputs))) {
+          return false;
+        }
+      }
+      return addInputs(aggregate.body(), bound, inputs);
+    }
+    List<Use> uses = uses(expr);
+    if (!uses.isEmpty()
+        && !hasAggregate(expr)
+        && uses.stream().noneMatch(use -> inner.contains(use.name()))) {
+      return inputs.add(expr);
+    }
+    return uses.stream().allMatch(use -> use.reader() != expr || inner.contains(use.name()))
+        && expr.children().stream().allMatch(child -> addInputs(child, inner, inputs));
+  }
+
+  static boolean hasAggregate(Expr expr) {
+    return expr instanceof Expr.Aggregate
+        || expr.children().stream().anyMatch(NameUses::hasAggregate);
   }
 
   /** The name that a domain's members depend on. */

@@ -27,6 +27,9 @@ import java.util.function.LongFunction;
 
 /** The terms for what a query can read of a state: variables, maps, properties and order. */
 final class StateReader {
+  /** An entry with no more pieces is quicker to make again than to keep. */
+  private static final int SHORT_ENTRY = 16;
+
   private final HappenedBefore order;
   private final Run run;
   private final GroundingCache columns;
@@ -37,6 +40,9 @@ final class StateReader {
   private final Map<String, Optional<ChangesByKey>> maps = new HashMap<>();
   private final Map<Expr.Property, GroundTerm[]> properties = new EnumMap<>(Expr.Property.class);
   private final Long2ObjectMap<GroundTerm> clocks = new Long2ObjectOpenHashMap<>();
+  private final Map<EntryPlace, GroundTerm> longEntries = new HashMap<>();
+
+  private record EntryPlace(ChangesByKey map, int process, int key, boolean presence) {}
 
   StateReader(HappenedBefore order, GroundingCache columns, TermBuilder terms, Meter meter) {
     this.order = order;
@@ -125,8 +131,16 @@ final class StateReader {
 
   /** The value at one key, or whether the key is present. */
   GroundTerm entry(ChangesByKey map, State state, int key, boolean presence) {
-    GroundTerm entry = map.entry(state.process(), key, presence, pieces);
-    meter.charge(10 + (entry instanceof Local local ? local.pieces() : 0));
+    var place = new EntryPlace(map, state.process(), key, presence);
+    GroundTerm entry = longEntries.get(place);
+    meter.charge(10);
+    if (entry == null) {
+      entry = map.entry(state.process(), key, presence, pieces);
+      if (entry instanceof Local local && local.pieces() > SHORT_ENTRY) {
+        terms.made(local.pieces());
+        longEntries.put(place, entry);
+      }
+    }
     return at(state, entry);
   }
 

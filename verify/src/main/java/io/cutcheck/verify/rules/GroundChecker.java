@@ -7,11 +7,13 @@ import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.verify.clock.RunClocks;
 import io.cutcheck.verify.ground.Grounding;
 import io.cutcheck.verify.ground.GroundingCache;
+import io.cutcheck.verify.induction.ConservationCheck;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.WindowCache;
 import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.TermBuilder;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -34,14 +36,13 @@ public final class GroundChecker {
   /** A consistent cut at which the predicate is true, or nothing if there is none. */
   public Optional<int[]> trueCut(Expr predicate, Derivation derivation, Meter meter) {
     return new RefutationReplay(new LinearForms(order.run(), meter), windowCache, meter)
-        .counterexample(
-            Grounding.of(predicate, order, columns, meter), windowCache.whole(), derivation)
+        .counterexample(ground(predicate, derivation, meter), windowCache.whole(), derivation)
         .map(this::withoutTicks);
   }
 
   /** Whether every schedule passes a cut at which the predicate is true. */
   public boolean isUnavoidable(Expr predicate, Derivation derivation, Meter meter) {
-    GroundTerm term = Grounding.of(predicate, order, columns, meter);
+    GroundTerm term = ground(predicate, derivation, meter);
     LinearForms forms = new LinearForms(order.run(), meter);
     var refutations = new RefutationReplay(forms, windowCache, meter);
     var replay = new UnavoidabilityReplay(windowCache.whole(), forms, refutations, meter);
@@ -66,8 +67,22 @@ public final class GroundChecker {
 
   /** The first cut of a faultless schedule at which the predicate is true, if there is one. */
   public Optional<int[]> trueCutOn(Expr predicate, Schedule schedule, Meter meter) {
-    GroundTerm term = Grounding.of(predicate, order, columns, meter);
+    GroundTerm term = ground(predicate, Derivation.BOUNDS, meter);
     return ScheduleCheck.firstTrueCut(term, order.run(), schedule, meter);
+  }
+
+  /** The step {@code induction} is made here, while the compared sums are still whole. */
+  private GroundTerm ground(Expr predicate, Derivation first, Meter meter) {
+    boolean byInduction = first instanceof Derivation.Induction;
+    GroundTerm term =
+        Grounding.of(predicate, order, columns, new TermBuilder(meter, !byInduction), meter);
+    return byInduction
+        ? ConservationCheck.linearised(
+            term,
+            order,
+            new Refuter(new LinearForms(order.run(), meter), windowCache, meter),
+            meter)
+        : term;
   }
 
   private int[] withoutTicks(int[] cut) {

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.induction.CaseCloser;
 import io.cutcheck.verify.order.ChainWindows;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.WindowCache;
@@ -25,7 +26,7 @@ import java.util.Optional;
  * those by splitting. Given steps enough, this always ends with no case open or with a cut at which
  * the term is true.
  */
-final class Refuter {
+final class Refuter implements CaseCloser {
   /** Elimination can feed the bounds and they it, a little each time; splitting is then quicker. */
   private static final int MAX_ROUNDS = 16;
 
@@ -53,6 +54,11 @@ final class Refuter {
       }
     }
     return Optional.empty();
+  }
+
+  @Override
+  public boolean isNeverTrue(GroundTerm condition, CutInterval box) {
+    return counterexample(List.of(new OpenCase(condition, box, Stage.SEARCH))).isEmpty();
   }
 
   /** What bounds and elimination leave of the case. Its term is restricted to its interval. */

@@ -46,6 +46,7 @@ final class UnavoidabilityReplay {
       return true;
     }
     return switch (step) {
+      case Derivation.Induction it -> shows(term, it.rest());
       case Derivation.Bottleneck it ->
           refutations
               .counterexample(

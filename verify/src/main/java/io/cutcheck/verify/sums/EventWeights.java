@@ -39,13 +39,17 @@ public final class EventWeights {
     return id;
   }
 
+  public boolean areAllZero() {
+    return events.length == 0;
+  }
+
   /** The greatest weight times the factor, or 0 if that is more. */
   public long greatest(long factor) {
     return LongStream.of(weights).map(it -> Math.multiplyExact(it, factor)).reduce(0, Math::max);
   }
 
   /** The weight of the cut, as a sum of one local for each process. */
-  GroundTerm total(Run run, Meter meter) {
+  public GroundTerm total(Run run, Meter meter) {
     if (total == null) {
       meter.charge(events.length);
       StepFunctions pieces = new StepFunctions();

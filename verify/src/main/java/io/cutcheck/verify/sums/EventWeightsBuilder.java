@@ -2,13 +2,17 @@ package io.cutcheck.verify.sums;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
 /** Adds up by how much each event changes a sum. */
-final class EventWeightsBuilder {
+public final class EventWeightsBuilder {
+  /** With changes at more than one event in so many, an array is quicker than a hash table. */
+  private static final int DENSE = 64;
+
   private final Run run;
   private final Meter meter;
   private final long[] dense;
@@ -21,11 +25,26 @@ final class EventWeightsBuilder {
     this.dense = isDense ? new long[run.events()] : null;
   }
 
+  /** Starts with the term's constant, locals and messages, and leaves its other parts out. */
+  public static EventWeightsBuilder ofLinearParts(GroundTerm term, Run run, Meter meter) {
+    long changes = 0;
+    for (Part part : Inequality.partsOf(term)) {
+      changes +=
+          part.term() instanceof Traffic traffic
+              ? 2L * traffic.messages().length
+              : part.term() instanceof Local local ? local.pieces() : 4;
+    }
+    var table = new EventWeightsBuilder(run, changes * DENSE > run.events(), meter);
+    table.addConstant(Inequality.constantOf(term));
+    Inequality.partsOf(term).forEach(table::addIfLinear);
+    return table;
+  }
+
   void addConstant(long amount) {
     constant = Math.addExact(constant, amount);
   }
 
-  void add(int event, long amount) {
+  public void add(int event, long amount) {
     if (dense != null) {
       dense[event] = Math.addExact(dense[event], amount);
     } else {
@@ -37,7 +56,7 @@ final class EventWeightsBuilder {
    * A local gives its changes. A message gives its weight to its send, and minus that to its
    * receive.
    */
-  void add(Part linear) {
+  private void addIfLinear(Part linear) {
     long factor = linear.factor();
     if (linear.term() instanceof Local local) {
       meter.charge(2L * local.pieces());
@@ -61,7 +80,7 @@ final class EventWeightsBuilder {
   }
 
   /** The form of this sum plus something that lies between the two values. */
-  LinearForm toForm(long low, long high) {
+  public LinearForm toForm(long low, long high) {
     int[] events = changingEvents();
     long[] weights = new long[events.length];
     long unit = 0;

@@ -3,21 +3,14 @@ package io.cutcheck.verify.sums;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
-import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Threshold;
-import io.cutcheck.verify.term.GroundTerm.Traffic;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
 
 /** Works out the linear forms of one question's terms, each once. */
 public final class LinearForms {
-  /** With changes at more than one event in so many, an array is quicker than a hash table. */
-  private static final int DENSE = 64;
-
   private final Run run;
   private final Meter meter;
   private final Map<GroundTerm, LinearForm> forms = new IdentityHashMap<>();
@@ -40,21 +33,10 @@ public final class LinearForms {
   }
 
   private LinearForm compute(GroundTerm term) {
-    List<Part> linear = new ArrayList<>();
-    List<Part> others = new ArrayList<>();
-    long changes = 0;
-    for (Part part : Inequality.partsOf(term)) {
-      (part.isLinear() ? linear : others).add(part);
-      changes +=
-          part.term() instanceof Traffic traffic
-              ? 2L * traffic.messages().length
-              : part.term() instanceof Local local ? local.pieces() : 4;
-    }
-    EventWeightsBuilder table = new EventWeightsBuilder(run, changes * DENSE > run.events(), meter);
-    table.addConstant(Inequality.constantOf(term));
-    linear.forEach(table::add);
     long low = 0;
     long high = 0;
+    var others = Inequality.partsOf(term).stream().filter(part -> !part.isLinear()).toList();
+    EventWeightsBuilder table = EventWeightsBuilder.ofLinearParts(term, run, meter);
     if (!ProductCancellation.addIfLinear(others, table, run, meter)) {
       for (Part part : others) {
         low = Math.addExact(low, part.min());

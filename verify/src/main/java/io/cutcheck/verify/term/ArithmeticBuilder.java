@@ -37,9 +37,15 @@ public class ArithmeticBuilder {
 
   private static final int FEW_OPERANDS = 8;
 
+  /** A longer local that seldom turns, as a watermark does, is compared by binary search. */
+  private static final int MANY_PIECES = 16;
+
+  private static final int STEPS_A_TURN = 4;
+
   final Meter meter;
   private final StepFunctions scratch = new StepFunctions();
   private final Map<Combination, GroundTerm> combined = new HashMap<>();
+  private final Map<Local, int[]> turningPoints = new IdentityHashMap<>(2);
   private long size;
 
   private record Combination(Operation operation, GroundTerm a, GroundTerm b) {
@@ -289,6 +295,17 @@ public class ArithmeticBuilder {
       return new Constant(operation.apply(a.min(), b.min()));
     }
     int pieces = StepFunctions.count(a) + StepFunctions.count(b);
+    if (operation == Basic.AT_LEAST
+        && pieces > MANY_PIECES
+        && (a instanceof Constant || b instanceof Constant)) {
+      Local local = (Local) (a instanceof Local ? a : b);
+      int[] turns = turningPoints(local);
+      if (turns.length < pieces / STEPS_A_TURN) {
+        meter.charge(TERM_STEPS + (long) STEPS_A_TURN * turns.length);
+        return scratch.compare(
+            local, turns, value -> local == a ? value >= b.min() : a.min() >= value);
+      }
+    }
     Combination key = pieces > FEW_PIECES ? new Combination(operation, a, b) : null;
     meter.charge(TERM_STEPS);
     GroundTerm result = key == null ? null : combined.get(key);
@@ -301,6 +318,15 @@ public class ArithmeticBuilder {
       }
     }
     return result;
+  }
+
+  private int[] turningPoints(Local local) {
+    return turningPoints.computeIfAbsent(
+        local,
+        _ -> {
+          meter.charge(local.pieces());
+          return StepFunctions.turningPoints(local);
+        });
   }
 
   private static boolean isSameProcess(GroundTerm a, GroundTerm b) {

@@ -29,7 +29,7 @@ public sealed interface Operation {
     /**
      * A bound on the result for operands in two ranges. A divisor is constant. Not for equality.
      */
-    long bound(boolean above, long aLow, long aHigh, long bLow, long bHigh) {
+    public long bound(boolean above, long aLow, long aHigh, long bLow, long bHigh) {
       // Only a remainder that wraps around has its extremes away from the corners.
       if (this == REMAINDER && Math.floorDiv(aLow, bLow) != Math.floorDiv(aHigh, bLow)) {
         return above ? bLow - 1 : 0;

@@ -2,7 +2,9 @@ package io.cutcheck.verify.term;
 
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Local;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /** Builds functions of one process's state, one after another, piece by piece in order of state. */
 public final class StepFunctions {
@@ -51,6 +53,45 @@ public final class StepFunctions {
 
   static int count(GroundTerm term) {
     return term instanceof Local local ? local.pieces() : 1;
+  }
+
+  /**
+   * The first piece, the last, and each at which the local turns from rising to falling or back.
+   */
+  static int[] turningPoints(Local local) {
+    long[] values = local.values();
+    IntArrayList turns = IntArrayList.of(local.first());
+    for (int piece = local.first() + 1; piece < local.last(); piece++) {
+      if (values[piece - 1] < values[piece] != values[piece] < values[piece + 1]) {
+        turns.add(piece);
+      }
+    }
+    turns.add(local.last());
+    return turns.toIntArray();
+  }
+
+  /** Where the local passes a test against a bound, which flips at most once between two turns. */
+  GroundTerm compare(Local local, int[] turns, LongPredicate test) {
+    size = 0;
+    long[] all = local.values();
+    add(0, test.test(all[local.first()]) ? 1 : 0);
+    for (int turn = 1; turn < turns.length; turn++) {
+      int before = turns[turn - 1];
+      int after = turns[turn];
+      boolean passes = test.test(all[after]);
+      if (passes != test.test(all[before])) {
+        while (after - before > 1) {
+          int middle = (before + after) >>> 1;
+          if (test.test(all[middle]) == passes) {
+            after = middle;
+          } else {
+            before = middle;
+          }
+        }
+        add(local.states()[after], passes ? 1 : 0);
+      }
+    }
+    return build(local.process());
   }
 
   /** Applies the operation state by state. At least one of the terms is a local. */

@@ -30,8 +30,15 @@ public final class TermBuilder extends ArithmeticBuilder {
 
   private final Map<GroundTerm, GroundTerm> negations = new IdentityHashMap<>(2);
 
+  private final boolean liftsOutOfSums;
+
   public TermBuilder(Meter meter) {
+    this(meter, true);
+  }
+
+  public TermBuilder(Meter meter, boolean liftsOutOfSums) {
     super(meter);
+    this.liftsOutOfSums = liftsOutOfSums;
   }
 
   public GroundTerm and(GroundTerm a, GroundTerm b) {
@@ -149,7 +156,7 @@ public final class TermBuilder extends ArithmeticBuilder {
     if (bound == sum.min() + 1 && isOfLocals(sum)) {
       return extreme(true, sum.parts().stream().map(this::isAboveLeast).toList());
     }
-    int index = partToLift(sum);
+    int index = liftsOutOfSums ? partToLift(sum) : -1;
     if (index < 0) {
       return new Threshold(sum, bound, true);
     }

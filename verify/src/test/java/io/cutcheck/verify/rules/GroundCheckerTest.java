@@ -19,13 +19,16 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.clock.RunClocks;
 import io.cutcheck.verify.ground.Grounding;
 import io.cutcheck.verify.ground.GroundingCache;
+import io.cutcheck.verify.induction.ConservationCheck;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.Ticks;
 import io.cutcheck.verify.run.TraceRun;
+import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.Restriction;
+import io.cutcheck.verify.term.TermBuilder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -78,9 +81,19 @@ class GroundCheckerTest {
         trial -> {
           Query query = trial.query("possibly");
           Run run = trial.order.run();
+          Meter meter = Meter.unlimited();
+          boolean byInduction = trial.random.nextBoolean();
           GroundTerm term =
               Grounding.of(
-                  query.predicate(), trial.order, new GroundingCache(run), Meter.unlimited());
+                  query.predicate(),
+                  trial.order,
+                  new GroundingCache(run),
+                  new TermBuilder(meter, !byInduction),
+                  meter);
+          if (byInduction) {
+            var refuter = new Refuter(new LinearForms(run, meter), null, meter);
+            term = ConservationCheck.linearised(term, trial.order, refuter, meter);
+          }
           List<int[]> cuts = trial.truth.cuts();
           for (int i = 0; i < cuts.size(); i += 1 + cuts.size() / 50) {
             int[] cut = cuts.get(i);

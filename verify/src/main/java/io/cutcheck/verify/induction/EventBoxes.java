@@ -1,0 +1,130 @@
+package io.cutcheck.verify.induction;
+
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.order.CutInterval;
+import io.cutcheck.verify.order.HappenedBefore;
+import io.cutcheck.verify.order.PastCursor;
+import io.cutcheck.verify.run.Run;
+import java.util.Arrays;
+
+/**
+ * Goes through the events in one topological order, and gives the <em>box</em> of each. Every cut
+ * but the empty one has a last event in that order, and is consistent without it too. In such a cut
+ * that event's process has just done it, and each other process lies between the event's past and
+ * the frontier, which is all that comes earlier in the order. These are the intervals of Chang and
+ * Garg's ParaMount (2015).
+ *
+ * <p>The lower end of a box may be too low, which only leaves more cuts in it. At first it knows
+ * just the messages that the process has received itself, since vector clocks are dear.
+ */
+final class EventBoxes {
+  private final HappenedBefore order;
+  private final Run run;
+  private final Meter meter;
+
+  /** By event, the last tick in its past; null without a bound on skew. */
+  private final int[] tickOf;
+
+  private final int[] events;
+  private final int[] frontier;
+  private final PastCursor pastOfTick;
+  private RunningClocks clocks;
+  private int done;
+  private int process;
+
+  EventBoxes(HappenedBefore order, Meter meter) {
+    this.order = order;
+    this.run = order.run();
+    this.meter = meter;
+    meter.charge(4L * run.events());
+    tickOf = order.hasTicks() ? lastTicksInPast() : null;
+    events = order.hasTicks() ? sortedByTick() : run.topologicalOrder();
+    pastOfTick = order.hasTicks() ? new PastCursor(order, order.tickProcess(), meter) : null;
+    frontier = new int[order.processes()];
+    clocks = new RunningClocks(order, false, meter);
+  }
+
+  private int[] lastTicksInPast() {
+    int[] firstReceipts = run.firstReceipts();
+    int[] sends = run.sendsReceived();
+    int[] ticks = new int[run.events()];
+    for (int event : run.topologicalOrder()) {
+      int tick =
+          Math.max(order.lastTickBefore(event), run.number(event) > 1 ? ticks[event - 1] : 0);
+      for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
+        tick = Math.max(tick, ticks[sends[slot]]);
+      }
+      ticks[event] = tick;
+    }
+    return ticks;
+  }
+
+  /** The sort is stable, so the result keeps to the messages as well as to the clocks. */
+  private int[] sortedByTick() {
+    int[] next = new int[order.first(order.processes()) - run.events() + 2];
+    for (int tick : tickOf) {
+      next[tick + 1]++;
+    }
+    for (int tick = 1; tick < next.length; tick++) {
+      next[tick] += next[tick - 1];
+    }
+    int[] sorted = new int[run.events()];
+    for (int event : run.topologicalOrder()) {
+      sorted[next[tickOf[event]]++] = event;
+    }
+    return sorted;
+  }
+
+  /** Moves on to the next event, if there is one. */
+  boolean advance() {
+    if (done == events.length) {
+      return false;
+    }
+    process = run.processOf(events[done]);
+    frontier[process]++;
+    clocks.pass(events[done++], process);
+    return true;
+  }
+
+  int event() {
+    return events[done - 1];
+  }
+
+  boolean knowsWholePast() {
+    return clocks.isTransitive();
+  }
+
+  /** From this event on, the lower end of a box is the event's whole past. */
+  void learnWholePast() {
+    if (!knowsWholePast()) {
+      clocks = new RunningClocks(order, true, meter);
+      for (int i = 0; i < done; i++) {
+        clocks.pass(events[i], run.processOf(events[i]));
+      }
+    }
+  }
+
+  /**
+   * The cuts whose last event is the present one. The lower end has at least the sends of what that
+   * event receives. Both arrays change when the next event is taken.
+   */
+  CutInterval box() {
+    int[] past = clocks.of(process);
+    int tickProcess = order.tickProcess();
+    if (tickOf != null) {
+      int tick = tickOf[event()];
+      frontier[tickProcess] = tick;
+      if (past[tickProcess] < tick) {
+        meter.charge(past.length / 4);
+        pastOfTick.advanceTo(tick);
+        Arrays.setAll(past, other -> Math.max(past[other], pastOfTick.count(other)));
+      }
+    }
+    return new CutInterval(order, past, frontier);
+  }
+
+  /** Takes the present event out of the cuts of its {@link #box}, or puts it back. */
+  void setDone(boolean isDone) {
+    frontier[process] = clocks.of(process)[process] = run.number(event()) - (isDone ? 0 : 1);
+  }
+}
