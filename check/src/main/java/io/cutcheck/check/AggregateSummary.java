@@ -3,6 +3,7 @@ package io.cutcheck.check;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
+import io.cutcheck.query.Query;
 import io.cutcheck.verify.witness.CutEvaluator;
 import io.cutcheck.verify.witness.CutEvaluator.BoundMember;
 import java.util.ArrayList;
@@ -13,7 +14,6 @@ import java.util.stream.Collectors;
 /** One aggregate at one cut: its value, the few members that matter most, and a sentence. */
 final class AggregateSummary {
   private static final int MOST_SHOWN = 5;
-  private static final int LONGEST_QUOTE = 100;
 
   private record RankedMember(List<BoundMember> names, long value) {}
 
@@ -99,10 +99,8 @@ final class AggregateSummary {
     return top.stream().limit(one ? 1 : nonZero).map(RankedMember::names).toList();
   }
 
-  String sentence(String query) {
-    String source = aggregate.span().in(query).replaceAll("\\s+", " ");
-    String subject =
-        source.length() > LONGEST_QUOTE ? source.substring(0, LONGEST_QUOTE) + "...)" : source;
+  String sentence(Query query) {
+    String subject = query.quote(aggregate.span());
     if (!settled && domain != null && (fold == Fold.ANY || fold == Fold.COUNT)) {
       Expr always = new Expr.BooleanLiteral(true, aggregate.span());
       selected =

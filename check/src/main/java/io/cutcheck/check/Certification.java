@@ -1,11 +1,7 @@
 package io.cutcheck.check;
 
-import io.cutcheck.query.Json;
-import io.cutcheck.query.JsonReader;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.verify.Finding;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Optional;
 
 /**
@@ -13,7 +9,7 @@ import java.util.Optional;
  * full"}, or something less, with the reason.
  */
 public final class Certification {
-  private static final String DETAIL = "certified";
+  static final String DETAIL = "certified";
 
   private Certification() {}
 
@@ -24,14 +20,7 @@ public final class Certification {
 
   /** The words, if the verdict was certified. */
   public static Optional<String> in(Verdict verdict) {
-    Json detail = verdict.details().get(DETAIL);
-    try {
-      return detail == null
-          ? Optional.empty()
-          : Optional.of(JsonReader.parse(detail.toBytes(), JsonReader::scalar));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return verdict.text(DETAIL);
   }
 
   /** Whether the checker examined the verdict, and took some of it on trust. */

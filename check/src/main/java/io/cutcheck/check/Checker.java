@@ -97,6 +97,8 @@ public final class Checker {
       QueryError error = fit.error().get();
       verdict =
           Verdict.of(question, new Outcome.Invalid(error.getMessage(), error.span()), List.of());
+    } else if (question.query().modality().isPeak()) {
+      verdict = new PeakMeasurement(this, detector, certifier, question, fit, options).verdict();
     } else {
       Budget budget =
           new Budget(trace, question.budget().orElse(options.budget()), options.safePoint());
@@ -137,7 +139,13 @@ public final class Checker {
     if (fit.query().modality() == Modality.DEFINITELY && isTrueAtEmptyCut(question, safePoint)) {
       warnings.add(TRUE_AT_EMPTY_CUT);
     }
-    return new Explanation(detector.explain(fit.query(), question.skew(), safePoint), warnings);
+    if (!fit.query().modality().isPeak()) {
+      return new Explanation(detector.explain(fit.query(), question.skew(), safePoint), warnings);
+    }
+    // The plan that matters is that of the last question, which only the climb can find.
+    CheckOptions quick = CheckOptions.DEFAULT.withCertify(false).withSafePoint(safePoint);
+    var peak = new PeakMeasurement(this, detector, certifier, question.withBudget(0), fit, quick);
+    return new Explanation(peak.explain(), warnings);
   }
 
   /** False also where finding out would take more than the work that is always allowed. */

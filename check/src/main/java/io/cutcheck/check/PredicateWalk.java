@@ -115,7 +115,7 @@ final class PredicateWalk {
     }
     var summary = new AggregateSummary(aggregate, outer, evaluator, facts);
     if (sentences.size() < MOST_SENTENCES) {
-      sentences.add(summary.sentence(query.text()));
+      sentences.add(summary.sentence(query));
     }
     if (summary.deciding().isEmpty()) {
       Set<String> own = new HashSet<>();

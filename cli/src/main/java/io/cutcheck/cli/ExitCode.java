@@ -57,7 +57,7 @@ enum ExitCode {
   static ExitCode of(Verdict verdict, boolean strict) {
     ExitCode code =
         switch (verdict.status()) {
-          case HELD, NEVER_HELD, AVOIDABLE -> verdict.isUnexpected() ? UNEXPECTED : OK;
+          case HELD, NEVER_HELD, AVOIDABLE, MEASURED -> verdict.isUnexpected() ? UNEXPECTED : OK;
           case INVALID -> INVALID;
           case INCOMPLETE, RUNNING, CANCELLED -> INCOMPLETE;
           case FAILED -> FAILED;

@@ -40,7 +40,7 @@ final class ExplainCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     ExitCode exit = ExitCode.OK;
     for (Question question : suite.questions()) {
-      String query = question.query().text();
+      String query = question.query().written();
       out.println(TextFormat.printable(question.name() + ": " + query.strip()));
       StringBuilder text = new StringBuilder();
       try {

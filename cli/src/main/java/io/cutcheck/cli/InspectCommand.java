@@ -48,7 +48,7 @@ final class InspectCommand implements Callable<Integer> {
       summary = RunSummary.of(Traces.read(source, limits.limits(), threads));
     } catch (RejectedRun rejected) {
       if (json) {
-        new JsonLinesOutput(out)
+        new JsonLinesOutput(out, spec.commandLine().getErr())
             .add(new Rejection(source.name(), rejected.problems()), Optional.empty());
       }
       throw rejected;

@@ -3,6 +3,7 @@ package io.cutcheck.cli;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
+import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RunSource;
@@ -60,10 +61,24 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
         List.of(new Case("logs", 0, ExitCode.FAILED, "not checked", List.of(failure.toString()))));
   }
 
+  @Override
+  public void addCoverage(List<Coverage.Count> counts) throws IOException {
+    write("all runs", counts.stream().map(JUnitXmlOutput::caseOf).toList());
+  }
+
+  private static Case caseOf(Coverage.Count count) {
+    ExitCode code = count.isMissed() ? ExitCode.UNEXPECTED : ExitCode.OK;
+    return new Case(
+        count.question(), 0, code, "never held, expected sometimes", List.of(count.inWords()));
+  }
+
   private Case caseOf(Verdict verdict) {
     List<String> text = new ArrayList<>(VerdictText.of(verdict, LogExcerpts.NONE));
     verdict.warnings().forEach(warning -> text.add("warning: " + warning));
-    String message = verdict.status().word() + ", expected " + verdict.expect().word();
+    if (verdict.status() == Status.MEASURED) {
+      text.addFirst(VerdictText.status(verdict));
+    }
+    String message = VerdictText.status(verdict) + ", expected " + verdict.expect().word();
     long millis = verdict.stats().getOrDefault("millis", 0L);
     return new Case(verdict.name(), millis, ExitCode.of(verdict, strict), message, text);
   }

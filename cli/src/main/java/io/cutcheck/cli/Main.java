@@ -48,6 +48,7 @@ public final class Main {
                   CheckCommand.class,
                   ViewCommand.class,
                   ExplainCommand.class,
+                  TestCommand.class,
                   CutsCommand.class,
                   VerifyCommand.class)),
           new CommandGroup("Make runs", List.of(GenerateCommand.class, ImportCommand.class)),

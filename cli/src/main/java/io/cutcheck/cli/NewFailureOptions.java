@@ -44,6 +44,11 @@ final class NewFailureOptions {
     }
     int found = 0;
     for (JsonNode row : digest.path("queries")) {
+      if (row.path("unreached").asBoolean()) {
+        found++;
+        err.println(
+            TextFormat.printable("cutcheck: " + row.path("name").asText() + " held in no run"));
+      }
       for (JsonNode group : row.path("groups")) {
         boolean failed = group.path("kind").asText().equals("failed");
         if (failed && (!compared || group.path("change").asText().equals("new"))) {

@@ -40,7 +40,7 @@ final class ResultOptions {
     List<ResultPrinter.Sink> sinks = new ArrayList<>();
     sinks.add(
         json
-            ? new JsonLinesOutput(out)
+            ? new JsonLinesOutput(out, err)
             : new TerminalOutput(out, TerminalColors.ofStandardOutput()));
     if (junit != null) {
       sinks.add(new JUnitXmlOutput(junit, strict));
@@ -48,6 +48,6 @@ final class ResultOptions {
     if (html != null) {
       sinks.add(HtmlOutput.create(html, new SavedPage(suite, limits)));
     }
-    return new ResultPrinter(sinks, strict, err, new ProgressLine(err, runs, "run"));
+    return new ResultPrinter(sinks, strict, err, suite, runs);
   }
 }

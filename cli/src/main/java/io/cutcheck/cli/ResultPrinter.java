@@ -1,7 +1,9 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.check.Batch;
+import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
+import io.cutcheck.query.Suite;
 import io.cutcheck.trace.RunSource;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -21,6 +23,11 @@ final class ResultPrinter implements Batch.Listener {
     /** The tool failed on a run, which so has no result. */
     default void addFailure(String run, Throwable failure) throws IOException {}
 
+    /**
+     * Comes after the last run, if there were several and the suite expects something sometimes.
+     */
+    default void addCoverage(List<Coverage.Count> counts) throws IOException {}
+
     default void finish() throws IOException {}
   }
 
@@ -28,14 +35,23 @@ final class ResultPrinter implements Batch.Listener {
   private final boolean strict;
   private final PrintWriter err;
   private final ProgressLine progress;
+  private final Coverage coverage;
+  private boolean judgesCoverage;
   private ExitCode exit = ExitCode.OK;
   private ExitCode apartFromFailures = ExitCode.OK;
 
-  ResultPrinter(List<Sink> sinks, boolean strict, PrintWriter err, ProgressLine progress) {
+  ResultPrinter(List<Sink> sinks, boolean strict, PrintWriter err, Suite suite, int runs) {
     this.sinks = sinks;
     this.strict = strict;
     this.err = err;
-    this.progress = progress;
+    this.progress = new ProgressLine(err, runs, "run");
+    this.coverage = new Coverage(suite, runs);
+    this.judgesCoverage = runs > 1;
+  }
+
+  /** Says that the runs are a whole batch, which is judged as one even if it has a single run. */
+  synchronized void judgeAsBatch() {
+    judgesCoverage = true;
   }
 
   @Override
@@ -55,6 +71,9 @@ final class ResultPrinter implements Batch.Listener {
 
   synchronized void add(RunResult result, Optional<RunSource> logs) throws IOException {
     exit = exit.and(ExitCode.of(result, strict));
+    if (result instanceof Report report) {
+      coverage.add(report);
+    }
     apartFromFailures = apartFromFailures.and(ExitCode.apartFromFailures(result, strict));
     progress.hide();
     for (Sink sink : sinks) {
@@ -65,6 +84,7 @@ final class ResultPrinter implements Batch.Listener {
 
   /** Notes a run whose verdicts are not waited for, and so bear on no exit code. */
   synchronized void addStored(RunResult result) throws IOException {
+    judgesCoverage = false;
     progress.hide();
     for (Sink sink : sinks) {
       sink.addStored(result);
@@ -89,8 +109,15 @@ final class ResultPrinter implements Batch.Listener {
   /** Ends every output, and returns the exit code. */
   synchronized int finish() throws IOException {
     progress.hide();
+    List<Coverage.Count> counts = judgesCoverage ? coverage.counts() : List.of();
     for (Sink sink : sinks) {
+      if (!counts.isEmpty()) {
+        sink.addCoverage(counts);
+      }
       sink.finish();
+    }
+    if (counts.stream().anyMatch(Coverage.Count::isMissed)) {
+      exit = exit.and(ExitCode.UNEXPECTED);
     }
     return exit.number();
   }

@@ -79,7 +79,7 @@ final class SubmitCommand implements Callable<Integer> {
               + " has other questions.")
   private Path suiteFile;
 
-  @Mixin private SkewOption skew;
+  @Mixin private SuiteOverrideOptions suiteOptions;
 
   @Option(
       names = "--batch",
@@ -120,7 +120,7 @@ final class SubmitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkUsage();
-    SuiteFile asked = SuiteFile.read(suiteFile, skew.skew());
+    SuiteFile asked = SuiteFile.read(suiteFile, suiteOptions.overrides());
     PrintWriter err = spec.commandLine().getErr();
     ExecutorService uploaders = null;
     ExecutorService readers = pool(REPORTS_AT_ONCE);
@@ -243,6 +243,9 @@ final class SubmitCommand implements Callable<Integer> {
     ResultPrinter results =
         output.open(
             out, spec.commandLine().getErr(), items.size(), questions, TraceLoader.ADMITTED);
+    if (runs.isEmpty()) {
+      results.judgeAsBatch();
+    }
     while (!items.isEmpty()) {
       Item item = items.remove();
       try {

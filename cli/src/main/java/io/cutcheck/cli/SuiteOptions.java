@@ -15,25 +15,32 @@ final class SuiteOptions {
   @Option(names = "--query", paramLabel = "TEXT", description = "One query, instead of a suite.")
   private String query;
 
-  @Mixin private SkewOption skew;
+  @Mixin private SuiteOverrideOptions options;
 
   /** The same as TOML, for a node to store. Empty if neither option is given. */
   Optional<String> toml() throws IOException {
     if (file == null && query == null) {
-      if (skew.skew().isPresent()) {
-        throw new UsageError("cutcheck: --skew applies to --suite FILE or --query TEXT; give one");
+      if (options.anyGiven()) {
+        throw new UsageError(
+            "cutcheck: --skew, --param and --only apply to --suite FILE or --query TEXT; give one");
       }
       return Optional.empty();
     }
-    return Optional.of(query == null ? SuiteFile.read(file, skew.skew()).toml() : suite().toToml());
+    return Optional.of(
+        query == null ? SuiteFile.read(file, options.overrides()).toml() : suite().toToml());
   }
 
   Suite suite() throws IOException {
     if ((file == null) == (query == null)) {
       throw new UsageError("cutcheck: give either --suite FILE or --query TEXT");
     }
-    return file == null
-        ? InputFiles.query(query, skew.skew())
-        : SuiteFile.read(file, skew.skew()).suite();
+    Suite.Overrides overrides = options.overrides();
+    if (file != null) {
+      return SuiteFile.read(file, overrides).suite();
+    }
+    if (!overrides.parameters().isEmpty() || !overrides.only().isEmpty()) {
+      throw new UsageError("cutcheck: --param and --only need --suite FILE");
+    }
+    return InputFiles.query(query, overrides.skew());
   }
 }

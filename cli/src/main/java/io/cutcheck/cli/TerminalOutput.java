@@ -72,7 +72,7 @@ final class TerminalOutput implements ResultPrinter.Sink {
       mark = colors.doubtful("????");
     }
     String name = TextFormat.padded(TextFormat.printable(verdict.name()), nameWidth);
-    String status = verdict.status().word();
+    String status = VerdictText.status(verdict);
     String expected = verdict.isUnexpected() ? ", expected " + verdict.expect().word() : "";
     String method = verdict.outcome().method();
     String how = method.isEmpty() ? "" : colors.faint("  (" + method + ")");
@@ -109,6 +109,25 @@ final class TerminalOutput implements ResultPrinter.Sink {
     count("stored");
     totals.remove("as expected");
     out.println(TextFormat.printable(result.run()) + ": stored");
+  }
+
+  @Override
+  public void addCoverage(List<Coverage.Count> counts) {
+    out.println(colors.strong("Expected to hold sometimes:"));
+    int width = counts.stream().mapToInt(count -> count.question().length()).max().orElse(0);
+    for (Coverage.Count count : counts) {
+      String mark = count.held() > 0 ? colors.good("ok  ") : colors.doubtful("????");
+      if (count.isMissed()) {
+        count("never reached");
+        mark = colors.bad("FAIL");
+      }
+      String name = TextFormat.printable(count.question());
+      out.println(
+          "  %s  %s  %s"
+              .formatted(
+                  mark, TextFormat.padded(name, Math.min(width, WIDEST_NAME)), count.inWords()));
+    }
+    out.println();
   }
 
   @Override

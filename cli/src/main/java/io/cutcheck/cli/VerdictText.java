@@ -17,10 +17,13 @@ final class VerdictText {
   private VerdictText() {}
 
   static List<String> of(Verdict verdict, LogExcerpts excerpts) {
-    if (verdict.status() == verdict.expect()) {
+    if (verdict.expect().isMetBy(verdict.status())) {
       return List.of();
     }
-    List<String> lines = new ArrayList<>(outcome(verdict, excerpts));
+    List<String> lines = new ArrayList<>();
+    verdict.text("description").ifPresent(lines::add);
+    verdict.text("owner").ifPresent(owner -> lines.add("owner: " + owner));
+    lines.addAll(outcome(verdict, excerpts));
     Diagnosis.in(verdict)
         .ifPresent(
             diagnosis -> {
@@ -33,6 +36,21 @@ final class VerdictText {
     return lines;
   }
 
+  /** The status, with a peak's value or with what is known of it. */
+  static String status(Verdict verdict) {
+    return verdict.status().word()
+        + (verdict.outcome() instanceof Outcome.Measured peak
+            ? " " + TextFormat.number(peak.value())
+            : bound(verdict, "at_least") + bound(verdict, "at_most"));
+  }
+
+  private static String bound(Verdict verdict, String key) {
+    return verdict
+        .text(key)
+        .map(value -> ", " + key.replace('_', ' ') + " " + TextFormat.number(Long.parseLong(value)))
+        .orElse("");
+  }
+
   private static List<String> outcome(Verdict verdict, LogExcerpts excerpts) {
     String query = verdict.query().strip();
     return switch (verdict.outcome()) {
@@ -43,6 +61,7 @@ final class VerdictText {
         lines.add("witness: " + cut(held.witness()));
         yield lines;
       }
+      case Outcome.Measured peak -> List.of(query, "witness: " + cut(peak.witness()));
       case Outcome.NeverHeld never ->
           List.of(query, "False at every consistent cut: " + never.coverage());
       case Outcome.Avoidable _ ->

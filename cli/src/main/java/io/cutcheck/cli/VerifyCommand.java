@@ -46,7 +46,7 @@ final class VerifyCommand implements Callable<Integer> {
       description = "The suite that the report must answer in full. Its \"unset\" is then known.")
   private Path suite;
 
-  @Mixin private SkewOption skew;
+  @Mixin private SuiteOverrideOptions suiteOptions;
 
   @Option(names = "--strict", description = "Exit 3 unless every verdict is confirmed in full.")
   private boolean strict;
@@ -66,14 +66,17 @@ final class VerifyCommand implements Callable<Integer> {
     if (!Files.exists(report) || Files.isDirectory(report)) {
       throw new UsageError(report + ": no such report");
     }
-    if (suite == null && skew.skew().isPresent()) {
+    if (suite == null && suiteOptions.anyGiven()) {
       throw new UsageError(
-          "cutcheck: --skew needs --suite; without one, each verdict's own skew is used");
+          "cutcheck: --skew needs --suite, as do --param and --only; without one, each verdict's"
+              + " own skew and expanded query are used");
     }
     PrintWriter out = spec.commandLine().getOut();
     Map<Level, Integer> counts = new EnumMap<>(Level.class);
     Optional<Suite> asked =
-        suite == null ? Optional.empty() : Optional.of(SuiteFile.read(suite, skew.skew()).suite());
+        suite == null
+            ? Optional.empty()
+            : Optional.of(SuiteFile.read(suite, suiteOptions.overrides()).suite());
     new ReportVerifier(run, asked, budget)
         .verify(
             Files.readAllBytes(report),

@@ -75,7 +75,7 @@ class CookbookTest {
   @MethodSource("recipes")
   void theExamplePassesWithoutAWarning(Entry recipe) throws Exception {
     Verdict verdict = check(logsOf(recipe), recipe.question);
-    assertThat(verdict.status()).isEqualTo(recipe.question.expect());
+    assertThat(verdict.status()).matches(recipe.question.expect()::isMetBy);
     assertThat(verdict.warnings()).isEmpty();
   }
 

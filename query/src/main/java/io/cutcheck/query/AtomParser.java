@@ -16,7 +16,7 @@ import java.util.Set;
 
 /** Parses what operators combine: literals, variables, map entries, calls and aggregates. */
 final class AtomParser {
-  private static final List<String> FUNCTIONS =
+  static final List<String> FUNCTIONS =
       List.of(
           ("all any count sum min max abs len name seq label ts before src dst lost deliveries"
                   + " proc prev sender receiver")
@@ -48,6 +48,13 @@ final class AtomParser {
 
   private Expr primary() {
     Token token = tokens.peek();
+    if (Queries.startsQuery(token) && !references.isBound(token.text())) {
+      throw token.error(
+          ("\"%s\" can only start a query, since all the rest is about one cut; for what came"
+                  + " before that cut, use history(p), events or before(a, b), or else ask two"
+                  + " questions")
+              .formatted(token.text()));
+    }
     if (token.kind() == Kind.STRING) {
       return new Expr.StringLiteral(tokens.next().text(), token.span());
     }

@@ -34,6 +34,9 @@ final class DomainParser {
       parentheses++;
     }
     boolean map = references.atMember();
+    if (map && second != null) {
+      throw second.error("a map gives only its keys; look each up, as in p.txn[k] for k in p.txn");
+    }
     if ((!map && tokens.peek().is("pairs")) != (second != null)) {
       throw tokens.peek().error("two names go with pairs, as in \"for p, q in pairs(procs)\"");
     }

@@ -52,6 +52,10 @@ public interface Json {
     return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
   }
 
+  static Json string(String text) {
+    return new Raw(quote(text));
+  }
+
   /** A value that is already JSON. */
   record Raw(String text) implements Json {
     @Override

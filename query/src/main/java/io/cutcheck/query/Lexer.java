@@ -52,6 +52,17 @@ final class Lexer {
     return tokens;
   }
 
+  static boolean isName(String word) {
+    return !word.isEmpty()
+        && startsName(word.codePointAt(0))
+        && new Lexer(word).endOfWord(0) == word.length()
+        && !KEYWORDS.contains(word);
+  }
+
+  private static boolean startsName(int c) {
+    return c == '_' || Character.isUnicodeIdentifierStart(c);
+  }
+
   private boolean skipBlanks() {
     while (at < text.length()) {
       char c = text.charAt(at);
@@ -77,7 +88,7 @@ final class Lexer {
     if (isDigit(c)) {
       return number();
     }
-    if (c == '_' || Character.isUnicodeIdentifierStart(c)) {
+    if (startsName(c)) {
       int end = endOfWord(at);
       String word = text.substring(at, end);
       return take(KEYWORDS.contains(word) ? Kind.KEYWORD : Kind.NAME, word, end);

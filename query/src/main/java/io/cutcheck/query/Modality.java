@@ -1,7 +1,24 @@
 package io.cutcheck.query;
 
-/** Whether a query asks about some consistent cut or about every schedule. */
+import java.util.Locale;
+
+/**
+ * What a query asks of its expression: whether it is true at some consistent cut, whether in every
+ * schedule, or how far it goes. The last two are <i>peaks</i>. Neither the engine nor the checker
+ * sees one: it reaches them as questions that start with {@code possibly}.
+ */
 public enum Modality {
   POSSIBLY,
-  DEFINITELY
+  DEFINITELY,
+  HIGHEST,
+  LOWEST;
+
+  public boolean isPeak() {
+    return this == HIGHEST || this == LOWEST;
+  }
+
+  /** The first word of a query. */
+  public String word() {
+    return name().toLowerCase(Locale.ROOT);
+  }
 }

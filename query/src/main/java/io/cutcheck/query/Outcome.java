@@ -11,6 +11,7 @@ public sealed interface Outcome {
       case Held _ -> Status.HELD;
       case NeverHeld _ -> Status.NEVER_HELD;
       case Avoidable _ -> Status.AVOIDABLE;
+      case Measured _ -> Status.MEASURED;
       case Incomplete _ -> Status.INCOMPLETE;
       case Invalid _ -> Status.INVALID;
       case Running _ -> Status.RUNNING;
@@ -31,6 +32,9 @@ public sealed interface Outcome {
 
   /** The schedule is there only if it was asked for. */
   record Avoidable(String method, Optional<NamedSchedule> schedule) implements Outcome {}
+
+  /** A peak: the expression has the value at the witness, and goes beyond it at no cut. */
+  record Measured(String method, long value, Witness witness) implements Outcome {}
 
   record Incomplete(String method, String coverage, long suggestedBudget) implements Outcome {}
 

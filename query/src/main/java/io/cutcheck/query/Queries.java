@@ -1,5 +1,8 @@
 package io.cutcheck.query;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /** Turns the text of a query into its syntax tree. */
 public final class Queries {
   /** The longest query, in characters. */
@@ -7,6 +10,9 @@ public final class Queries {
 
   /** The greatest height of a syntax tree, so that any code may walk one by recursion. */
   public static final int MAX_DEPTH = 200;
+
+  static final List<String> FIRST_WORDS = Stream.of(Modality.values()).map(Modality::word).toList();
+  static final String TOO_DEEP = "the query nests more than " + MAX_DEPTH + " deep";
 
   private Queries() {}
 
@@ -17,30 +23,44 @@ public final class Queries {
    * @throws QueryError if the text is not a query
    */
   public static Query parse(String text) {
-    if (text.length() > MAX_LENGTH) {
+    return parse(text, Definitions.NONE);
+  }
+
+  /** Errors point into the text as it is written. */
+  static Query parse(String written, Definitions definitions) {
+    if (written.length() > MAX_LENGTH) {
       throw new QueryError(
           "the query is longer than " + MAX_LENGTH + " characters",
           new Span(MAX_LENGTH, MAX_LENGTH + 1));
     }
-    TokenCursor tokens = new TokenCursor(Lexer.split(text));
-    Modality modality = modality(tokens);
-    Expr predicate = new OperatorParser(tokens).expression();
-    if (tokens.peek().kind() != Token.Kind.END) {
-      throw tokens.unexpected("an operator or the end of the query");
+    Expander.Expansion expansion = Expander.expand(written, definitions);
+    try {
+      TokenCursor tokens = new TokenCursor(Lexer.split(expansion.text()));
+      Modality modality = modality(tokens);
+      Expr predicate = new OperatorParser(tokens).expression();
+      if (tokens.peek().kind() != Token.Kind.END) {
+        throw tokens.unexpected("an operator or the end of the query");
+      }
+      requireShallow(predicate, 0);
+      return new Query(expansion.text(), modality, predicate, expansion.source());
+    } catch (QueryError e) {
+      throw expansion.source().locate(e);
     }
-    requireShallow(predicate, 0);
-    return new Query(text, modality, predicate);
   }
 
-  private static Modality modality(TokenCursor tokens) {
-    if (tokens.accept("possibly")) {
-      return Modality.POSSIBLY;
-    }
-    if (tokens.accept("definitely")) {
-      return Modality.DEFINITELY;
+  static Modality modality(TokenCursor tokens) {
+    for (Modality modality : Modality.values()) {
+      if (tokens.accept(modality.word())) {
+        return modality;
+      }
     }
     throw new QueryError(
-        "a query starts with \"possibly\" or \"definitely\"", tokens.peek().span());
+        "a query starts with \"possibly\" or \"definitely\", or with \"highest\" or \"lowest\"",
+        tokens.peek().span());
+  }
+
+  static boolean startsQuery(Token token) {
+    return FIRST_WORDS.stream().anyMatch(token::is);
   }
 
   /** Each clause of an aggregate counts as a level, since it is a loop of its own. */
@@ -53,6 +73,6 @@ public final class Queries {
   }
 
   static QueryError tooDeep(Span span) {
-    return new QueryError("the query nests more than " + MAX_DEPTH + " deep", span);
+    return new QueryError(TOO_DEEP, span);
   }
 }

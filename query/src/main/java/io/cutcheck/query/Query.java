@@ -1,4 +1,69 @@
 package io.cutcheck.query;
 
-/** A parsed query. Whether it fits a given run is a separate question. */
-public record Query(String text, Modality modality, Expr predicate) {}
+import java.util.Objects;
+
+/**
+ * A parsed query. Whether it fits a given run is a separate question.
+ *
+ * @param text what the spans of its expressions point into: the query with its parameters and
+ *     definitions expanded
+ * @param predicate for a peak, its integer expression
+ * @param source the way back from that text to what was written
+ */
+public record Query(String text, Modality modality, Expr predicate, SourceMap source) {
+  /** A query that is written as it is parsed. */
+  public Query(String text, Modality modality, Expr predicate) {
+    this(text, modality, predicate, SourceMap.of(text));
+  }
+
+  public String written() {
+    return source.written();
+  }
+
+  /** A part of the query as it was written, on one line and short enough for a message. */
+  public String quote(Span span) {
+    return source.quote(span);
+  }
+
+  /** Another question, made from this one's expressions. */
+  public Query asking(Modality newModality, Expr newPredicate) {
+    return new Query(text, newModality, newPredicate, source);
+  }
+
+  /** For a peak: whether its expression has this value at some consistent cut. */
+  public Query reaching(long value) {
+    return compared(Relation.EQUAL, value);
+  }
+
+  /** For a peak: whether its expression goes beyond this value at some consistent cut. */
+  public Query passing(long value) {
+    return compared(modality == Modality.HIGHEST ? Relation.GREATER : Relation.LESS, value);
+  }
+
+  /** The value joins the text, so that a proof that is tied to the text is tied to the value. */
+  private Query compared(Relation relation, long value) {
+    String longer = text + " " + value;
+    Span place = new Span(text.length() + 1, longer.length());
+    Expr comparison =
+        new Expr.Comparison(
+            relation,
+            predicate,
+            new Expr.IntegerLiteral(value, place),
+            predicate.span().through(place));
+    return new Query(longer, Modality.POSSIBLY, comparison, source);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Query it
+        && text.equals(it.text)
+        && modality == it.modality
+        && predicate.equals(it.predicate)
+        && written().equals(it.written());
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(text, modality, predicate);
+  }
+}

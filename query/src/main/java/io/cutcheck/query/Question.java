@@ -1,7 +1,10 @@
 package io.cutcheck.query;
 
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /**
  * A named query with what a suite says about it.
@@ -13,18 +16,37 @@ import java.util.OptionalLong;
 public record Question(
     String name,
     Query query,
-    Status expect,
+    Expectation expect,
     OptionalLong budget,
     Map<String, UnsetType> unset,
-    ClockSkew skew) {
+    ClockSkew skew,
+    Notes notes) {
+  /**
+   * What a suite says of a question for people, none of which bears on its verdicts. A text that it
+   * does not give is empty.
+   *
+   * @param failsOn the runs on which the question must fail
+   */
+  public record Notes(String description, String owner, List<Path> failsOn) {
+    static final Notes NONE = new Notes("", "", List.of());
+
+    /** The texts that it has, by their keys in a suite and in a verdict. */
+    Map<String, String> texts() {
+      Map<String, String> texts = new TreeMap<>(Map.of("description", description, "owner", owner));
+      texts.values().removeIf(String::isEmpty);
+      return texts;
+    }
+  }
+
   public Question {
     unset = Map.copyOf(unset);
   }
 
   /** A question with every default. */
   public static Question of(String name, Query query) {
-    Status expect = query.modality() == Modality.POSSIBLY ? Status.NEVER_HELD : Status.HELD;
-    return new Question(name, query, expect, OptionalLong.empty(), Map.of(), ClockSkew.UNBOUNDED);
+    Expectation usual = Expectation.suiting(query.modality()).getFirst();
+    return new Question(
+        name, query, usual, OptionalLong.empty(), Map.of(), ClockSkew.UNBOUNDED, Notes.NONE);
   }
 
   /**
@@ -36,11 +58,23 @@ public record Question(
     return of("query", Queries.parse(text));
   }
 
+  public Question withQuery(Query newQuery) {
+    return new Question(name, newQuery, expect, budget, unset, skew, notes);
+  }
+
+  public Question withExpect(Expectation newExpect) {
+    return new Question(name, query, newExpect, budget, unset, skew, notes);
+  }
+
   public Question withBudget(long steps) {
-    return new Question(name, query, expect, OptionalLong.of(steps), unset, skew);
+    return new Question(name, query, expect, OptionalLong.of(steps), unset, skew, notes);
+  }
+
+  public Question withUnset(Map<String, UnsetType> newUnset) {
+    return new Question(name, query, expect, budget, newUnset, skew, notes);
   }
 
   public Question withSkew(ClockSkew newSkew) {
-    return new Question(name, query, expect, budget, unset, newSkew);
+    return new Question(name, query, expect, budget, unset, newSkew, notes);
   }
 }

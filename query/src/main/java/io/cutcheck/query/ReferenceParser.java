@@ -17,7 +17,7 @@ final class ReferenceParser {
   static final List<String> STATE_FUNCTIONS = List.of("proc", "prev", "sender", "receiver");
 
   /** In 1.0 a bound name did not hide these, and its queries keep their meaning. */
-  private static final Set<String> NEVER_HIDDEN =
+  static final Set<String> NEVER_HIDDEN =
       Set.of(
           "all any count sum min max abs name src dst lost proc procs pairs inflight".split(" "));
 
@@ -176,7 +176,27 @@ final class ReferenceParser {
     }
     StateRef state = state("this needs");
     String advice = "a process is not a value; read a variable, as in p.term, or use name(p)";
-    return new Expr.VariableOf(state, memberName(start, advice), tokens.since(start));
+    var read = new Expr.VariableOf(state, memberName(start, advice), tokens.since(start));
+    refuseMethodCall(read);
+    return read;
+  }
+
+  /** Python's habits with dictionaries, each with the spelling that a query has for it. */
+  private void refuseMethodCall(Expr.VariableOf read) {
+    if (!tokens.peek().is(".") || !tokens.peek(2).is("(")) {
+      return;
+    }
+    String map = read.state().boundName().orElse("p") + "." + read.variable();
+    String advice =
+        switch (tokens.peek(1).text()) {
+          case "values", "items" ->
+              "; take the keys and look each up, as in sum(%s[k] for k in %1$s)";
+          case "keys" -> "; write \"for k in %s\"";
+          case "get" -> "; write %s[k], which gives 0, false or \"\" for an absent key";
+          case "startswith", "endswith" -> "; to choose processes by name, use procs(\"glob\")";
+          default -> "";
+        };
+    throw tokens.peek(1).error("a query has no methods" + advice.formatted(map));
   }
 
   private String memberName(int start, String adviceIfNone) {

@@ -59,6 +59,17 @@ public record Report(
     return verdicts.stream().allMatch(verdict -> verdict.status().isFinal());
   }
 
+  /** The values of the verdicts that are measured, by their places. */
+  public Map<Integer, Long> peaks() {
+    Map<Integer, Long> peaks = new TreeMap<>();
+    for (int at = 0; at < verdicts.size(); at++) {
+      if (verdicts.get(at).outcome() instanceof Outcome.Measured peak) {
+        peaks.put(at, peak.value());
+      }
+    }
+    return peaks;
+  }
+
   public Report withRun(String name) {
     return new Report(name, engine, processes, events, sealed, proofs, warnings, verdicts, stats);
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.query;
 
+import io.cutcheck.query.SourceMap.Frame;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -10,7 +11,7 @@ import java.util.Set;
 /**
  * Finds the slips that settle part of a query whatever the run does: the same expression on both
  * sides of a comparison, and a condition beside its own negation. Expressions are the same if they
- * are written with the same tokens.
+ * are written with the same tokens, so two parameters differ even where their values don't.
  */
 public final class SelfContradictions {
   private static final int MOST_WARNINGS = 10;
@@ -22,11 +23,14 @@ public final class SelfContradictions {
     }
   }
 
-  private final String text;
+  private final SourceMap source;
   private final Set<String> found = new LinkedHashSet<>();
 
+  /** Where the expression under study is written. What it uses from elsewhere is only a name. */
+  private Frame frame;
+
   private SelfContradictions(Query query) {
-    this.text = query.text();
+    this.source = query.source();
   }
 
   /** A warning for each. */
@@ -37,23 +41,29 @@ public final class SelfContradictions {
   }
 
   private void visit(Expr expr) {
+    frame = source.place(expr.span()).frame();
     if (expr instanceof Expr.And) {
       checkConjunction(expr);
-    } else if (hasEqualSides(expr)) {
+    } else if (Set.copyOf(sides(expr)).size() == 1) {
       found.add(
-          expr.span().excerpt(text)
+          source.quote(expr.span())
               + " has the same expression on both sides, so its value never changes");
     }
     expr.children().forEach(this::visit);
   }
 
-  private boolean hasEqualSides(Expr expr) {
-    return switch (expr) {
-      case Expr.Comparison it -> tokens(it.left()).equals(tokens(it.right()));
-      case Expr.SameState it -> identity(it.left()).equals(identity(it.right()));
-      case Expr.SameMessage it -> it.left().equals(it.right());
-      default -> false;
-    };
+  /** The tokens of both sides of a comparison. Any other expression has no sides. */
+  private List<List<String>> sides(Expr expr) {
+    if (expr instanceof Expr.Comparison it) {
+      return List.of(tokens(it.left().span()), tokens(it.right().span()));
+    }
+    if (!(expr instanceof Expr.SameState || expr instanceof Expr.SameMessage)) {
+      return List.of();
+    }
+    List<String> all = new ArrayList<>(tokens(expr.span()));
+    all.removeAll(List.of("(", ")"));
+    int operator = Math.max(all.indexOf("=="), all.indexOf("!="));
+    return List.of(all.subList(0, operator), all.subList(operator + 1, all.size()));
   }
 
   private void checkConjunction(Expr conjunction) {
@@ -63,14 +73,14 @@ public final class SelfContradictions {
       if (earlier.get(literal.negated()) instanceof Expr opposite) {
         found.add(
             "%s and %s are never both true"
-                .formatted(opposite.span().excerpt(text), conjunct.span().excerpt(text)));
+                .formatted(source.quote(opposite.span()), source.quote(conjunct.span())));
       }
       earlier.putIfAbsent(literal, conjunct);
     }
   }
 
-  private static List<Expr> conjuncts(Expr expr, List<Expr> into) {
-    if (expr instanceof Expr.And and) {
+  private List<Expr> conjuncts(Expr expr, List<Expr> into) {
+    if (expr instanceof Expr.And and && isWrittenHere(expr)) {
       and.operands().forEach(operand -> conjuncts(operand, into));
     } else {
       into.add(expr);
@@ -80,50 +90,46 @@ public final class SelfContradictions {
 
   private Literal literal(Expr expr) {
     return switch (expr) {
+      case Expr _ when !isWrittenHere(expr) -> new Literal(List.of(tokens(expr.span())), true);
       case Expr.Not not -> literal(not.operand()).negated();
-      case Expr.Comparison(Relation relation, Expr left, Expr right, _) ->
+      case Expr.Comparison(Relation relation, _, _, _) ->
           switch (relation) {
-            case EQUAL, NOT_EQUAL ->
-                equality(tokens(left), tokens(right), relation == Relation.EQUAL);
-            case LESS, AT_LEAST -> order(left, right, relation == Relation.LESS);
-            case GREATER, AT_MOST -> order(right, left, relation == Relation.GREATER);
+            case EQUAL, NOT_EQUAL -> equality(expr, relation == Relation.EQUAL);
+            case LESS, AT_LEAST -> ascending(sides(expr), relation == Relation.LESS);
+            case GREATER, AT_MOST ->
+                ascending(sides(expr).reversed(), relation == Relation.GREATER);
           };
-      case Expr.SameState it -> equality(identity(it.left()), identity(it.right()), !it.negated());
-      case Expr.SameMessage it -> equality(it.left(), it.right(), !it.negated());
-      case Expr.HasKey it ->
-          new Literal(List.of(tokens(it.key()), "in", tokens(it.map().span())), !it.negated());
+      case Expr.SameState it -> equality(expr, !it.negated());
+      case Expr.SameMessage it -> equality(expr, !it.negated());
+      case Expr.HasKey it -> membership(it.key(), List.of(it.map().span()), !it.negated());
       case Expr.InList it ->
-          new Literal(
-              List.of(tokens(it.value()), "in", it.literals().stream().map(this::tokens).toList()),
-              !it.negated());
-      default -> new Literal(List.of(tokens(expr)), true);
+          membership(it.value(), it.literals().stream().map(Expr::span).toList(), !it.negated());
+      default -> new Literal(List.of(tokens(expr.span())), true);
     };
   }
 
-  private static Literal equality(Object left, Object right, boolean truth) {
-    return new Literal(List.of("==", Set.copyOf(List.of(left, right))), truth);
+  private Literal equality(Expr comparison, boolean truth) {
+    return new Literal(List.of("==", Set.copyOf(sides(comparison))), truth);
   }
 
-  private Literal order(Expr lesser, Expr greater, boolean truth) {
-    return new Literal(List.of(tokens(lesser), "<", tokens(greater)), truth);
+  private static Literal ascending(List<List<String>> sides, boolean truth) {
+    return new Literal(List.of("<", sides), truth);
   }
 
-  /** The reference, without its places in the text. */
-  private static Object identity(Expr.StateRef state) {
-    return switch (state) {
-      case Expr.StateRef.Named named -> List.of("proc", named.process());
-      case Expr.StateRef.Previous previous -> List.of("prev", identity(previous.state()));
-      case Expr.StateRef.Receiver receiver -> List.of("receiver", receiver.message());
-      case Expr.StateRef.Bound _, Expr.StateRef.Sender _ -> state;
-    };
+  private Literal membership(Expr member, List<Span> container, boolean truth) {
+    return new Literal(
+        List.of("in", tokens(member.span()), container.stream().map(this::tokens).toList()), truth);
   }
 
-  private List<String> tokens(Expr expr) {
-    return tokens(expr.span());
+  private boolean isWrittenHere(Expr expr) {
+    return source.place(expr.span()).frame() == frame;
   }
 
   private List<String> tokens(Span span) {
-    String written = span.in(text);
-    return Lexer.split(written).stream().map(token -> token.span().in(written)).toList();
+    String written = source.place(span).seenFrom(frame).text();
+    return Lexer.split(written).stream()
+        .filter(token -> token.kind() != Token.Kind.END)
+        .map(token -> token.span().in(written))
+        .toList();
   }
 }

@@ -9,6 +9,8 @@ public enum Status {
   HELD,
   NEVER_HELD,
   AVOIDABLE,
+  /** The answer to {@code highest} or {@code lowest}. */
+  MEASURED,
   INCOMPLETE,
   INVALID,
   RUNNING,
@@ -43,6 +45,6 @@ public enum Status {
 
   /** Whether the question has its answer. */
   public boolean isDecided() {
-    return this == HELD || this == NEVER_HELD || this == AVOIDABLE;
+    return this == HELD || this == NEVER_HELD || this == AVOIDABLE || this == MEASURED;
   }
 }

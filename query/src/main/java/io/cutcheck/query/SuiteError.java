@@ -5,4 +5,9 @@ public final class SuiteError extends Exception {
   SuiteError(String message) {
     super(message, null, false, false);
   }
+
+  /** The error of a query or a definition, with its place in that text underlined. */
+  static SuiteError at(String what, QueryError error, String text) {
+    return new SuiteError(what + ": " + error.getMessage() + "\n" + error.span().underline(text));
+  }
 }

@@ -46,6 +46,21 @@ final class TokenCursor {
     return tokens.get(Math.min(at + ahead, tokens.size() - 1));
   }
 
+  /** The token at a position. Neither this nor {@link #closerAt} depends on the cursor. */
+  Token at(int position) {
+    return tokens.get(position);
+  }
+
+  /** The position of the end of the text. */
+  int end() {
+    return tokens.size() - 1;
+  }
+
+  /** The position at which the bracket closes that opens there; for another token, its own. */
+  int closerAt(int position) {
+    return closers[position];
+  }
+
   Token next() {
     return tokens.get(at++);
   }

@@ -2,16 +2,19 @@ package io.cutcheck.query;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
  * The answer to one question about one run. All but {@code stats} is a pure function of the logs,
  * the question and the engine's version.
  *
+ * @param query as it was written
  * @param skew the bound on the clocks under which it was answered
  * @param details further keys of the JSON object, in order, such as a reason or a proof. After
  *     {@link #parse} they are {@link Json.Raw}, so a verdict passes unchanged through any reader.
@@ -19,13 +22,15 @@ import java.util.TreeMap;
 public record Verdict(
     String name,
     String query,
-    Status expect,
+    Expectation expect,
     ClockSkew skew,
     Outcome outcome,
     List<String> warnings,
     Map<String, Json> details,
     Map<String, Long> stats)
     implements Json {
+  private static final String EXPANDED = "expanded";
+
   public Verdict {
     warnings = List.copyOf(warnings);
     details = Collections.unmodifiableMap(new LinkedHashMap<>(details));
@@ -33,15 +38,20 @@ public record Verdict(
   }
 
   public static Verdict of(Question question, Outcome outcome, List<String> warnings) {
-    String text = question.query().text();
+    Query query = question.query();
+    Map<String, Json> details = new LinkedHashMap<>();
+    if (!query.text().equals(query.written())) {
+      details.put(EXPANDED, Json.string(query.text()));
+    }
+    question.notes().texts().forEach((key, text) -> details.put(key, Json.string(text)));
     return new Verdict(
         question.name(),
-        text,
+        query.written(),
         question.expect(),
         question.skew(),
         outcome,
         warnings,
-        Map.of(),
+        details,
         Map.of());
   }
 
@@ -60,11 +70,27 @@ public record Verdict(
 
   /** Whether it is decided, and not in the way that the suite expects. */
   public boolean isUnexpected() {
-    return status().isDecided() && status() != expect;
+    return status().isDecided() && !expect.isMetBy(status());
   }
 
   public Verdict withOutcome(Outcome other) {
     return new Verdict(name, query, expect, skew, other, warnings, details, stats);
+  }
+
+  /** The query without parameters and definitions, which is the one to parse. */
+  public String expanded() {
+    return text(EXPANDED).orElse(query);
+  }
+
+  /** A detail that is a string or a number, such as "owner". */
+  public Optional<String> text(String key) {
+    try {
+      return details.containsKey(key)
+          ? Optional.ofNullable(JsonReader.parse(details.get(key).toBytes(), JsonReader::scalar))
+          : Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public Verdict withDetail(String key, Json value) {

@@ -15,12 +15,13 @@ final class VerdictJson {
   private String name = "";
   private String query;
   private Status status;
-  private Status expect;
+  private Expectation expect;
   private ClockSkew skew = ClockSkew.UNBOUNDED;
   private String method = "";
   private String coverage = "";
   private String progress = "";
   private long suggestedBudget;
+  private Long value;
   private Witness witness;
   private NamedSchedule schedule;
   private Outcome.Invalid error;
@@ -57,14 +58,10 @@ final class VerdictJson {
 
   private static void writeOutcome(Outcome outcome, JsonGenerator json) throws IOException {
     switch (outcome) {
-      case Outcome.Held(_, Witness(List<String> processes, List<Integer> states)) -> {
-        json.writeObjectFieldStart("witness");
-        json.writeObjectFieldStart("cut");
-        for (int process = 0; process < processes.size(); process++) {
-          json.writeNumberField(processes.get(process), states.get(process));
-        }
-        json.writeEndObject();
-        json.writeEndObject();
+      case Outcome.Held held -> writeWitness(held.witness(), json);
+      case Outcome.Measured peak -> {
+        json.writeNumberField("value", peak.value());
+        writeWitness(peak.witness(), json);
       }
       case Outcome.NeverHeld never -> json.writeStringField("coverage", never.coverage());
       case Outcome.Avoidable avoidable -> {
@@ -91,6 +88,16 @@ final class VerdictJson {
         json.writeEndObject();
       }
     }
+  }
+
+  private static void writeWitness(Witness witness, JsonGenerator json) throws IOException {
+    json.writeObjectFieldStart("witness");
+    json.writeObjectFieldStart("cut");
+    for (int process = 0; process < witness.processes().size(); process++) {
+      json.writeNumberField(witness.processes().get(process), witness.states().get(process));
+    }
+    json.writeEndObject();
+    json.writeEndObject();
   }
 
   private static void writeSchedule(NamedSchedule schedule, JsonGenerator json) throws IOException {
@@ -127,6 +134,11 @@ final class VerdictJson {
           case HELD -> new Outcome.Held(keys.method, json.required(keys.witness, "witness"));
           case NEVER_HELD -> new Outcome.NeverHeld(keys.method, keys.coverage);
           case AVOIDABLE -> new Outcome.Avoidable(keys.method, Optional.ofNullable(keys.schedule));
+          case MEASURED ->
+              new Outcome.Measured(
+                  keys.method,
+                  json.required(keys.value, "value"),
+                  json.required(keys.witness, "witness"));
           case INCOMPLETE ->
               new Outcome.Incomplete(keys.method, keys.coverage, keys.suggestedBudget);
           case INVALID -> json.required(keys.error, "error");
@@ -135,8 +147,9 @@ final class VerdictJson {
           case FAILED -> new Outcome.Failed(json.required(keys.error, "error").message());
         };
     String query = json.required(keys.query, "query");
-    Status usual = query.strip().startsWith("definitely") ? Status.HELD : Status.NEVER_HELD;
-    Status expect = keys.expect == null ? usual : keys.expect;
+    Expectation usual =
+        query.strip().startsWith("definitely") ? Expectation.HELD : Expectation.NEVER_HELD;
+    Expectation expect = keys.expect == null ? usual : keys.expect;
     return new Verdict(
         keys.name, query, expect, keys.skew, outcome, keys.warnings, keys.details, keys.stats);
   }
@@ -146,7 +159,8 @@ final class VerdictJson {
       case "name" -> name = json.string();
       case "query" -> query = json.string();
       case "status" -> status = Status.of(json.string());
-      case "expect" -> expect = Status.of(json.string());
+      case "expect" -> expect = json.required(Expectation.of(json.string()).orElse(null), "expect");
+      case "value" -> value = json.number();
       case "skew" -> skew = ClockSkew.parse(json.scalar());
       case "method" -> method = json.string();
       case "coverage" -> coverage = json.string();

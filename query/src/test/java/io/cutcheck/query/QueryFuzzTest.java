@@ -2,6 +2,7 @@ package io.cutcheck.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.code_intelligence.jazzer.junit.DictionaryEntries;
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -50,6 +51,9 @@ class QueryFuzzTest {
     "before(",
     "deliveries(m)",
     "ended",
+    "highest ",
+    "lowest ",
+    ".values()",
     " not in ",
     "e.term",
     "s.up",
@@ -76,12 +80,102 @@ class QueryFuzzTest {
     assertThat(error.span().underline(text)).contains("^");
   }
 
+  @DictionaryEntries({
+    "[params]\n",
+    "[define]\n",
+    "include = [\"a\"]\n",
+    "query = '",
+    "highest ",
+    "lowest ",
+    "expect = \"sometimes\"\n",
+    "fails_on = []\n",
+    "owner = \"a\"\n",
+    "unset = { a = 0 }\n"
+  })
   @FuzzTest(maxDuration = "3m")
   void suites(byte[] input) {
+    check(new String(input, UTF_8));
+  }
+
+  /** The input's lines are the bodies of a, f(p) and g(x, y), and then a query. */
+  @DictionaryEntries({
+    "highest ",
+    "possibly ",
+    "any(",
+    "sum(",
+    " for p in procs",
+    " for q in procs(s)",
+    " if ",
+    " for m in sent",
+    " for p, q in pairs(procs)",
+    " for k in x",
+    " for a in history(p)",
+    "f(p)",
+    "f(q)",
+    "f(prev(p))",
+    "g(p.x, n)",
+    "g(m, a)",
+    "g(p.txn, k)",
+    " in l",
+    "p.x",
+    "x.kind",
+    "x[y]",
+    " and ",
+    "not ",
+    " == ",
+    " > ",
+    " + ",
+    "label(",
+    "# ",
+    "p_2"
+  })
+  @FuzzTest(maxDuration = "3m")
+  void definitions(byte[] input) {
+    List<String> lines = new String(input, UTF_8).lines().map(Toml::quote).toList();
+    if (lines.size() == 4) {
+      check(
+          """
+          [params]
+          n = -3
+          s = "r*"
+          l = ["pay"]
+          [define]
+          a = %s
+          "f(p)" = %s
+          "g(x, y)" = %s
+          [q]
+          query = %s
+          """
+              .formatted(lines.toArray()));
+    }
+  }
+
+  /** What is expanded stands alone, and whatever is said of it leads back to what was written. */
+  private static void check(String toml) {
+    Suite suite;
     try {
-      assertThat(Suite.parse(new String(input, UTF_8)).questions()).isNotEmpty();
+      suite = Suite.parse(toml);
     } catch (SuiteError error) {
       assertThat(error.getMessage()).isNotBlank();
+      return;
     }
+    assertThatCode(() -> assertThat(Suite.parse(suite.toToml())).isEqualTo(suite))
+        .doesNotThrowAnyException();
+    for (Question question : suite.questions()) {
+      Query query = question.query();
+      assertThat(Queries.parse(query.text()).predicate()).isEqualTo(query.predicate());
+      quoteAll(query, query.predicate());
+      for (Trace trace : List.of(FitTest.TRACE, FitStatesAndMapsTest.TRACE)) {
+        new Fitter(trace)
+            .fit(question)
+            .error()
+            .ifPresent(error -> assertPointsInto(query.written(), error));
+      }
+    }
+  }
+
+  private static void quoteAll(Query query, Expr expr) {
+    assertThat(query.quote(expr.span())).isNotBlank();
+    expr.children().forEach(child -> quoteAll(query, child));
   }
 }

@@ -36,7 +36,7 @@ class SuiteTest {
     assertThat(questions).map(Question::name).containsExactly("zebra", "any name", "apple");
     assertThat(questions)
         .map(Question::expect)
-        .containsExactly(Status.HELD, Status.HELD, Status.NEVER_HELD);
+        .containsExactly(Expectation.HELD, Expectation.HELD, Expectation.NEVER_HELD);
     assertThat(questions.getFirst().budget()).hasValue(100_000_000);
     assertThat(questions.getLast().budget()).isEmpty();
     assertThat(questions.getFirst().unset())
@@ -67,7 +67,8 @@ class SuiteTest {
     assertThat(Suite.parse(toml).questions())
         .map(question -> question.skew().toString())
         .containsExactly("10", "1799020800123456789.000000001", "inf");
-    assertThat(Suite.parse(toml, Optional.of(ClockSkew.parse("2.50"))).questions())
+    var overrides = new Suite.Overrides(Optional.of(ClockSkew.parse("2.50")), Map.of(), List.of());
+    assertThat(new SuiteReader(overrides).read(toml, null).questions())
         .map(question -> question.skew().toString())
         .containsExactly("2.5", "1799020800123456789.000000001", "inf");
     assertThat(Suite.parse("[skew]\nquery = 'possibly true'").questions()).hasSize(1);

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The reference implementation of the query semantics: it visits every consistent cut. For small
@@ -119,13 +120,22 @@ public final class BruteForce {
 
   /** Whether the query's predicate is true at the cut. This works on a run of any size. */
   public boolean isTrue(Query query, int[] cut) {
-    return new ReferenceEvaluator(trace, cut, event -> pasts.computeIfAbsent(event, this::pastOf))
-        .isTrue(query.predicate());
+    return evaluatorAt(cut).isTrue(query.predicate());
+  }
+
+  private ReferenceEvaluator evaluatorAt(int[] cut) {
+    return new ReferenceEvaluator(trace, cut, event -> pasts.computeIfAbsent(event, this::pastOf));
   }
 
   /** Whether the cut is consistent and the predicate is true at it. */
   public boolean isWitness(Query query, int[] cut) {
     return isConsistent(cut) && isTrue(query, cut);
+  }
+
+  /** The value of a {@code highest} or a {@code lowest}. */
+  public long peak(Query query) {
+    LongStream values = cuts().stream().mapToLong(cut -> evaluatorAt(cut).value(query.predicate()));
+    return (query.modality() == Modality.HIGHEST ? values.max() : values.min()).orElseThrow();
   }
 
   public Status status(Query query) {

@@ -62,6 +62,16 @@ public final class RandomHistoryQueries {
     return random.of("possibly ", "possibly ", "definitely ") + predicate();
   }
 
+  /** A {@code highest} or a {@code lowest}. */
+  public String peak() {
+    String fold = random.of("sum", "sum", "min", "max");
+    return random.of("highest ", "lowest ")
+        + random.make(
+            () -> aggregate(fold, Reach.NONE, inner -> number(1, inner)),
+            () -> aggregate("count", Reach.NONE, inner -> truth(1, inner)),
+            () -> number(3, Reach.NONE));
+  }
+
   public String predicate() {
     return random.make(
         invariants::next,

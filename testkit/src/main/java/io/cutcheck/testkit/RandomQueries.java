@@ -15,6 +15,12 @@ public final class RandomQueries {
     return random.of("possibly ", "definitely ") + predicate();
   }
 
+  /** A {@code highest} or a {@code lowest}. */
+  public String peak() {
+    return random.of("highest ", "lowest ")
+        + random.make(this::term, () -> term() + " - " + term(), () -> free.number(3));
+  }
+
   /** A query of one class, in one of several spellings. */
   public String next(QueryClass kind) {
     return modality(kind) + predicate(kind);

@@ -58,6 +58,10 @@ final class ReferenceEvaluator {
     return truth(predicate, null);
   }
 
+  long value(Expr integer) {
+    return number(integer, null);
+  }
+
   private boolean truth(Expr expr, Scope scope) {
     return number(expr, scope) != 0;
   }

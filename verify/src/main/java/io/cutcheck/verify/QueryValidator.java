@@ -34,7 +34,7 @@ final class QueryValidator {
     }
     Query query;
     try {
-      query = Queries.parse(verdict.query());
+      query = Queries.parse(verdict.expanded());
     } catch (QueryError error) {
       return Optional.of(invalid(error));
     }

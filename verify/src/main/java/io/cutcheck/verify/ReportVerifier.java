@@ -113,7 +113,7 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
   /** An objection that is no refusal says that the run lacks a name, and no suite was given. */
   private static boolean restsOnUnknownType(Verdict verdict, Optional<Finding> objection, Run run) {
     return objection.filter(it -> !it.isRefused()).isPresent()
-        && UnsetKeys.matterTo(Queries.parse(verdict.query()).predicate(), run);
+        && UnsetKeys.matterTo(Queries.parse(verdict.expanded()).predicate(), run);
   }
 
   private Map<String, UnsetType> unsetOf(Verdict verdict) {

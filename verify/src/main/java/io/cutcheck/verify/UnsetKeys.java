@@ -26,13 +26,7 @@ record UnsetKeys(Run run, Predicate<String> isString) {
     Predicate<String> isString =
         name -> unset.containsKey(name) && unset.get(name).value() == ValueType.STRING;
     Expr predicate = new UnsetKeys(run, isString).resolved(query.predicate(), false);
-    return new Question(
-        question.name(),
-        new Query(query.text(), query.modality(), predicate),
-        question.expect(),
-        question.budget(),
-        question.unset(),
-        question.skew());
+    return question.withQuery(query.asking(query.modality(), predicate));
   }
 
   private Expr resolved(Expr expr, boolean meetsKey) {

@@ -31,7 +31,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
  * The independent checker, for one run. Its questions share their work. Safe to share between
@@ -86,6 +85,7 @@ public final class Verifier {
   /** Whether a verdict with this status carries a proof, where proofs are asked for. */
   public static boolean needsProof(Query query, Status status) {
     return status == Status.NEVER_HELD
+        || status == Status.MEASURED
         || status == Status.HELD && query.modality() == Modality.DEFINITELY;
   }
 
@@ -100,6 +100,16 @@ public final class Verifier {
     return new CutEvaluator(run, cut, question.skew(), meter)
         .trying(hints)
         .witnessFault(UnsetKeys.resolved(question, run).query().predicate());
+  }
+
+  /**
+   * The value of a peak's expression at a cut. The query must fit the run.
+   *
+   * @throws OutOfSteps if the meter runs out first
+   */
+  public long valueAt(Question peak, int[] cut, Meter meter) {
+    return new CutEvaluator(run, cut, peak.skew(), meter)
+        .value(UnsetKeys.resolved(peak, run).query().predicate(), List.of());
   }
 
   /**
@@ -140,7 +150,7 @@ public final class Verifier {
     Query query;
     Optional<Proof> proof;
     try {
-      query = Queries.parse(verdict.query());
+      query = Queries.parse(verdict.expanded());
       proof = proofOf(verdict);
     } catch (QueryError | IOException e) {
       return Finding.refused(e.getMessage().lines().findFirst().orElse("unreadable"));
@@ -154,10 +164,28 @@ public final class Verifier {
         && proof.isEmpty()) {
       return Finding.refused("its schedule is missing");
     }
-    var question =
-        new Question(
-            verdict.name(), query, verdict.expect(), OptionalLong.empty(), unset, verdict.skew());
-    return verify(question, verdict.outcome(), proof);
+    if (query.modality().isPeak() != (verdict.status() == Status.MEASURED)) {
+      return Finding.refused("\"highest\" and \"lowest\" are measured, and no other query is");
+    }
+    var question = Question.of(verdict.name(), query).withUnset(unset).withSkew(verdict.skew());
+    return verdict.outcome() instanceof Outcome.Measured peak
+        ? verifyPeak(question, peak, proof)
+        : verify(question, verdict.outcome(), proof);
+  }
+
+  /** A peak is two claims: its value is reached at the witness, and is passed at no cut. */
+  private Finding verifyPeak(Question question, Outcome.Measured peak, Optional<Proof> proof) {
+    Finding reached =
+        verify(
+            question.withQuery(question.query().reaching(peak.value())),
+            new Outcome.Held(peak.method(), peak.witness()),
+            Optional.empty());
+    Finding neverPassed =
+        verify(
+            question.withQuery(question.query().passing(peak.value())),
+            new Outcome.NeverHeld(peak.method(), ""),
+            proof);
+    return reached.level().compareTo(neverPassed.level()) > 0 ? reached : neverPassed;
   }
 
   private Finding verify(Question question, Outcome outcome, Optional<Proof> given) {

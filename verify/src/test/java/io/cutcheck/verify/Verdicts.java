@@ -1,10 +1,10 @@
 package io.cutcheck.verify;
 
 import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expectation;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Schedule;
-import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
@@ -32,7 +32,7 @@ final class Verdicts {
     return new Verdict(
         "q",
         query.text(),
-        Status.HELD,
+        Expectation.HELD,
         ClockSkew.UNBOUNDED,
         outcome,
         List.of(),

@@ -74,7 +74,7 @@ public final class SavedPage {
   public SavedPage(Suite suite, Limits limits) {
     this.suite = suite;
     this.limits = limits;
-    this.accumulator = new DigestAccumulator(suite, MOST_NAMES);
+    this.accumulator = DigestAccumulator.ofCommand(suite, MOST_NAMES);
   }
 
   /** Without its logs a run gets no diagrams. */

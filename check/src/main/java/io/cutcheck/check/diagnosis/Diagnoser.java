@@ -3,6 +3,7 @@ package io.cutcheck.check.diagnosis;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
 import io.cutcheck.check.Reason;
+import io.cutcheck.query.Expectation;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
@@ -132,9 +133,7 @@ public final class Diagnoser {
     Optional<BigDecimal> margin =
         withMargin
             ? SkewMargin.of(
-                trace,
-                skew ->
-                    ask(question.withSkew(skew), question.query(), Status.HELD, options).status())
+                trace, skew -> ask(question.withSkew(skew), question.query(), options).status())
             : Optional.empty();
     if (withMargin) {
       sentences.add(
@@ -158,18 +157,13 @@ public final class Diagnoser {
 
   private Optional<Diagnosis.NearMiss> ofAvoidable(Question question, List<String> sentences) {
     CheckOptions quick = options.withCertify(false);
-    Query possibly =
-        new Query(question.query().text(), Modality.POSSIBLY, question.query().predicate());
-    if (ask(question.withBudget(0), possibly, Status.HELD, quick).status() == Status.NEVER_HELD) {
+    Query possibly = question.query().asking(Modality.POSSIBLY, question.query().predicate());
+    if (ask(question.withBudget(0), possibly, quick).status() == Status.NEVER_HELD) {
       sentences.add("It is true at no consistent cut at all.");
       return amongAllCuts(question, sentences);
     }
     long budget = Math.min(question.budget().orElse(options.budget()), CheckOptions.DEFAULT_BUDGET);
-    return ask(
-                question.withBudget(budget),
-                question.query(),
-                Status.AVOIDABLE,
-                quick.withProofs(true))
+    return ask(question.withBudget(budget), question.query(), quick.withProofs(true))
             instanceof Outcome.Avoidable avoidable
         ? alongSchedule(question, avoidable.schedule().orElseThrow().turns(), sentences)
         : Optional.empty();
@@ -219,16 +213,16 @@ public final class Diagnoser {
 
   private Diagnosis.NearMiss describe(
       Question question, NearMissSearch.Found found, String opening, List<String> sentences) {
-    String text = question.query().text();
     Loosening loosening = found.loosening();
-    String part = loosening.part().span().in(text).replaceAll("\\s+", " ");
+    String part = question.query().quote(loosening.part().span());
     sentences.add(
         opening
             + part
             + " "
             + loosening.inWords(found.slack())
             + (loosening.part() == loosening.predicate() ? "." : ", and all the rest is true."));
-    Query shortfall = new Query(text, Modality.POSSIBLY, loosening.shortfall(found.slack()));
+    Query shortfall =
+        question.query().asking(Modality.POSSIBLY, loosening.shortfall(found.slack()));
     Reason facts = checker.factsAt(shortfall, question.skew(), found.cut(), options.safePoint());
     // An enclosing "any" is true only as loosened, so what is said of it would mislead.
     List<String> aboutParts =
@@ -247,30 +241,16 @@ public final class Diagnoser {
 
   /** Only the fast methods are used, and a question that they leave open counts as a no. */
   private Optional<int[]> trueCut(Question question, Expr predicate) {
-    Query query = new Query(question.query().text(), Modality.POSSIBLY, predicate);
-    return ask(
-                question.withBudget(0),
-                query,
-                Status.HELD,
-                options.withCertify(false).withProofs(false))
+    Query query = question.query().asking(Modality.POSSIBLY, predicate);
+    return ask(question.withBudget(0), query, options.withCertify(false).withProofs(false))
             instanceof Outcome.Held held
         ? Optional.of(held.witness().cut())
         : Optional.empty();
   }
 
   /** Expecting a witness spares the checker the work of giving its reason. */
-  private Outcome ask(Question settings, Query query, Status expect, CheckOptions how) {
-    return checker
-        .check(
-            new Question(
-                settings.name(),
-                query,
-                expect,
-                settings.budget(),
-                settings.unset(),
-                settings.skew()),
-            how)
-        .outcome();
+  private Outcome ask(Question settings, Query query, CheckOptions how) {
+    return checker.check(settings.withQuery(query).withExpect(Expectation.HELD), how).outcome();
   }
 
   private Meter meter() {

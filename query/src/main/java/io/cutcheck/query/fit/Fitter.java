@@ -41,13 +41,14 @@ public final class Fitter {
   public Fit fit(Query query, Map<String, UnsetType> unset, ClockSkew skew) {
     RunSchema schema = new RunSchema(trace, unset);
     try {
-      new TypeChecker(schema, query.text()).require(query.predicate(), ValueType.BOOLEAN, null);
+      ValueType type = query.modality().isPeak() ? ValueType.INTEGER : ValueType.BOOLEAN;
+      new TypeChecker(schema, query.text()).require(query.predicate(), type, null);
       OverflowCheck.requireExact(query.predicate(), schema, columns);
       if (skewFault(skew).orElse(null) instanceof String fault) {
         throw new QueryError(fault, query.predicate().span());
       }
     } catch (QueryError e) {
-      return new Fit(query, Optional.of(e), List.of());
+      return new Fit(query, Optional.of(query.source().locate(e)), List.of());
     }
     List<String> warnings = new ArrayList<>(SelfContradictions.in(query));
     warnings.addAll(QueryWarnings.about(query, schema, columns, strings));
@@ -59,9 +60,7 @@ public final class Fitter {
     }
     Expr resolved = withZeros(query.predicate(), schema);
     return new Fit(
-        new Query(query.text(), query.modality(), resolved),
-        Optional.empty(),
-        List.copyOf(warnings));
+        query.asking(query.modality(), resolved), Optional.empty(), List.copyOf(warnings));
   }
 
   /** Found once. The run's timestamps must all be comparable. */

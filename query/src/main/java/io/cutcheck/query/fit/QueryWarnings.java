@@ -26,7 +26,7 @@ final class QueryWarnings {
   private static final String IF_MEANT =
       "; check the glob and the filters, or list it under unset if a healthy run may be so";
 
-  private final String text;
+  private final Query query;
   private final RunSchema schema;
   private final Trace trace;
   private final boolean imported;
@@ -58,8 +58,8 @@ final class QueryWarnings {
   }
 
   private QueryWarnings(
-      String text, RunSchema schema, ColumnBounds columns, OccurringStrings strings) {
-    this.text = text;
+      Query query, RunSchema schema, ColumnBounds columns, OccurringStrings strings) {
+    this.query = query;
     this.schema = schema;
     this.trace = schema.trace();
     this.imported = trace.variables().containsKey(Trace.INFERRED_MESSAGES);
@@ -71,7 +71,7 @@ final class QueryWarnings {
 
   static List<String> about(
       Query query, RunSchema schema, ColumnBounds columns, OccurringStrings strings) {
-    QueryWarnings warnings = new QueryWarnings(query.text(), schema, columns, strings);
+    QueryWarnings warnings = new QueryWarnings(query, schema, columns, strings);
     warnings.visit(query.predicate(), new Position(null, List.of(), null, List.of(), false));
     return warnings.found.stream().limit(MOST_WARNINGS).toList();
   }
@@ -154,7 +154,7 @@ final class QueryWarnings {
         found.add(
             "this run was imported, and its messages only stand for known order: real ones may be"
                 + " missing, so an answer about "
-                + messages.span().in(text)
+                + query.quote(messages.span())
                 + " can't be trusted");
       }
       absent |= schema.isAbsent(clause.domain());
@@ -165,7 +165,9 @@ final class QueryWarnings {
         visit(condition, place);
         if (!absent && !readsAbsent(filter) && !maySelect(filter)) {
           found.add(
-              "the filter " + quote(condition.span()) + " never selects anything in this run");
+              "the filter "
+                  + query.quote(condition.span())
+                  + " never selects anything in this run");
         }
         place = place.within(List.of(filter), false);
       }
@@ -222,7 +224,8 @@ final class QueryWarnings {
           && !(subject instanceof Expr.StringLiteral)
           && !strings.mayBe(subject, value, schema, scope)) {
         String hint = SpellingHint.among(value, strings.sample(subject, schema, scope));
-        found.add(quote(subject.span()) + " is never " + Json.quote(value) + " in this run" + hint);
+        found.add(
+            query.quote(subject.span()) + " is never " + Json.quote(value) + " in this run" + hint);
       }
     }
   }
@@ -248,7 +251,7 @@ final class QueryWarnings {
     } else {
       found.add(
           "%s reads as 0 for %s, where %s is never set; leave such processes out, or log it in init"
-              .formatted(quote(read.span()), some(never), Json.quote(name)));
+              .formatted(query.quote(read.span()), some(never), Json.quote(name)));
     }
     // A log of our own format says what init leaves out: the type's zero. An import can't know.
     if (imported) {
@@ -270,7 +273,8 @@ final class QueryWarnings {
     if (emptyReads.isEmpty(state, name, place.scope(), place.filters())) {
       found.add(
           "%s is read only on processes that never have %s, unlike %s%s"
-              .formatted(quote(read), Json.quote(name), some(emptyReads.owners(name)), IF_MEANT));
+              .formatted(
+                  query.quote(read), Json.quote(name), some(emptyReads.owners(name)), IF_MEANT));
     }
   }
 
@@ -278,7 +282,7 @@ final class QueryWarnings {
     if (emptyReads.isEmpty(read, place.scope(), place.filters())) {
       found.add(
           "%s is read only on messages that never have %s%s"
-              .formatted(quote(read.span()), Json.quote(read.field()), IF_MEANT));
+              .formatted(query.quote(read.span()), Json.quote(read.field()), IF_MEANT));
     }
   }
 
@@ -290,9 +294,5 @@ final class QueryWarnings {
 
   private GuardSolver solver(List<Guard> guards) {
     return new GuardSolver(guards, schema, evaluator);
-  }
-
-  private String quote(Span span) {
-    return span.excerpt(text);
   }
 }

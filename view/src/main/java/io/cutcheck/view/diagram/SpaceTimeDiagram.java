@@ -46,11 +46,17 @@ public final class SpaceTimeDiagram {
 
   /** The verdict must be one on this trace. */
   public static SpaceTimeDiagram of(Trace trace, Verdict verdict) {
-    Query query = Queries.parse(verdict.query());
-    if (verdict.outcome() instanceof Outcome.Held held) {
+    Query query = Queries.parse(verdict.expanded());
+    Outcome outcome = verdict.outcome();
+    if (outcome instanceof Outcome.Measured(String method, long value, Outcome.Witness witness)) {
+      query = query.reaching(value);
+      outcome = new Outcome.Held(method, witness);
+    }
+    if (outcome instanceof Outcome.Held held) {
       int[] cut = held.witness().cut();
+      Optional<Reason> stored = Reason.in(verdict);
       Reason reason =
-          Reason.in(verdict).orElseGet(() -> Reason.of(trace, query, verdict.skew(), cut));
+          stored.isPresent() ? stored.get() : Reason.of(trace, query, verdict.skew(), cut);
       return new SpaceTimeDiagram(
           trace, "witness", cut, LogicalTimes.around(trace, cut), query, Optional.of(reason));
     }

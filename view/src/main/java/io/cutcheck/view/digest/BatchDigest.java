@@ -51,15 +51,26 @@ public record BatchDigest(
   /**
    * One query: how many runs have each status, how many of those verdicts the checker confirmed
    * only in part, and those that need attention.
+   *
+   * @param unreached whether it is expected to hold sometimes, and held in no run
+   * @param peak null unless it was measured in some run
    */
   public record Row(
       String name,
       String query,
+      String description,
+      String owner,
       String expect,
       Map<String, Integer> counts,
       int partlyConfirmed,
+      boolean unreached,
+      PeakSpread peak,
       List<Group> groups,
-      List<Stopped> stopped) {}
+      List<Stopped> stopped) {
+    boolean needsAttention() {
+      return unreached || !groups.isEmpty();
+    }
+  }
 
   /** A failure that so many runs of the earlier batch had, and that none has now. */
   public record Stopped(String key, int before) {}

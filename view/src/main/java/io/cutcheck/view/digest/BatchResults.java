@@ -15,6 +15,13 @@ public record BatchResults(
     int doubtful,
     int passed,
     List<QueryResult> queries) {
-  /** How many runs failed one query, of those that have a final verdict for it. */
-  public record QueryResult(String name, int failed, int decided) {}
+  /**
+   * How many runs failed one query, of those that have a final verdict for it.
+   *
+   * @param reached in how many it held, if it is expected to sometimes; else null
+   * @param unreached whether the batch fails because that is none
+   * @param peak null unless it was measured in some run
+   */
+  public record QueryResult(
+      String name, int failed, int decided, Integer reached, boolean unreached, PeakSpread peak) {}
 }

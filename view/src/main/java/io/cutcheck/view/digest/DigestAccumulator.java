@@ -1,5 +1,6 @@
 package io.cutcheck.view.digest;
 
+import io.cutcheck.query.Expectation;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
@@ -9,6 +10,7 @@ import io.cutcheck.view.text.Truncation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ public final class DigestAccumulator {
   private final List<Map<Status, Integer>> counts = new ArrayList<>();
   private final List<RunGroups> groups = new ArrayList<>();
   private final List<List<RunTraits>> passing = new ArrayList<>();
+  private final Map<Integer, List<PeakSpread.RunValue>> peaks = new HashMap<>();
   private final int[] partlyConfirmed;
   private final RunGroups notices;
   private final List<String> some = new ArrayList<>();
@@ -33,6 +36,8 @@ public final class DigestAccumulator {
   private int doubtful;
   private int passed;
   private int ungrouped;
+  private int rejected;
+  private boolean isBatch = true;
 
   /** Names at most {@code mostNames} runs in each group. */
   public DigestAccumulator(Suite suite, int mostNames) {
@@ -47,12 +52,29 @@ public final class DigestAccumulator {
     }
   }
 
+  /** For the runs that one command was given, which are no stored batch. */
+  public static DigestAccumulator ofCommand(Suite suite, int mostNames) {
+    DigestAccumulator accumulator = new DigestAccumulator(suite, mostNames);
+    accumulator.isBatch = false;
+    return accumulator;
+  }
+
   public void add(Report report) {
     String warning = report.warnings().isEmpty() ? null : report.warnings().getFirst();
     add(
         new RunTraits(report.run(), report.events(), List.of()),
         report.verdicts().stream().map(VerdictSummary::of).toList(),
         warning);
+    addPeaks(report.run(), report.peaks());
+  }
+
+  /** The values that were measured in a run, by the places of their queries. */
+  public void addPeaks(String run, Map<Integer, Long> values) {
+    values.forEach(
+        (index, value) ->
+            peaks
+                .computeIfAbsent(index, _ -> new ArrayList<>())
+                .add(new PeakSpread.RunValue(run, value)));
   }
 
   /** A run with a summary for each query. {@code warning} is the run's own, or null. */
@@ -97,6 +119,7 @@ public final class DigestAccumulator {
   public void addWithout(Kind kind, String key, String run) {
     runs++;
     doubtful++;
+    rejected += kind == Kind.REJECTED ? 1 : 0;
     notice(kind, key, run);
   }
 
@@ -116,7 +139,12 @@ public final class DigestAccumulator {
             .mapToObj(
                 index ->
                     new BatchResults.QueryResult(
-                        questions.get(index).name(), failedOf(index), decidedOf(index)))
+                        questions.get(index).name(),
+                        failedOf(index),
+                        decidedOf(index),
+                        reachedOf(index),
+                        isUnreached(index),
+                        spreadOf(index)))
             .toList();
     return new BatchResults(batch, suite, runs, running, failed, doubtful, passed, queries);
   }
@@ -126,7 +154,29 @@ public final class DigestAccumulator {
   }
 
   private int decidedOf(int index) {
-    return failedOf(index) + counts.get(index).getOrDefault(questions.get(index).expect(), 0);
+    return counts.get(index).entrySet().stream()
+        .mapToInt(count -> count.getKey().isDecided() ? count.getValue() : 0)
+        .sum();
+  }
+
+  /** Null unless the query is expected to hold sometimes. */
+  private Integer reachedOf(int index) {
+    return questions.get(index).expect() == Expectation.SOMETIMES ? heldOf(index) : null;
+  }
+
+  private int heldOf(int index) {
+    return counts.get(index).getOrDefault(Status.HELD, 0);
+  }
+
+  /** A rejected upload is no run of a batch. The runs of one command must be several. */
+  private boolean isUnreached(int index) {
+    int judged = isBatch ? runs - rejected : runs > 1 ? runs : 0;
+    return questions.get(index).expect().isMissedOver(judged, decidedOf(index), heldOf(index));
+  }
+
+  private PeakSpread spreadOf(int index) {
+    return PeakSpread.of(
+        questions.get(index).query().modality(), peaks.getOrDefault(index, List.of()), mostNames);
   }
 
   /** The failures, for a later batch to be compared with. */
@@ -172,10 +222,14 @@ public final class DigestAccumulator {
     counts.get(index).forEach((status, count) -> byWord.put(status.word(), count));
     return new BatchDigest.Row(
         question.name(),
-        Truncation.truncate(question.query().text(), LONGEST_QUERY),
+        Truncation.truncate(question.query().written(), LONGEST_QUERY),
+        question.notes().description(),
+        question.notes().owner(),
         question.expect().word(),
         byWord,
         partlyConfirmed[index],
+        isUnreached(index),
+        spreadOf(index),
         groups.get(index).list(passing.get(index), before),
         before.filter(_ -> allDecided).map(groups.get(index)::stopped).orElse(List.of()));
   }

@@ -23,6 +23,12 @@ record DigestMarkdown(BatchDigest digest, String site) {
             digest.doubtful(),
             digest.passed(),
             digest.running()));
+    long unreached = digest.queries().stream().filter(BatchDigest.Row::unreached).count();
+    if (unreached > 0) {
+      text.append(
+          "\n**The batch fails**: no run reached %d of the states that some run must.\n"
+              .formatted(unreached));
+    }
     if (digest.ungrouped() > 0) {
       text.append(
           "\nSome verdicts are counted but not yet grouped by reason; ask again for that.\n");
@@ -31,9 +37,12 @@ record DigestMarkdown(BatchDigest digest, String site) {
       text.append(changes());
     }
     for (BatchDigest.Row row : digest.queries()) {
-      if (!row.groups().isEmpty()) {
+      if (row.needsAttention()) {
         text.append("\n## %s\n\n%s\n\n".formatted(code(row.name()), code(row.query())));
+        text.append(row.description().isEmpty() ? "" : code(row.description()) + "\n\n");
+        text.append(row.owner().isEmpty() ? "" : "Owner: " + code(row.owner()) + ". ");
         text.append("Expected %s: %s.\n\n".formatted(row.expect(), counts(row)));
+        text.append(row.unreached() ? "- **failed**: it held in no run\n" : "");
         row.groups().forEach(group -> text.append(item(group, "/" + encoded(row.name()))));
       }
     }
@@ -42,7 +51,7 @@ record DigestMarkdown(BatchDigest digest, String site) {
       digest.notices().forEach(group -> text.append(item(group, "")));
     }
     List<BatchDigest.Row> quiet =
-        digest.queries().stream().filter(r -> r.groups().isEmpty()).toList();
+        digest.queries().stream().filter(row -> !row.needsAttention()).toList();
     if (!quiet.isEmpty()) {
       text.append(digest.running() > 0 ? "\n## No trouble so far\n\n" : "\n## No trouble\n\n");
       quiet.forEach(row -> text.append("- %s: %s\n".formatted(code(row.name()), counts(row))));
@@ -99,6 +108,20 @@ record DigestMarkdown(BatchDigest digest, String site) {
   }
 
   private static String counts(BatchDigest.Row row) {
+    PeakSpread peak = row.peak();
+    if (peak == null) {
+      return statuses(row);
+    }
+    return "%s, %s%s"
+        .formatted(
+            statuses(row),
+            peak.inWords(),
+            peak.worst().isEmpty()
+                ? ""
+                : "; " + peak.of() + " in " + code(peak.worst().getFirst().run()));
+  }
+
+  private static String statuses(BatchDigest.Row row) {
     return row.counts().isEmpty()
         ? "no verdicts"
         : row.counts().entrySet().stream()

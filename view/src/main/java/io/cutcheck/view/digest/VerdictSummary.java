@@ -2,6 +2,7 @@ package io.cutcheck.view.digest;
 
 import io.cutcheck.check.Certification;
 import io.cutcheck.check.Reason;
+import io.cutcheck.query.Expectation;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
@@ -25,7 +26,7 @@ public record VerdictSummary(
     Optional<Reason> reason = Reason.in(verdict);
     String key =
         switch (verdict.outcome()) {
-          case Outcome.Invalid invalid -> invalid.message();
+          case Outcome.Invalid invalid -> invalid.message().lines().findFirst().orElse("");
           case Outcome.Incomplete _ -> "the budget ran out";
           case Outcome.Cancelled _ -> "cancelled";
           case Outcome.Failed failed -> failed.message();
@@ -48,13 +49,13 @@ public record VerdictSummary(
   }
 
   /** Null if the verdict needs no attention, or is still running. */
-  public Kind problemKind(Status expect) {
+  public Kind problemKind(Expectation expect) {
     return switch (status) {
       case RUNNING -> null;
       case FAILED -> Kind.ERROR;
       case INVALID -> Kind.INVALID;
       case INCOMPLETE, CANCELLED -> Kind.INCOMPLETE;
-      default -> status != expect ? Kind.FAILED : warned ? Kind.WARNED : null;
+      default -> !expect.isMetBy(status) ? Kind.FAILED : warned ? Kind.WARNED : null;
     };
   }
 }

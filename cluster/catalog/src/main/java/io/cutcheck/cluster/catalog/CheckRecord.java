@@ -3,7 +3,10 @@ package io.cutcheck.cluster.catalog;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cutcheck.cluster.common.Blob;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * One run against one suite or ad-hoc query. A search's checkpoint is kept as a finished record
@@ -16,6 +19,7 @@ import java.util.List;
  * @param statuses a letter for each verdict in that file, so that summaries need not open it
  * @param warned whether the run itself has warnings
  * @param partlyConfirmed the places of the verdicts that the checker did not confirm in full
+ * @param peaks by their places, the values of the verdicts that are measured
  */
 public record CheckRecord(
     String question,
@@ -23,7 +27,8 @@ public record CheckRecord(
     Blob file,
     String statuses,
     boolean warned,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> partlyConfirmed) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> partlyConfirmed,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> peaks) {
   /** The letter of a cancelled verdict, which the file shows as running. */
   public static final char CANCELLED = 'c';
 
@@ -32,10 +37,11 @@ public record CheckRecord(
 
   public CheckRecord {
     partlyConfirmed = partlyConfirmed == null ? List.of() : List.copyOf(partlyConfirmed);
+    peaks = peaks == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(peaks));
   }
 
   public CheckRecord(String question, JobClaim claim, Blob file, String statuses, boolean warned) {
-    this(question, claim, file, statuses, warned, List.of());
+    this(question, claim, file, statuses, warned, List.of(), Map.of());
   }
 
   public static CheckRecord pending(String question, JobClaim claim) {
@@ -80,10 +86,10 @@ public record CheckRecord(
   }
 
   public CheckRecord withStatuses(String letters) {
-    return new CheckRecord(question, claim, file, letters, warned, partlyConfirmed);
+    return new CheckRecord(question, claim, file, letters, warned, partlyConfirmed, peaks);
   }
 
   public CheckRecord with(JobClaim changed) {
-    return new CheckRecord(question, changed, file, statuses, warned, partlyConfirmed);
+    return new CheckRecord(question, changed, file, statuses, warned, partlyConfirmed, peaks);
   }
 }

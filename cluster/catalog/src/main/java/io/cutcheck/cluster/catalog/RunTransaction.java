@@ -102,7 +102,13 @@ public final class RunTransaction {
     JobClaim claim = old.finished() ? new JobClaim(owner, JobOrigin.UPLOAD, 0, null) : old.claim();
     var record =
         new CheckRecord(
-            old.question(), claim, null, old.statuses(), old.warned(), old.partlyConfirmed());
+            old.question(),
+            claim,
+            null,
+            old.statuses(),
+            old.warned(),
+            old.partlyConfirmed(),
+            old.peaks());
     operations.add(znodes.set(CatalogPaths.check(check.id()), record, check.version()));
     if (old.finished()) {
       enqueue(check.id(), record);

@@ -51,6 +51,7 @@ public final class StatusLetters {
       case 'h' -> Status.HELD;
       case 'n' -> Status.NEVER_HELD;
       case 'a' -> Status.AVOIDABLE;
+      case 'm' -> Status.MEASURED;
       case 'i' -> Status.INCOMPLETE;
       case 'x' -> Status.INVALID;
       case CheckRecord.CANCELLED -> Status.CANCELLED;

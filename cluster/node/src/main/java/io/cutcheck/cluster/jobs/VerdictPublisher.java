@@ -93,7 +93,8 @@ public final class VerdictPublisher {
               .boxed()
               .toList();
       var record =
-          new CheckRecord(check.record().question(), claim, file, statuses, warned, partial);
+          new CheckRecord(
+              check.record().question(), claim, file, statuses, warned, partial, report.peaks());
       if (catalog.change(run).update(check, record).commit()) {
         CrashPoint.VERDICT_RECORDED.reach();
         logFinal(id, trace, report, file);

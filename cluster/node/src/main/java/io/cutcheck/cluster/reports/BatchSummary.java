@@ -10,6 +10,7 @@ import io.cutcheck.cluster.jobs.RetryPolicy;
 import io.cutcheck.cluster.jobs.StatusLetters;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
+import io.cutcheck.view.digest.PeakSpread;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -42,17 +43,25 @@ public record BatchSummary(
   /**
    * One query: by status, how many runs have it and which. Statuses that none has are left out. The
    * verdicts that are {@code partlyConfirmed} are among those counts.
+   *
+   * @param unreached whether the batch fails because this is expected to hold sometimes, and held
+   *     in no run
+   * @param peak null unless it was measured in some run
    */
   public record QuerySummary(
       String name,
       String query,
+      String description,
+      String owner,
       String expect,
       Map<String, Integer> counts,
       Map<String, List<String>> runs,
       int warnings,
       List<String> warned,
       int partlyConfirmed,
-      List<String> partlyConfirmedRuns) {}
+      List<String> partlyConfirmedRuns,
+      boolean unreached,
+      PeakSpread peak) {}
 
   /** Names at most {@code limit} runs for each query and status. The counts are always whole. */
   public static BatchSummary of(Catalog catalog, String batch, NamedSuite suite, int limit)
@@ -85,7 +94,7 @@ public record BatchSummary(
     }
     var queries = new ArrayList<QuerySummary>();
     for (Question question : suite.suite().questions()) {
-      queries.add(summarize(question, queries.size(), checked, limit));
+      queries.add(summarize(question, queries.size(), checked, runs.size(), limit));
     }
     List<Rejected> rejected = catalog.batches().rejected(batch, runs);
     return new BatchSummary(
@@ -101,16 +110,20 @@ public record BatchSummary(
   }
 
   private static QuerySummary summarize(
-      Question question, int index, Map<String, CheckRecord> checked, int limit) {
+      Question question, int index, Map<String, CheckRecord> checked, int allRuns, int limit) {
     var byStatus = new EnumMap<Status, List<String>>(Status.class);
     var warned = new ArrayList<String>();
     var partial = new ArrayList<String>();
+    var peaks = new ArrayList<PeakSpread.RunValue>();
     checked.forEach(
         (run, record) -> {
           Status status = StatusLetters.status(record.statuses(), index);
           byStatus.computeIfAbsent(status, _ -> new ArrayList<>()).add(run);
           if (record.partlyConfirmed().contains(index)) {
             partial.add(run);
+          }
+          if (record.peaks().get(index) instanceof Long value) {
+            peaks.add(new PeakSpread.RunValue(run, value));
           }
           if (StatusLetters.warned(record.statuses(), index)) {
             warned.add(run);
@@ -123,15 +136,24 @@ public record BatchSummary(
           counts.put(status.word(), names.size());
           runs.put(status.word(), names.stream().limit(limit).toList());
         });
+    int decided =
+        byStatus.entrySet().stream()
+            .mapToInt(it -> it.getKey().isDecided() ? it.getValue().size() : 0)
+            .sum();
+    int held = counts.getOrDefault(Status.HELD.word(), 0);
     return new QuerySummary(
         question.name(),
-        question.query().text(),
+        question.query().written(),
+        question.notes().description(),
+        question.notes().owner(),
         question.expect().word(),
         counts,
         runs,
         warned.size(),
         warned.stream().limit(limit).toList(),
         partial.size(),
-        partial.stream().limit(limit).toList());
+        partial.stream().limit(limit).toList(),
+        question.expect().isMissedOver(allRuns, decided, held),
+        PeakSpread.of(question.query().modality(), peaks, limit));
   }
 }

@@ -156,6 +156,7 @@ public final class DigestBuilder {
   private static void add(Run run, RunTraits traits, Suite suite, DigestAccumulator accumulator) {
     String warning = run.record().warned() ? run.keys().warning() : null;
     accumulator.add(traits, notes(run.record(), suite, run.keys()), warning);
+    accumulator.addPeaks(run.name(), run.record().peaks());
     if (RetryPolicy.isSetAside(run.record().claim())) {
       accumulator.notice(Kind.UNCHECKED, "set aside, because its job keeps failing", run.name());
     }

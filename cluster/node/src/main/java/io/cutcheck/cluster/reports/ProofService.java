@@ -53,8 +53,9 @@ public record ProofService(SuiteCache suites, VerdictPublisher publisher, OnDema
   }
 
   private Verdict agreed(CheckId id, Verdict stored, Verdict proved) throws IOException {
+    boolean hasWitness = stored.status() == Status.HELD || stored.status() == Status.MEASURED;
     if (proved.status() == stored.status()
-        && (stored.status() != Status.HELD || proved.outcome().equals(stored.outcome()))) {
+        && (!hasWitness || proved.outcome().equals(stored.outcome()))) {
       return proved.withStats(stored.stats());
     }
     publisher.alarm(id, stored.status(), proved);

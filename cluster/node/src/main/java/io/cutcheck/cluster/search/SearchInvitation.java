@@ -7,12 +7,10 @@ import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.jobs.QuestionContext;
 import io.cutcheck.query.ClockSkew;
-import io.cutcheck.query.Queries;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.UnsetType;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -58,13 +56,6 @@ public record SearchInvitation(
   }
 
   Question question() {
-    Question plain = Question.of("query", Queries.parse(query));
-    return new Question(
-        plain.name(),
-        plain.query(),
-        plain.expect(),
-        OptionalLong.empty(),
-        unset,
-        ClockSkew.parse(skew));
+    return Question.adHoc(query).withUnset(unset).withSkew(ClockSkew.parse(skew));
   }
 }

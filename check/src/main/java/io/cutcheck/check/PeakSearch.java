@@ -1,0 +1,93 @@
+package io.cutcheck.check;
+
+import io.cutcheck.detect.Decision;
+import io.cutcheck.query.Modality;
+import java.util.Optional;
+
+/**
+ * Finds the peak of an integer expression with questions that the engine already answers: "does it
+ * pass t at some cut?". A witness raises the best value known, often well past t, and a refutation
+ * lowers the limit. The two meet at the peak, which then has both its witness and its proof.
+ *
+ * <p>It gallops until the first refutation and then bisects (Bentley and Yao 1976), so it asks
+ * O(log peak) questions. Refutations are the dear ones, and the engine's witnesses near a peak are
+ * mostly at it. So after two refutations in a row it asks about the best value itself.
+ */
+final class PeakSearch {
+  private static final int GALLOP = 8;
+
+  /** The work on one peak, within its budget. */
+  interface Engine {
+    /** Whether the expression goes beyond this value at some consistent cut. */
+    Decision passes(long value);
+
+    long valueAt(int[] cut);
+  }
+
+  /** A value that the expression has, and a cut at which it does. */
+  record Reached(long value, Decision.Held evidence) {}
+
+  /** A value that the expression never goes beyond, and why not. */
+  record Limit(long value, Decision.NeverHeld evidence) {}
+
+  private final Engine engine;
+  private final boolean highest;
+  private Reached best;
+  private Limit limit;
+
+  PeakSearch(Engine engine, Modality modality) {
+    this.engine = engine;
+    this.highest = modality == Modality.HIGHEST;
+  }
+
+  /** Climbs from the empty cut. Returns the question that was left open, if one was. */
+  Optional<Decision.Incomplete> climb(int[] emptyCut) {
+    best = new Reached(engine.valueAt(emptyCut), new Decision.Held("ends", emptyCut));
+    long gain = 0;
+    for (int refutations = 0; limit == null || limit.value() != best.value(); ) {
+      long from = rank(best.value());
+      long asked = rank(from + (refutations == 2 ? 0 : stepFrom(from, gain)));
+      switch (engine.passes(asked)) {
+        case Decision.Held held -> {
+          best = new Reached(engine.valueAt(held.witness()), held);
+          if (rank(best.value()) <= rank(asked)
+              || limit != null && rank(best.value()) > rank(limit.value())) {
+            throw new IllegalStateException(
+                "the engine's answers contradict each other at the value " + best.value());
+          }
+          gain = rank(best.value()) - from;
+          refutations = 0;
+        }
+        case Decision.NeverHeld never -> {
+          limit = new Limit(asked, never);
+          refutations++;
+        }
+        case Decision.Incomplete open -> {
+          return Optional.of(open);
+        }
+        case Decision.Avoidable _ -> throw new IllegalStateException("possibly is never avoidable");
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Distances between two longs may need all 64 bits, and so are unsigned. */
+  private long stepFrom(long from, long gain) {
+    long half = (limit == null ? Long.MAX_VALUE : rank(limit.value())) - from >>> 1;
+    return limit == null && Long.compareUnsigned(gain, half / GALLOP) < 0 ? GALLOP * gain : half;
+  }
+
+  /** Turns the search for the lowest into one for the highest, and back. It can't overflow. */
+  private long rank(long value) {
+    return highest ? value : ~value;
+  }
+
+  /** Empty until the value at the empty cut is known. */
+  Optional<Reached> best() {
+    return Optional.ofNullable(best);
+  }
+
+  Optional<Limit> limit() {
+    return Optional.ofNullable(limit);
+  }
+}

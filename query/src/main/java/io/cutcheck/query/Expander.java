@@ -1,0 +1,309 @@
+package io.cutcheck.query;
+
+import io.cutcheck.query.Definitions.Definition;
+import io.cutcheck.query.SourceMap.Frame;
+import io.cutcheck.query.SourceMap.Origin;
+import io.cutcheck.query.SourceMap.Place;
+import io.cutcheck.query.Token.Kind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Writes a query out without its parameters and definitions. It works on tokens, so that a
+ * parameter may stand wherever a literal may, and nothing after it needs to know of either.
+ *
+ * <p>The expansion is hygienic (Kohlbecker et al. 1986): each name is looked up where it was
+ * written, and a bound name gets a new spelling if it would hide another.
+ */
+final class Expander {
+  static final Set<String> BUILT_IN =
+      Stream.of(
+              AtomParser.FUNCTIONS,
+              DomainParser.DOMAINS,
+              List.of("true", "false", "ended"),
+              Queries.FIRST_WORDS)
+          .flatMap(List::stream)
+          .collect(Collectors.toUnmodifiableSet());
+
+  /** Brackets and uses together. The parser has a lower limit for the brackets alone. */
+  private static final int MOST_NESTING = 3 * Queries.MAX_DEPTH;
+
+  /** The tokens at the positions from one up to another, with what their names mean. */
+  private record Stretch(TokenCursor tokens, int from, int to, Frame frame, Scope scope) {
+    Stretch part(int newFrom, int newTo, Scope newScope) {
+      return new Stretch(tokens, newFrom, newTo, frame, newScope);
+    }
+
+    Place place(int first, int last) {
+      return new Place(frame, tokens.at(first).span().through(tokens.at(last).span()));
+    }
+
+    /** The position after this token, or after the whole bracket that it opens. */
+    int after(int position) {
+      return tokens.closerAt(position) + 1;
+    }
+  }
+
+  /** A name that is bound, and so has a spelling, or that stands for an argument. Null is empty. */
+  private record Scope(String name, String spelling, Stretch argument, Scope outer) {
+    static Scope find(Scope scope, String name) {
+      Scope at = scope;
+      while (at != null && !at.name.equals(name)) {
+        at = at.outer;
+      }
+      return at;
+    }
+  }
+
+  private final Definitions definitions;
+
+  /** Whether the bodies of definitions are written out, or only their arguments. */
+  private final boolean deep;
+
+  private final StringBuilder text = new StringBuilder();
+  private final List<Origin> origins = new ArrayList<>();
+  private final Set<String> used = new LinkedHashSet<>();
+
+  /** The spellings of the names that the aggregates around the end of the text bind. */
+  private final Set<String> spellings = new HashSet<>();
+
+  private int nesting;
+
+  private Expander(Definitions definitions, boolean deep) {
+    this.definitions = definitions;
+    this.deep = deep;
+  }
+
+  /** The text of a query once it is expanded, and the way back. */
+  record Expansion(String text, SourceMap source) {}
+
+  static Expansion expand(String query, Definitions definitions) {
+    Expander expander = new Expander(definitions, true);
+    Frame frame = new Frame(query, new Span(0, query.length()), null, null, null);
+    if (!definitions.isEmpty()) {
+      TokenCursor tokens = new TokenCursor(Lexer.split(query));
+      Queries.modality(tokens);
+      expander.write(new Stretch(tokens, 0, tokens.end(), frame, null));
+    }
+    return expander.used.isEmpty()
+        ? new Expansion(query, new SourceMap(frame, definitions, List.of()))
+        : new Expansion(
+            expander.text.toString(), new SourceMap(frame, definitions, expander.origins));
+  }
+
+  /** Checks the names in a definition's body. Errors point into that body. */
+  static Set<String> definitionsUsedBy(Definition definition, Definitions definitions) {
+    Expander expander = new Expander(definitions, false);
+    Scope scope = null;
+    for (String argument : definition.arguments()) {
+      scope = new Scope(argument, argument, null, scope);
+    }
+    Frame frame = new Frame(definition.text(), null, null, null, null);
+    expander.write(new Stretch(definition.body(), 0, definition.body().end(), frame, scope));
+    expander.used.retainAll(definitions.definitions().keySet());
+    return expander.used;
+  }
+
+  private void write(Stretch stretch) {
+    if (++nesting > MOST_NESTING) {
+      throw error(stretch, stretch.from, Queries.TOO_DEEP);
+    }
+    TokenCursor tokens = stretch.tokens;
+    for (int at = stretch.from; at < stretch.to; ) {
+      if (at > stretch.from) {
+        writeGap(stretch, at);
+      }
+      if (tokens.at(at).kind() == Kind.NAME && (at == 0 || !tokens.at(at - 1).is("."))) {
+        at = writeName(stretch, at);
+      } else if (tokens.closerAt(at) > at) {
+        writeBracket(stretch.part(at, stretch.after(at), stretch.scope));
+        at = stretch.after(at);
+      } else {
+        copy(stretch, at++);
+      }
+    }
+    nesting--;
+  }
+
+  /** Returns the position after the name, and after its arguments if it is a definition's. */
+  private int writeName(Stretch stretch, int at) {
+    String name = stretch.tokens.at(at).text();
+    boolean called = stretch.tokens.at(at + 1).is("(");
+    Scope bound = Scope.find(stretch.scope, name);
+    Place use = stretch.place(at, at);
+    if (called && ReferenceParser.NEVER_HIDDEN.contains(name)
+        || bound == null && BUILT_IN.contains(name)) {
+      append(name, use);
+    } else if (bound != null && bound.argument == null) {
+      append(bound.spelling, use);
+    } else if (bound != null) {
+      Stretch given = bound.argument;
+      Span whole = given.place(given.from, given.to - 1).span();
+      Frame frame = new Frame(given.frame.text(), whole, use, null, given.frame);
+      writeInParentheses(new Stretch(given.tokens, given.from, given.to, frame, given.scope));
+    } else if (definitions.parameters().containsKey(name)) {
+      used.add(name);
+      String literal = Definitions.literal(definitions.parameters().get(name));
+      append(literal.startsWith("-") ? "(" + literal + ")" : literal, use);
+    } else if (definitions.definitions().containsKey(name)) {
+      used.add(name);
+      return writeDefinition(definitions.definitions().get(name), stretch, at);
+    } else {
+      throw error(stretch, at, unknown(name, called));
+    }
+    return at + 1;
+  }
+
+  private String unknown(String name, boolean called) {
+    List<String> known = new ArrayList<>(definitions.definitions().keySet());
+    known.addAll(called ? AtomParser.FUNCTIONS : definitions.parameters().keySet());
+    return (called
+            ? "no function or definition " + Json.quote(name)
+            : Json.quote(name) + " is not bound by any \"for\", and is no parameter or definition")
+        + SpellingHint.among(name, known);
+  }
+
+  private int writeDefinition(Definition definition, Stretch stretch, int at) {
+    boolean called = stretch.tokens.at(at + 1).is("(");
+    int end = called ? stretch.after(at + 1) : at + 1;
+    List<Stretch> arguments = new ArrayList<>();
+    for (int from = at + 2, to = from; from < end - 1; from = ++to) {
+      while (to < end - 1 && !stretch.tokens.at(to).is(",")) {
+        to = stretch.after(to);
+      }
+      if (to == from || stretch.tokens.forInside(at + 1) != TokenCursor.NONE) {
+        throw error(stretch, from, "expected a value, a state or a message");
+      }
+      arguments.add(stretch.part(from, to, stretch.scope));
+    }
+    Place use = stretch.place(at, end - 1);
+    if (called != definition.isCall() || arguments.size() != definition.arguments().size()) {
+      throw SourceMap.errorAt(use, "this is defined as " + definition.title() + "; use it so");
+    }
+    if (!deep) {
+      arguments.forEach(this::write);
+      return end;
+    }
+    Scope scope = null;
+    for (String name : definition.arguments()) {
+      scope = new Scope(name, null, arguments.removeFirst(), scope);
+    }
+    TokenCursor body = definition.body();
+    Span whole = body.at(0).span().through(body.at(body.end() - 1).span());
+    Frame frame = new Frame(definition.text(), whole, use, definition.title(), null);
+    writeInParentheses(new Stretch(body, 0, body.end(), frame, scope));
+    return end;
+  }
+
+  private void writeInParentheses(Stretch stretch) {
+    boolean needed = stretch.to - stretch.from > 1;
+    if (needed) {
+      append("(", stretch.frame.use());
+    }
+    write(stretch);
+    if (needed) {
+      append(")", stretch.frame.use());
+    }
+  }
+
+  /** The body of an aggregate sees all of its names, and each clause those before it. */
+  private void writeBracket(Stretch bracket) {
+    TokenCursor tokens = bracket.tokens;
+    int closer = bracket.to - 1;
+    int firstClause = next(bracket, bracket.from + 1, "for", "for");
+    Map<String, String> own = new HashMap<>();
+    Scope whole = bracket.scope;
+    for (int at = firstClause; at < closer; at = next(bracket, at + 1, "for", "for")) {
+      whole = bind(bracket.part(at + 1, next(bracket, at + 1, "in", "for"), whole), own);
+    }
+    copy(bracket, bracket.from);
+    writeAfterGap(bracket.part(bracket.from + 1, firstClause, whole));
+    Scope earlier = bracket.scope;
+    for (int at = firstClause; at < closer; ) {
+      int domain = next(bracket, at + 1, "in", "for");
+      int filter = next(bracket, domain, "if", "for");
+      int end = next(bracket, filter, "for", "for");
+      Scope later = bind(bracket.part(at + 1, domain, earlier), own);
+      writeAfterGap(bracket.part(at, domain, later));
+      writeAfterGap(bracket.part(domain, filter, earlier));
+      writeAfterGap(bracket.part(filter, end, later));
+      earlier = later;
+      at = end;
+    }
+    spellings.removeAll(own.values());
+    writeAfterGap(new Stretch(tokens, closer, closer + 1, bracket.frame, null));
+  }
+
+  /** The position of the next of these keywords directly in the bracket, or else of its end. */
+  private static int next(Stretch bracket, int from, String keyword, String other) {
+    int at = from;
+    while (at < bracket.to - 1
+        && !bracket.tokens.at(at).is(keyword)
+        && !bracket.tokens.at(at).is(other)) {
+      at = bracket.after(at);
+    }
+    return at;
+  }
+
+  /** Adds the names between a "for" and its "in". {@code own} has the aggregate's spellings. */
+  private Scope bind(Stretch names, Map<String, String> own) {
+    Scope scope = names.scope;
+    for (int at = names.from; at < names.to; at++) {
+      Token name = names.tokens.at(at);
+      if (name.kind() == Kind.NAME && !name.is("true") && !name.is("false")) {
+        scope = new Scope(name.text(), own.computeIfAbsent(name.text(), this::spell), null, scope);
+      }
+      if (own.size() + spellings.size() > 2 * MOST_NESTING) {
+        throw error(names, at, Queries.TOO_DEEP);
+      }
+    }
+    return scope;
+  }
+
+  private String spell(String name) {
+    String spelling = name;
+    for (int suffix = 2; BUILT_IN.contains(spelling) || !spellings.add(spelling); suffix++) {
+      spelling = name + "_" + suffix;
+    }
+    return spelling;
+  }
+
+  private void writeAfterGap(Stretch stretch) {
+    if (stretch.from < stretch.to) {
+      writeGap(stretch, stretch.from);
+      write(stretch);
+    }
+  }
+
+  /** The blanks and comments before a token. */
+  private void writeGap(Stretch stretch, int at) {
+    int from = stretch.tokens.at(at - 1).span().end();
+    text.append(stretch.frame.text(), from, stretch.tokens.at(at).span().start());
+  }
+
+  private void copy(Stretch stretch, int at) {
+    Place place = stretch.place(at, at);
+    append(place.text(), place);
+  }
+
+  private void append(String token, Place place) {
+    origins.add(new Origin(text.length(), place));
+    text.append(token);
+    if (text.length() > Queries.MAX_LENGTH) {
+      throw SourceMap.errorAt(
+          place.outermost(),
+          "this expands to more than " + Queries.MAX_LENGTH + " characters, the most in a query");
+    }
+  }
+
+  private static QueryError error(Stretch stretch, int at, String message) {
+    return SourceMap.errorAt(stretch.place(at, at), message);
+  }
+}

@@ -1,0 +1,157 @@
+package io.cutcheck.query;
+
+import io.cutcheck.query.Toml.Table;
+import io.cutcheck.trace.ValueType;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+
+/** The table of one question in a suite's file. */
+record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
+  private static final List<String> KEYS =
+      List.of("query", "expect", "budget", "unset", "skew", "description", "owner", "fails_on");
+
+  /** Every verdict carries them. */
+  private static final int LONGEST_NOTE = 10_000;
+
+  /** What a file's top level says of all its questions. A stored suite's path is null. */
+  record FileSettings(Path path, Map<String, UnsetType> unset, ClockSkew skew) {
+    static FileSettings of(Map<String, Object> top, Path path) throws SuiteError {
+      QuestionTable table = new QuestionTable("the suite", top, null);
+      return new FileSettings(path, table.unset(), table.skew().orElse(ClockSkew.UNBOUNDED));
+    }
+  }
+
+  static QuestionTable of(String name, Object value, FileSettings file) throws SuiteError {
+    if (value instanceof Table table) {
+      return new QuestionTable(name, table.entries(), file);
+    }
+    throw new SuiteError(
+        name
+            + ": must be a table: write [name], and under it query = 'possibly ...'"
+            + SpellingHint.among(name, List.of("include", "unset", "skew")));
+  }
+
+  Question question(Definitions definitions, Optional<ClockSkew> commandLineSkew)
+      throws SuiteError {
+    if (!keys.containsKey("query") && keys.keySet().stream().noneMatch(KEYS::contains)) {
+      String hint = SpellingHint.among(name, List.of("params", "define"));
+      require(hint.isEmpty(), "has no query" + hint);
+    }
+    for (String key : keys.keySet()) {
+      String hint =
+          key.equals("include")
+              ? "; include belongs at the top of the file, before any [table]"
+              : SpellingHint.among(key, KEYS);
+      require(KEYS.contains(key), "unknown key " + Json.quote(key) + hint);
+    }
+    require(keys.containsKey("query"), "has no query");
+    Query query;
+    try {
+      query = Queries.parse(string("query"), definitions);
+    } catch (QueryError e) {
+      throw SuiteError.at(name, e, string("query"));
+    }
+    Map<String, UnsetType> unset = new HashMap<>(file.unset());
+    unset.putAll(unset());
+    ClockSkew skew = skew().or(() -> commandLineSkew).orElse(file.skew());
+    return new Question(name, query, expect(query), budget(), unset, skew, notes(query));
+  }
+
+  private Expectation expect(Query query) throws SuiteError {
+    List<Expectation> suiting = Expectation.suiting(query.modality());
+    if (!keys.containsKey("expect")) {
+      return suiting.getFirst();
+    }
+    Optional<Expectation> expect = Expectation.of(string("expect")).filter(suiting::contains);
+    require(
+        expect.isPresent(),
+        suiting.stream()
+            .sorted()
+            .map(it -> Json.quote(it.word()))
+            .collect(Collectors.joining(" or ", "expect must be ", " for this query")));
+    return expect.orElseThrow();
+  }
+
+  private OptionalLong budget() throws SuiteError {
+    Object steps = keys.get("budget");
+    require(
+        steps == null || steps instanceof Long count && count >= 0,
+        "budget must be a number of steps, such as 100_000_000");
+    return steps == null ? OptionalLong.empty() : OptionalLong.of((Long) steps);
+  }
+
+  private Question.Notes notes(Query query) throws SuiteError {
+    List<Path> failsOn =
+        SuiteReader.paths(
+            name + ": fails_on", keys.getOrDefault("fails_on", List.of()), file.path());
+    require(
+        failsOn.isEmpty() || !query.modality().isPeak(),
+        "a peak never fails, so it can have no fails_on; ask \"possibly ... > limit\" as well");
+    for (String key : List.of("description", "owner")) {
+      require(
+          string(key).length() <= LONGEST_NOTE, key + " may have " + LONGEST_NOTE + " characters");
+    }
+    return new Question.Notes(string("description"), string("owner"), failsOn);
+  }
+
+  private Map<String, UnsetType> unset() throws SuiteError {
+    String advice = "unset gives each name its type's zero, as in { a = 0, b = false, c = \"\" }";
+    Object given = keys.getOrDefault("unset", new Table(Map.of()));
+    require(given instanceof Table, advice);
+    Map<String, UnsetType> types = new HashMap<>();
+    for (Map.Entry<String, Object> entry : ((Table) given).entries().entrySet()) {
+      types.put(
+          entry.getKey(),
+          entry.getValue() instanceof Table sample
+              ? mapSample(sample.entries())
+              : UnsetType.plain(typeOfZero(entry.getValue(), advice)));
+    }
+    return types;
+  }
+
+  private UnsetType mapSample(Map<String, Object> sample) throws SuiteError {
+    String advice =
+        "unset declares a map by one key with its type's zero, as in { txn = { t0 = \"\" } }";
+    require(sample.size() == 1, advice);
+    String key = sample.keySet().iterator().next();
+    boolean integer = key.matches("0|-?[1-9][0-9]{0,18}") && new BigInteger(key).bitLength() < 64;
+    return new UnsetType(
+        typeOfZero(sample.get(key), advice), integer ? ValueType.INTEGER : ValueType.STRING);
+  }
+
+  private ValueType typeOfZero(Object zero, String advice) throws SuiteError {
+    ValueType type =
+        Map.of(false, ValueType.BOOLEAN, 0L, ValueType.INTEGER, "", ValueType.STRING).get(zero);
+    require(type != null, advice);
+    return type;
+  }
+
+  private Optional<ClockSkew> skew() throws SuiteError {
+    try {
+      // The TOML parser keeps every finite number exact, and gives inf and nan as doubles.
+      return Optional.ofNullable(keys.get("skew"))
+          .map(value -> value instanceof Number ? value.toString() : "")
+          .map(text -> ClockSkew.parse(text.replace("Infinity", "inf")));
+    } catch (IllegalArgumentException e) {
+      throw new SuiteError(name + ": " + e.getMessage());
+    }
+  }
+
+  private String string(String key) throws SuiteError {
+    Object value = keys.getOrDefault(key, "");
+    require(value instanceof String, key + " must be a string");
+    return (String) value;
+  }
+
+  private void require(boolean condition, String message) throws SuiteError {
+    if (!condition) {
+      throw new SuiteError(name + ": " + message);
+    }
+  }
+}

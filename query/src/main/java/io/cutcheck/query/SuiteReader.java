@@ -1,0 +1,216 @@
+package io.cutcheck.query;
+
+import io.cutcheck.query.Definitions.Definition;
+import io.cutcheck.query.Toml.Table;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Reads one suite, with the files that it includes. It collects all their tables first, since any
+ * question may use any file's parameters and definitions.
+ */
+public final class SuiteReader {
+  private static final int MOST_FILES = 256;
+
+  /** A question's table. The file is null unless it is an included one. */
+  private record Entry(QuestionTable table, Path includedFile) {}
+
+  private final Suite.Overrides overrides;
+  private final Map<String, Entry> entries = new LinkedHashMap<>();
+  private final Parameters parameters = new Parameters();
+  private final List<Definition> definitions = new ArrayList<>();
+
+  /**
+   * For each file that was read, those that it includes, directly or not; null while it is open.
+   */
+  private final Map<Path, Set<Path>> included = new HashMap<>();
+
+  private long length;
+  private boolean selfContained = true;
+
+  public SuiteReader(Suite.Overrides overrides) {
+    this.overrides = overrides;
+  }
+
+  /** The suite in a file's text. With a null file, there is nothing for it to include. */
+  public Suite read(String toml, Path file) throws SuiteError {
+    collect(toml, file, true);
+    Definitions shared = Definitions.of(parameters.resolve(overrides.parameters()), definitions);
+    if (entries.containsKey("params") && !shared.parameters().isEmpty()
+        || entries.containsKey("define") && !definitions.isEmpty()) {
+      throw new SuiteError("a question is named like the table [params] or [define]; rename it");
+    }
+    List<Question> questions = new ArrayList<>();
+    long expanded = 0;
+    for (Entry entry : entries.values()) {
+      try {
+        questions.add(entry.table().question(shared, overrides.skew()));
+      } catch (SuiteError e) {
+        throw entry.includedFile() == null ? e : inFile(entry.includedFile(), e);
+      }
+      expanded += questions.getLast().query().text().length();
+      if (expanded > Suite.MAX_LENGTH) {
+        throw new SuiteError("the suite expands to more than " + Suite.MAX_LENGTH + " characters");
+      }
+    }
+    if (questions.isEmpty()) {
+      throw new SuiteError("no queries; write a [table] for each, with query = 'possibly ...'");
+    }
+    return new Suite(chosen(questions));
+  }
+
+  /** Whether the text that was read says all there is to say, with no other file or override. */
+  public boolean isSelfContained() {
+    return selfContained && overrides.equals(Suite.Overrides.NONE);
+  }
+
+  private List<Question> chosen(List<Question> all) throws SuiteError {
+    for (Glob glob : overrides.only()) {
+      if (entries.keySet().stream().noneMatch(glob::matches)) {
+        throw new SuiteError(
+            "--only %s matches no question%s"
+                .formatted(glob.pattern(), SpellingHint.among(glob.pattern(), entries.keySet())));
+      }
+    }
+    return all.stream()
+        .filter(
+            question ->
+                overrides.only().isEmpty()
+                    || overrides.only().stream().anyMatch(glob -> glob.matches(question.name())))
+        .toList();
+  }
+
+  private void collect(String toml, Path file, boolean first) throws SuiteError {
+    length += toml.length();
+    if (length > Suite.MAX_LENGTH) {
+      throw tooLong();
+    }
+    Map<String, Object> top = new LinkedHashMap<>(Toml.parse(toml).entries());
+    Map<String, Object> settings = new HashMap<>();
+    for (String key : List.of("include", "params", "define", "unset", "skew")) {
+      if (top.containsKey(key)
+          && !(top.get(key) instanceof Table table && table.entries().containsKey("query"))) {
+        settings.put(key, top.remove(key));
+      }
+    }
+    Path identity = identity(file);
+    included.put(identity, null);
+    Set<Path> below = new HashSet<>();
+    if (settings.containsKey("include")) {
+      selfContained = false;
+      if (file == null) {
+        throw new SuiteError(
+            "include: a stored suite must be self-contained; \"cutcheck submit\" sends one that"
+                + " is");
+      }
+      for (Path other : paths("include", settings.get("include"), file)) {
+        below.addAll(include(other));
+      }
+    }
+    included.put(identity, below);
+    parameters.add(table("params", settings), identity, below);
+    for (Map.Entry<String, Object> entry : table("define", settings).entrySet()) {
+      if (!(entry.getValue() instanceof String text)) {
+        throw new SuiteError(
+            "define: %s must be an expression in quotes; a value belongs in [params]"
+                .formatted(entry.getKey()));
+      }
+      definitions.add(Definition.parse(entry.getKey(), text));
+    }
+    QuestionTable.FileSettings usual = QuestionTable.FileSettings.of(settings, file);
+    for (Map.Entry<String, Object> table : top.entrySet()) {
+      String name = table.getKey();
+      Entry entry = new Entry(QuestionTable.of(name, table.getValue(), usual), first ? null : file);
+      if (entries.putIfAbsent(name, entry) instanceof Entry earlier) {
+        throw new SuiteError(
+            "%s: %s has a question of this name too; rename one"
+                .formatted(name, earlier.includedFile()));
+      }
+    }
+  }
+
+  /** Reads a file once, however often it is included. Returns it with all that it includes. */
+  private Set<Path> include(Path file) throws SuiteError {
+    Path identity = identity(file);
+    try {
+      if (!included.containsKey(identity)) {
+        if (included.size() == MOST_FILES) {
+          throw new SuiteError("a suite may have " + MOST_FILES + " files");
+        }
+        collect(text(file), file, false);
+      } else if (included.get(identity) == null) {
+        throw new SuiteError("this file includes itself");
+      }
+    } catch (SuiteError e) {
+      throw inFile(file, e);
+    }
+    Set<Path> all = new HashSet<>(included.get(identity));
+    all.add(identity);
+    return all;
+  }
+
+  private static String text(Path file) throws SuiteError {
+    if (!Files.isRegularFile(file)) {
+      throw new SuiteError("no such file; the path is relative to the file that includes it");
+    }
+    try {
+      if (Files.size(file) > 4L * Suite.MAX_LENGTH) {
+        throw tooLong();
+      }
+      return Files.readString(file);
+    } catch (CharacterCodingException e) {
+      throw new SuiteError("not UTF-8 text");
+    } catch (IOException e) {
+      throw new SuiteError("can't be read: " + e);
+    }
+  }
+
+  /** The same for every path to one file. A pipe has no real path, and a stored suite none. */
+  private static Path identity(Path file) {
+    try {
+      return file == null ? null : file.toRealPath();
+    } catch (IOException e) {
+      return file;
+    }
+  }
+
+  /** A list of paths, each relative to the file. */
+  static List<Path> paths(String key, Object value, Path file) throws SuiteError {
+    if (!(value instanceof List<?> names && names.stream().allMatch(String.class::isInstance))) {
+      throw new SuiteError(key + " must be a list of paths, as in [\"a\", \"b\"]");
+    }
+    try {
+      return file == null
+          ? List.of()
+          : names.stream().map(name -> file.resolveSibling((String) name)).toList();
+    } catch (InvalidPathException e) {
+      throw new SuiteError(key + ": " + e.getMessage());
+    }
+  }
+
+  private static Map<String, Object> table(String key, Map<String, Object> settings)
+      throws SuiteError {
+    if (settings.getOrDefault(key, new Table(Map.of())) instanceof Table table) {
+      return table.entries();
+    }
+    throw new SuiteError("%s must be a table: write [%1$s], and the names under it".formatted(key));
+  }
+
+  private static SuiteError tooLong() {
+    return new SuiteError("the suite is longer than " + Suite.MAX_LENGTH + " characters");
+  }
+
+  private static SuiteError inFile(Path file, SuiteError error) {
+    return new SuiteError(file + ": " + error.getMessage());
+  }
+}

@@ -1,0 +1,211 @@
+package io.cutcheck.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.query.fit.Fitter;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A suite's parameters and definitions, and the way back from their expansion. */
+class DefinitionsTest {
+  private static final String SHARED =
+      """
+      [params]
+      cap = 10_000
+      floor = -5
+      same_cap = 10_000
+      on = true
+      replicas = "r*"
+      first = "r1"
+      column = "committed"
+      kinds = ["pay", "ping"]
+
+      [define]
+      credits = 'sum(m.credits for m in inflight)  # all of them'
+      two = '1 + 1'
+      boss = 'proc(first)'
+      fleet = 'procs(replicas)'
+      "one()" = '1'
+      "leads(p)" = 'p.holds_lease and p.role == "replica"'
+      "follows(p)" = 'not leads(p)'
+      "pays(m)" = 'm.kind in kinds'
+      "ahead(q)" = 'any(p.x > q.x for p in procs)'
+      "over(x, limit)" = 'x > limit'
+      "total(map)" = 'sum(map[k] for k in map)'
+      "named(p)" = 'label(p) == name(p)'
+      "typo(p)" = 'p.comitted > 0'
+      "via(p)" = 'p.x > 0 and typo(p)'
+      "slip(p)" = 'p.x != p.x'
+      """;
+
+  private static Question question(String query) throws SuiteError {
+    return Suite.parse(SHARED + "[q]\nquery = '''" + query + "'''").questions().getFirst();
+  }
+
+  private static Fit fit(String query) throws SuiteError {
+    return new Fitter(FitTest.TRACE).fit(question(query));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      textBlock =
+          """
+          credits > cap                                @ (sum(m.credits for m in inflight)) > 10000
+          3 * two - floor // cap == one()              @ 3 * (1 + 1) - (-5) // 10000 == 1
+          on and 1 in [cap, floor]                     @ true and 1 in [10000, (-5)]
+          any(p[column] > 0 for p in procs(replicas))  @ any(p["committed"] > 0 for p in procs("r*"))
+          boss.x > 0 and any(true for p, q in pairs(fleet)) @ (proc("r1")).x > 0 and any(true for p, q in pairs((procs("r*"))))
+          any(leads(prev(s)) for s in events)          @ any(((prev(s)).holds_lease and (prev(s)).role == "replica") for s in events)
+          any(pays(n) for n in sent)                   @ any((n.kind in ["pay", "ping"]) for n in sent)
+          over(1 if on else 2, two)                    @ ((1 if true else 2) > (1 + 1))
+          any(total(p.txn) > 0 for p in procs)         @ any((sum((p.txn)[k] for k in (p.txn))) > 0 for p in procs)
+          any(ahead(p) for p in procs)                 @ any((any(p_2.x > p.x for p_2 in procs)) for p in procs)
+          any(ahead(p_2) for p in procs for p_2 in procs) @ any((any(p_3.x > p_2.x for p_3 in procs)) for p in procs for p_2 in procs)
+          any(named(label) for label in procs)         @ any((label(label_2) == name(label_2)) for label_2 in procs)
+          any(cap.cap > two for cap in procs)          @ any(cap.cap > (1 + 1) for cap in procs)
+          any(credits.x > 0 for credits in procs) and on @ any(credits.x > 0 for credits in procs) and true
+          any(true for first in history(proc(first)))  @ any(true for first in history(proc("r1")))
+          any(true for p in procs if p.x < cap for cap in procs) @ any(true for p in procs if p.x < 10000 for cap in procs)
+          any(any(p.x > 0 for p in procs) for p in procs) @ any(any(p.x > 0 for p in procs) for p in procs)
+          """)
+  void expands(String written, String expanded) throws SuiteError {
+    Query query = question("possibly " + written).query();
+    assertThat(query.written()).isEqualTo("possibly " + written);
+    assertThat(query.text()).isEqualTo("possibly " + expanded);
+    assertThat(Queries.parse(query.text()).predicate()).isEqualTo(query.predicate());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          [define];a = 'a + 1'                      @ a uses itself: a -> a
+          [define];a = 'b';b = 'c(1)';"c(x)" = 'a'  @ a -> b -> c -> a
+          [define];a = 'p.x'                        @ "p" is not bound
+          [define];a = '1 +'                        @ the definition of a: expected a value
+          [define];a = '1 2'                        @ expected an operator
+          [define];a = '1) + (2'                    @ closes nothing
+          [define];a = 'p.x for p in procs'         @ expected an operator
+          [define];a = ''                           @ expected a value
+          [define];a = 5                            @ a value belongs in [params]
+          [define];"count(x)" = 'x'                 @ "count" is built in
+          [define];ended = 'true'                   @ "ended" is built in
+          [define];"f(x, x)" = 'x'                  @ a name of its own
+          [define];"f(x" = 'x'                      @ never closed
+          [define];f = '1';"f(x)" = 'x'             @ defined twice
+          [define];"f(x)" = 'x';g = 'f'             @ defined as f(x)
+          [define];"f(x)" = 'x';g = 'f(1, 2)'       @ defined as f(x)
+          [params];f = 1;[define];f = '1'           @ a parameter already
+          [params];events = 1                       @ "events" is built in
+          [params];"a b" = 1                        @ not a name
+          [params];a = 1.5                          @ params: a must be
+          [params];a = [1, "b"]                     @ params: a must be
+          [params];cap = 1;[a];query = 'possibly cpa > 0' @ did you mean "cap"?
+          [params];n = 0;[a];query = 'possibly 1 // n > 0' @ a positive literal
+          [param];cap = 1                           @ did you mean "params"?
+          include = ["a.toml"]                      @ must be self-contained
+          [a];query = 'highest 1';expect = "held"   @ expect must be "measured"
+          [a];query = 'possibly true';expect = "measured" @ or "sometimes"
+          [a];query = 'possibly true';fails_on = "x" @ a list of paths
+          [a];query = 'possibly definitely true'    @ can only start a query
+          [a];query = 'possibly any(definitely(p.x) for p in procs)' @ can only start a query
+          [a];query = 'highest sum(v for v in proc("a").t.values())' @ sum(p.t[k] for k in p.t)
+          [a];query = 'possibly any(true for p in procs for k, v in p.t.items())' @ gives only its keys
+          """)
+  void isRefusedEvenIfUnused(String lines, String message) {
+    String toml = lines.replace(';', '\n') + "\n[fine]\nquery = 'possibly true'";
+    assertThatThrownBy(() -> Suite.parse(toml))
+        .isInstanceOf(SuiteError.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void anErrorInsideADefinitionShowsItAndEachUse() throws SuiteError {
+    String query = "possibly any(via(q) for q in procs)";
+    QueryError error = fit(query).error().orElseThrow();
+    assertThat(error.span().in(query)).isEqualTo("via(q)");
+    assertThat(error)
+        .hasMessage(
+            """
+            no variable "comitted" in this run; did you mean "committed"?
+            in the definition of typo(p):
+              p.comitted > 0
+                ^^^^^^^^
+            which is used in the definition of via(p):
+              p.x > 0 and typo(p)
+                          ^^^^^^^
+            which is used in the query:\
+            """);
+  }
+
+  @Test
+  void anErrorInsideAnArgumentIsTheCallers() throws SuiteError {
+    String query = "possibly any(over(q.zzz + 1, cap) for q in procs)";
+    QueryError error = fit(query).error().orElseThrow();
+    assertThat(error.span().in(query)).isEqualTo("zzz");
+    assertThat(error).hasMessageNotContaining("definition");
+    assertThatThrownBy(() -> question("possibly any(named(m) for m in sent)"))
+        .hasMessageContainingAll("this is a message", "definition of named(p)", "named(m) for m");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      textBlock =
+          """
+          cap > same_cap                               @
+          over(cap, cap)                               @
+          any(leads(p) and follows(p) for p in procs)  @
+          cap > cap                                    @ cap > cap has the same expression
+          two != two                                   @ two != two has the same expression
+          any(slip(q) for q in procs)                  @ slip(q) has the same expression
+          any(follows(p) and not follows(p) for p in procs) @ follows(p) and not follows(p) are never
+          any(leads(q) for q in procs("c*") if over(q.x, cap)) @ the filter over(q.x, cap) never selects
+          any(leads(q) for q in procs("c*"))           @ p.holds_lease in leads(q) is read only on
+          """)
+  void warningsGoByWhatIsWritten(String predicate, String warning) throws SuiteError {
+    Fit fit = fit("possibly " + predicate);
+    assertThat(fit.error()).isEmpty();
+    if (warning == null) {
+      assertThat(fit.warnings()).isEmpty();
+    } else {
+      assertThat(fit.warnings()).anyMatch(found -> found.contains(warning));
+    }
+  }
+
+  private static String chain(int length, String body) {
+    return IntStream.range(0, length)
+        .mapToObj(at -> "d%d = '%s'\n".formatted(at + 1, body.replace("#", "d" + at)))
+        .collect(Collectors.joining("", "[define]\nd0 = '1'\n", ""));
+  }
+
+  @Test
+  void aSuiteThatExpandsBeyondTheLimitsIsRefused() {
+    assertThatThrownBy(() -> Suite.parse(chain(80, "# + #") + "[q]\nquery = 'highest d80'"))
+        .hasMessageContaining("expands to more than");
+    assertThatThrownBy(() -> Suite.parse(chain(5000, "-#") + "[q]\nquery = 'highest d5000'"))
+        .hasMessageContaining("nests more than");
+    String many =
+        IntStream.range(0, 100)
+            .mapToObj("[q%d]\nquery = 'highest d14'\n"::formatted)
+            .collect(Collectors.joining());
+    assertThatThrownBy(() -> Suite.parse(chain(14, "# + #") + many))
+        .hasMessageContaining("the suite expands to more than");
+  }
+
+  @Test
+  void aTableThatHasAQueryIsAQuestionWhateverItsName() throws SuiteError {
+    String toml =
+        "[params]\n#[define]\n#[include]\n#[unset]\n#".replace("#", "query = 'possibly true'\n");
+    assertThat(Suite.parse(toml).questions())
+        .map(Question::name)
+        .containsExactly("params", "define", "include", "unset");
+  }
+}
