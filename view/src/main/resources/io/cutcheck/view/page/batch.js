@@ -5,7 +5,8 @@ import { cancelButton, resumeButton } from 'page/cancel.js';
 import { copyButton, html, link, number, path, plural, refill, refresh, tile } from 'page/dom.js';
 import { groupRow } from 'page/groups.js';
 import { runChips, runFinder } from 'page/home.js';
-import { badge, bar, severity, kindOf } from 'page/status.js';
+import { coverage, peakSpread } from 'page/spread.js';
+import { badge, bar, description, severity, kindOf } from 'page/status.js';
 
 const FEW_NAMES = 5;
 const MANY_NAMES = 500;
@@ -19,17 +20,18 @@ function queryCard(row, digest, expand) {
   const parts = Object.entries(row.counts)
     .map(([status, count]) => {
       const kind = kindOf({ status, expect: row.expect });
-      return [kind, kind === 'passed' ? count - warned : count, status];
+      return [kind, status === row.expect ? count - warned : count, status];
     })
-    .concat([['warned', warned, `${row.expect} with a warning`]])
+    .concat([['warned', warned, `${row.expect === 'sometimes' ? 'of them' : row.expect} with a warning`]])
     .filter(([, count]) => count > 0)
     .sort(([a], [b]) => severity(a) - severity(b));
   const target = (run) => link('runs', run, 'checks', digest.suite, row.name);
-  return html(`section.card.tally.${parts[0]?.[0] ?? 'unchecked'}`,
+  return html(`section.card.tally.${row.unreached ? 'failed' : parts[0]?.[0] ?? 'unchecked'}`,
     html('div.top', html('h3', row.name),
       html('span.counts', parts.map(([kind, count, words]) =>
         html(`span.${kind}`, `${number(count)} ${words}`))), bar(parts)),
-    html('pre.query', row.query),
+    description(row), html('pre.query', row.query),
+    row.peak && peakSpread(row.peak, target), row.expect === 'sometimes' && coverage(row),
     row.partly_confirmed > 0 && html('p.note.warned',
       `The independent checker confirmed ${number(row.partly_confirmed)} of these only in part.`),
     row.groups.length > 0 && html('ul.groups', row.groups.map((g) => groupRow(g, target, expand))));
@@ -55,9 +57,9 @@ function changes({ since, queries, suite, ungrouped }) {
 
 function overview(digest, expand) {
   const { runs, failed, passed, running } = digest;
-  const troubled = digest.queries.filter((row) => row.groups.length);
-  const quiet = digest.queries.filter((row) => !row.groups.length);
-  const fails = (row) => row.groups[0].kind === 'failed';
+  const troubled = digest.queries.filter((row) => row.groups.length || row.unreached);
+  const quiet = digest.queries.filter((row) => !troubled.includes(row));
+  const fails = (row) => row.unreached || row.groups[0].kind === 'failed';
   const cards = (rows) => rows.map((row) => queryCard(row, digest, expand));
   const target = (run) => link('runs', run, 'checks', digest.suite);
   const check = path('v1', 'batches', digest.batch, 'checks', digest.suite);

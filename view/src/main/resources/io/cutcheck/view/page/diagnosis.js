@@ -1,6 +1,7 @@
 // What follow-up questions say of a verdict: whether it happened, its margin, its nearest miss.
 import { saved } from 'page/api.js';
 import { button, errorNote, html, refill } from 'page/dom.js';
+import { isExpected } from 'page/status.js';
 
 /**
  * `source` fetches a diagnosis. A failure gets one at once, and any other verdict on request.
@@ -29,7 +30,7 @@ export function diagnosisPanel(verdict, source, found) {
   }
 
   const diagnosable = held ? /^\s*possibly/.test(verdict.query) : ['never_held', 'avoidable'].includes(verdict.status);
-  const failed = diagnosable && verdict.status !== verdict.expect;
+  const failed = diagnosable && !isExpected(verdict);
   const start = () => find(false).then((diagnosis) => held || found(diagnosis));
   // A witness is drawn first, since a node with one core does one thing at a time.
   if (failed) Promise.resolve(held && found(null)).then(start);

@@ -24,9 +24,10 @@ async function resultsOf(batch, signal) {
   return suite && load(path('v1', 'batches', batch, 'checks', suite, 'results'), { signal });
 }
 
-const resultsCell = ({ failed, doubtful, running, passed }) => html('div.results',
+const resultsCell = ({ failed, doubtful, running, passed, queries }) => html('div.results',
   bar([['failed', failed], ['warned', doubtful], ['running', running], ['passed', passed]]),
-  [['failed', failed, 'failed'], ['warned', doubtful, 'in doubt'], ['running', running, 'running'], ['passed', passed, 'passed']]
+  [['failed', failed, 'failed'], ['failed', queries.filter(({ unreached }) => unreached).length, 'never reached'],
+    ['warned', doubtful, 'in doubt'], ['running', running, 'running'], ['passed', passed, 'passed']]
     .map(([kind, count, words]) => count > 0 && badge(kind, `${number(count)} ${words}`)));
 
 /** Fills each row as its counts come, newest first, and then draws the trends. */

@@ -4,7 +4,7 @@ import { firstSuite, queryBox } from 'page/query-box.js';
 import { suiteTabs } from 'page/batch.js';
 import { cancelButton, resumeButton } from 'page/cancel.js';
 import { html, link, path, plural, refresh } from 'page/dom.js';
-import { severity, kindOf, verdictBadge, warningNotes } from 'page/status.js';
+import { description, severity, kindOf, verdictBadge, warningNotes } from 'page/status.js';
 
 export const loadReport = (run, suite, signal) =>
   load(path('v1', 'runs', run, 'checks', suite), { key: `report/${run}`, signal });
@@ -28,11 +28,11 @@ export async function aboutRun(run, signal) {
 }
 
 function verdictCard(verdict, href) {
-  const gist = verdict.reason?.sentences[0] ?? verdict.error?.message ?? verdict.progress
+  const gist = verdict.reason?.sentences[0] ?? verdict.error?.message.split('\n')[0] ?? verdict.progress
     ?? verdict.warnings?.[0];
   return html(`section.card.tally.${kindOf(verdict)}`,
     html('div.top', html('h3', html('a', { href }, verdict.name)), verdictBadge(verdict)),
-    html('pre.query', verdict.query), gist && html('p', gist));
+    description(verdict), html('pre.query', verdict.query), gist && html('p', gist));
 }
 
 export async function runScreen({ show, signal }, run, wanted) {

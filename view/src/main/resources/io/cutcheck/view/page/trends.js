@@ -1,4 +1,5 @@
-// Plots, for each query, the share of runs that failed in each batch. Loaded only where needed.
+// Plots each query over the batches: the share of runs that failed or reached it, or its peak.
+// Loaded only where needed.
 import uPlot from 'uplot';
 import { html, link, number, refill } from 'page/dom.js';
 
@@ -9,29 +10,52 @@ document.head.append(html('link', { rel: 'stylesheet', href: 'page/uplot.css' })
 /** A canvas can't use the style sheet's colours, so each is resolved on an element. */
 const colour = (element, name) => () => getComputedStyle(element.querySelector(name)).color;
 
-const share = ({ failed, decided }) => (decided ? (100 * failed) / decided : null);
+const percent = (part, whole) => (whole ? (100 * part) / whole : null);
+const percentTick = (tick) => `${Number(tick.toPrecision(3))}%`;
+const fromZero = (_, __, most) => [0, most * 1.1 || 1];
+const worst = ({ peak }) => (peak ? peak[peak.of === 'highest' ? 'max' : 'min'] : null);
 
-function plotCard(name, batches, plots) {
+/** What is plotted of a query's results in one batch: a line for each of `values`, the first in bold. */
+const FAILURES = {
+  title: 'Failures', tick: percentTick, range: fromZero, isBad: ({ failed }) => failed,
+  values: [({ failed, decided }) => percent(failed, decided)],
+  words: ({ failed, decided }) => `${number(failed)} of ${number(decided)}`,
+};
+const COVERAGE = {
+  title: 'Coverage', tick: percentTick, range: fromZero, isBad: ({ unreached }) => unreached,
+  values: [({ reached = 0, decided }) => percent(reached, decided)],
+  words: ({ reached, decided }) => `${number(reached ?? 0)} of ${number(decided)}`,
+};
+const PEAKS = {
+  title: 'Peaks', isBad: () => false,
+  tick: (tick) => tick.toLocaleString('en-US', { notation: 'compact', maximumSignificantDigits: 3 }),
+  values: [worst, ({ peak }) => peak?.median ?? null],
+  words: (point) => (point.peak ? `${number(worst(point))}, median ${number(point.peak.median)},` : 'no peak'),
+};
+
+function plotCard(name, measure, batches, plots) {
   const points = batches.map((batch) => batch.queries.find((query) => query.name === name) ?? { decided: 0 });
-  const words = (at) => (points[at].decided
-    ? `${number(points[at].failed)} of ${number(points[at].decided)} in ${batches[at].batch}` : `not asked in ${batches[at].batch}`);
+  const words = (at) => `${points[at].decided ? measure.words(points[at]) : 'not asked'} in ${batches[at].batch}`;
   const latest = batches.length - 1;
   const caption = html('span.quiet', words(latest));
-  const area = html('div.plot', { role: 'img', 'aria-label': `Failures of ${name}: ${batches.map((_, at) => words(at)).join('; ')}` });
-  const card = html(`section.card.trend.${points[latest].failed ? 'failed' : 'passed'}`,
+  const area = html('div.plot', { role: 'img', 'aria-label': `${measure.title} of ${name}: ${batches.map((_, at) => words(at)).join('; ')}` });
+  const card = html(`section.card.trend.${measure.isBad(points[latest]) ? 'failed' : 'passed'}`,
     html('div.top', html('h3', name), caption), area);
+  const line = (_, at) => (at
+    ? { stroke: colour(card, '.quiet'), width: 1, dash: [4, 3], points: { show: false } }
+    : { stroke: colour(card, 'h3'), width: 2, points: { show: true, size: 5, fill: colour(card, 'h3') } });
   plots.push(() => {
     const plot = new uPlot({
       width: area.clientWidth, height: HEIGHT, legend: { show: false }, padding: [8, 12, 0, 0],
       cursor: { y: false, drag: { x: false } },
-      scales: { x: { time: false }, y: { range: (_, __, most) => [0, most * 1.1 || 1] } },
-      series: [{}, { stroke: colour(card, 'h3'), width: 2, points: { show: true, size: 5, fill: colour(card, 'h3') } }],
+      scales: { x: { time: false }, y: measure.range ? { range: measure.range } : {} },
+      series: [{}, ...measure.values.map(line)],
       axes: [{ size: 8, values: (_, ticks) => ticks.map(() => ''), grid: { show: false }, ticks: { show: false } }, {
         size: 46, space: 28, stroke: colour(card, '.quiet'), grid: { stroke: '#8883', width: 1 }, ticks: { show: false },
-        values: (_, ticks) => ticks.map((tick) => `${Number(tick.toPrecision(3))}%`),
+        values: (_, ticks) => ticks.map(measure.tick),
       }],
       hooks: { setCursor: [({ cursor }) => (caption.textContent = words(cursor.idx ?? latest))] },
-    }, [batches.map((_, at) => at), points.map(share)], area);
+    }, [batches.map((_, at) => at), ...measure.values.map((value) => points.map(value))], area);
     plot.over.addEventListener('click', () => (location.hash = link('batches', batches[plot.cursor.idx ?? latest].batch)));
     return plot;
   });
@@ -47,13 +71,18 @@ export function drawTrends(element, counted, signal) {
   const suites = [...Map.groupBy(counted, ({ suite }) => suite.replace(/@(v\d+|draft-[0-9a-f]+)$/, ''))];
   refill(element, suites.filter(([, batches]) => batches.length > 1).reverse().map(([suite, batches]) => {
     const failures = (name, batch) => batch.queries.find((query) => query.name === name)?.failed ?? 0;
-    const names = [...new Set(batches.flatMap(({ queries }) => queries.map(({ name }) => name)))];
+    const namesOf = (test) => [...new Set(batches.flatMap(({ queries }) => queries.filter(test).map(({ name }) => name)))];
+    const section = (title, measure, chosen) => chosen.length > 0
+      && [html('h2', title), html('div.trends', chosen.map((name) => plotCard(name, measure, batches, makers)))];
+    const names = namesOf(({ peak, reached }) => !peak && reached == null);
     const failing = names.filter((name) => batches.some((batch) => failures(name, batch)))
       .sort((a, b) => failures(b, batches.at(-1)) - failures(a, batches.at(-1)));
     return [html('h2', `Runs that failed each query of ${suite}, from ${batches[0].batch} to ${batches.at(-1).batch}`),
-      html('div.trends', failing.map((name) => plotCard(name, batches, makers))),
+      html('div.trends', failing.map((name) => plotCard(name, FAILURES, batches, makers))),
       names.length > failing.length && html('p.quiet',
-        `No run failed these: ${names.filter((name) => !failing.includes(name)).join(', ')}.`)];
+        `No run failed these: ${names.filter((name) => !failing.includes(name)).join(', ')}.`),
+      section(`Peaks of ${suite}: the worst run, and the median`, PEAKS, namesOf(({ peak }) => peak)),
+      section(`Runs that reached each state of ${suite}`, COVERAGE, namesOf(({ reached }) => reached != null))];
   }));
   const plots = makers.map((make) => make());
   const redraw = () => plots.forEach((plot) => {

@@ -6,7 +6,7 @@ import { diagnosisPanel } from 'page/diagnosis.js';
 import { diagram } from 'page/diagram.js';
 import { button, errorNote, copyButton, html, number, path, pointAt, refill, table } from 'page/dom.js';
 import { aboutRun, loadReport } from 'page/run.js';
-import { kindOf, partlyConfirmed, verdictBadge, warningNotes } from 'page/status.js';
+import { description, isExpected, kindOf, partlyConfirmed, verdictBadge, warningNotes } from 'page/status.js';
 
 function sentences(verdict) {
   switch (verdict.status) {
@@ -14,10 +14,14 @@ function sentences(verdict) {
       return verdict.reason?.sentences ?? ['The predicate is true at the cut that is drawn below.'];
     case 'never_held':
       return [`False at every consistent cut: ${verdict.coverage}`];
+    case 'measured':
+      return [`It is ${number(verdict.value)} at the cut that is drawn below, and goes beyond that at no consistent cut.`];
     case 'avoidable':
       return ['Some schedule never passes a cut where this is true.'];
     case 'incomplete':
       return [`The budget ran out, so this is NOT a pass: ${verdict.coverage}`,
+        ...['at_least', 'at_most'].filter((bound) => bound in verdict)
+          .map((bound) => `It is proved to be ${bound.replace('_', ' ')} ${number(verdict[bound])}.`),
         `Try a budget of ${number(verdict.suggested_budget)}.`];
     case 'cancelled':
       return ['This was cancelled, so it is NOT a pass. Asking again resumes it.'];
@@ -86,19 +90,21 @@ export async function verdictScreen({ show, signal, options }, run, { suite, nam
     const running = verdict.status === 'running';
     const figure = html('div', !running && html('p.card.waiting', 'Reading the run…'));
     const evidence = html('div', verdict.reason && facts(verdict.reason));
-    body.classList.toggle('expected', verdict.status === verdict.expect);
+    body.classList.toggle('expected', isExpected(verdict));
     refill(body,
       html('div.heading', html('h1', key ? 'Your query' : name), verdictBadge(verdict),
         html('span.quiet', `${run}: ${about.size}${verdict.method ? `; method: ${verdict.method}` : ''}`),
         running && cancelButton(url), copyButton('Copy link', () => location.href)),
       html(`section.card.tally.reason.${kindOf(verdict)}`,
+        description(verdict),
         html('pre.query', verdict.status === 'invalid' ? pointAt(verdict.query, verdict.error) : verdict.query),
-        sentences(verdict).map((sentence) => html('p.sentence', sentence)),
+        sentences(verdict).map((sentence) => html(sentence.includes('\n') ? 'pre.query' : 'p.sentence', sentence)),
+        verdict.expanded && html('details', html('summary', 'With its definitions written out'), html('pre.query', verdict.expanded)),
         !running && diagnosisPanel(verdict, source('diagnosis'), (found) => draw(figure, evidence, found?.nearest_miss))),
       partlyConfirmed(verdict) && html('p.note.warned', `The independent checker: ${verdict.certified}`),
       warningNotes(report.warnings), warningNotes(verdict.warnings), figure, evidence);
     return running && 1;
   });
   show([...about.crumbs(suite), [name ?? 'query', location.hash]], body,
-    queryBox({ run, batch: about.batch, query: verdict.query, skew: verdict.skew, signal }));
+    queryBox({ run, batch: about.batch, query: verdict.expanded ?? verdict.query, skew: verdict.skew, signal }));
 }
