@@ -180,6 +180,20 @@ public final class MapVariable {
         : ABSENT;
   }
 
+  /** Adds the processes that ever change the key. A negative key has none. */
+  public void addHolders(int key, BitSet holders) {
+    if (key < 0) {
+      return;
+    }
+    KeyIndex index = keyIndex();
+    for (int slot = index.firstOfKey[key], end = index.firstOfKey[key + 1]; slot < end; ) {
+      int holder = process(index.changes[slot]);
+      holders.set(holder);
+      int next = Arrays.binarySearch(index.changes, slot, end, first[holder + 1]);
+      slot = next < 0 ? -next - 1 : next;
+    }
+  }
+
   /** Whether the process has the key in this state. A negative key is never present. */
   public boolean contains(int process, int state, int key) {
     int change = changeIn(process, state, key);

@@ -68,8 +68,23 @@ final class Accumulator {
           steps);
     } else {
       formulas.memory().keep(WORDS_PER_OTHER);
-      others.add(new Term.Option(guard, value));
+      others.add(fold == Fold.SUM ? simplified(guard, value) : new Term.Option(guard, value));
     }
+  }
+
+  /** In a sum, a condition on the value's own process can be part of the value. */
+  private Term.Option simplified(Formula guard, Term value) {
+    if (value instanceof StepFunction steps && guard instanceof Formula.All(List<Formula> parts)) {
+      for (int at = 0; at < parts.size(); at++) {
+        if (parts.get(at) instanceof Formula.Local(StepFunction holds)
+            && holds.process() == steps.process()) {
+          List<Formula> rest = new ArrayList<>(parts);
+          rest.remove(at);
+          return new Term.Option(formulas.all(rest), terms.product(holds, steps));
+        }
+      }
+    }
+    return new Term.Option(guard, value);
   }
 
   /** Adds a member that takes part, with this value, once the process has reached the state. */

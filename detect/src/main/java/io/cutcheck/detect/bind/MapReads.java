@@ -7,6 +7,8 @@ import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.query.Relation;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.MapVariable;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -19,11 +21,16 @@ import java.util.stream.LongStream;
 final class MapReads {
   private static final int WORK_PER_LOOKUP = 10;
 
+  private static final int LEAST_CHANGES_KEPT = 16;
+
   private final MapVariable map;
   private final boolean presence;
   private final Events events;
   private final FormulaFactory formulas;
   private final StepFunction.Builder builder = new StepFunction.Builder();
+
+  /** Busy entries, such as watermarks, by lag and first slot. Each may be read for many members. */
+  private final Long2ObjectMap<Term> kept = new Long2ObjectOpenHashMap<>(0);
 
   MapReads(MapVariable map, boolean presence, Events events, FormulaFactory formulas) {
     this.map = map;
@@ -80,8 +87,16 @@ final class MapReads {
     if (from == to) {
       return TermFactory.ZERO;
     }
-    builder.start(state.process(), to - from);
-    addChanges(state, from, to, Integer.MAX_VALUE);
+    if (to - from < LEAST_CHANGES_KEPT) {
+      return ofChanges(state, from, to);
+    }
+    return kept.computeIfAbsent(
+        (long) state.number() << Integer.SIZE | from, (long _) -> ofChanges(state, from, to));
+  }
+
+  private Term ofChanges(BoundState state, int fromSlot, int toSlot) {
+    builder.start(state.process(), toSlot - fromSlot);
+    addChanges(state, fromSlot, toSlot, Integer.MAX_VALUE);
     return built();
   }
 

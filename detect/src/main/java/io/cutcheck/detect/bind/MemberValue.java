@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * part. For {@code any} and {@code count} the body belongs to the condition, and the value is 1.
  */
 final class MemberValue {
-  private static final Term.Option NOTHING = new Term.Option(Formula.FALSE, TermFactory.ZERO);
+  static final Term.Option NOTHING = new Term.Option(Formula.FALSE, TermFactory.ZERO);
 
   final Fold fold;
   private final FormulaFactory formulas;

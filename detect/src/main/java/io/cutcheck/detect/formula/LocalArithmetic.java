@@ -77,7 +77,8 @@ final class LocalArithmetic {
           : apply(operation.exchanged(), right, left);
     }
     if (forgetting
-        && steps.size() + (right instanceof StepFunction other ? other.size() : 0) <= SMALL) {
+        && (steps.size() + (right instanceof StepFunction other ? other.size() : 0) <= SMALL
+            || isThreshold(operation, steps, right))) {
       return TermFactory.of(combine(operation, steps, right));
     }
     Key key =
@@ -99,8 +100,17 @@ final class LocalArithmetic {
       meter.charge(left.size() + steps.size());
       return left.with(steps, operation, builder);
     }
+    long value = ((Term.Constant) right).value();
+    if (isThreshold(operation, left, right)) {
+      meter.charge(Math.min(left.size(), SMALL));
+      return left.comparedWith(value, operation, builder);
+    }
     meter.charge(left.size());
-    return left.with(((Term.Constant) right).value(), operation, builder);
+    return left.with(value, operation, builder);
+  }
+
+  private static boolean isThreshold(LocalOperation operation, StepFunction left, Term right) {
+    return operation.isComparison() && left.neverFalls() && right instanceof Term.Constant;
   }
 
   void account(StepFunction steps) {

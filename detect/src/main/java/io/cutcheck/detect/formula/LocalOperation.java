@@ -29,6 +29,10 @@ enum LocalOperation implements LongBinaryOperator {
     };
   }
 
+  boolean isComparison() {
+    return compareTo(EQUAL) >= 0;
+  }
+
   /** The operation that gives the same with its operands exchanged. Divisors are never so moved. */
   LocalOperation exchanged() {
     return switch (this) {

@@ -12,6 +12,7 @@ public final class StepFunction implements Term {
   private final int[] starts;
   private final long[] values;
   private final TermRange range;
+  private final boolean neverFalls;
 
   /** Takes the arrays over. */
   public StepFunction(int process, int[] starts, long[] values) {
@@ -20,10 +21,13 @@ public final class StepFunction implements Term {
     this.values = values;
     long least = values[0];
     long greatest = values[0];
+    boolean rising = true;
     for (long value : values) {
+      rising &= value >= greatest;
       least = Math.min(least, value);
       greatest = Math.max(greatest, value);
     }
+    this.neverFalls = rising;
     this.range = new TermRange(least, greatest);
   }
 
@@ -95,11 +99,7 @@ public final class StepFunction implements Term {
 
   /** Whether no step goes down. */
   public boolean neverFalls() {
-    int step = 1;
-    while (step < values.length && values[step] > values[step - 1]) {
-      step++;
-    }
-    return step == values.length;
+    return neverFalls;
   }
 
   public boolean neverRises() {
@@ -108,6 +108,18 @@ public final class StepFunction implements Term {
       step++;
     }
     return step == values.length;
+  }
+
+  /** For one that {@link #neverFalls}: its comparison with a number, by binary search. */
+  StepFunction comparedWith(long right, LongBinaryOperator comparison, Builder result) {
+    int found = Arrays.binarySearch(values, right);
+    int reached = found < 0 ? -found - 1 : found;
+    result.start(process, 3);
+    result.set(0, comparison.applyAsLong(values[0], right));
+    for (int step = Math.max(1, reached); step < Math.min(size(), reached + 2); step++) {
+      result.set(starts[step], comparison.applyAsLong(values[step], right));
+    }
+    return result.build();
   }
 
   StepFunction with(long right, LongBinaryOperator operator, Builder result) {

@@ -75,9 +75,7 @@ public final class TermFactory {
   /** A rewrite may put any branch or option in its place, even one that is never the one chosen. */
   private double reach(Term term) {
     return switch (term) {
-      case Term.Choice(_, Term then, Term otherwise)
-          when LocalArithmetic.processOf(then) != LocalArithmetic.SEVERAL
-              && LocalArithmetic.processOf(otherwise) != LocalArithmetic.SEVERAL ->
+      case Term.Choice(_, Term then, Term otherwise) when isChoiceOfLocals(term) ->
           Math.max(rangeOf(then).magnitude(), rangeOf(otherwise).magnitude());
       case Term.Choice(_, Term then, Term otherwise) ->
           greatestMagnitude(term, Stream.of(then, otherwise));
@@ -85,6 +83,12 @@ public final class TermFactory {
           greatestMagnitude(term, extreme.options().stream().map(Option::value));
       default -> rangeOf(term).magnitude();
     };
+  }
+
+  private static boolean isChoiceOfLocals(Term term) {
+    return term instanceof Term.Choice(_, Term then, Term otherwise)
+        && LocalArithmetic.processOf(then) != LocalArithmetic.SEVERAL
+        && LocalArithmetic.processOf(otherwise) != LocalArithmetic.SEVERAL;
   }
 
   private double greatestMagnitude(Term whole, Stream<Term> candidates) {
@@ -220,6 +224,9 @@ public final class TermFactory {
     }
     if (term instanceof Constant(long value)) {
       return TermRange.of(value);
+    }
+    if (isChoiceOfLocals(term)) {
+      return workOutRange(term); // too quick to be worth remembering, and there may be very many
     }
     TermRange range = ranges.get(term);
     if (range == null) {

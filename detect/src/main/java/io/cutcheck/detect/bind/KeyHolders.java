@@ -1,0 +1,141 @@
+package io.cutcheck.detect.bind;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Expr.Fold;
+import io.cutcheck.trace.MapVariable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Lets a loop over processes visit only the <em>holders</em>: those that ever have a key which its
+ * body looks up. For all the others each such entry is absent. So the body is also translated with
+ * those entries replaced by their zeros, and is bound that way once for all of them.
+ */
+final class KeyHolders {
+  private record Lookup(MapVariable map, Supplier<Term> key, boolean text) {}
+
+  private final ExpressionTranslator translator;
+  private final String name;
+  private final int[] processes;
+  private final List<Lookup> lookups = new ArrayList<>();
+  private final BitSet found = new BitSet();
+
+  /** What a process that is no holder must satisfy to take part. It may have to satisfy more. */
+  private final Supplier<Formula> condition;
+
+  private final boolean conditionIsExact;
+
+  /** What it then adds; null if that depends on the process. */
+  private final Supplier<Term> value;
+
+  /** The aggregate has one clause, over these processes, which ascend. */
+  KeyHolders(ExpressionTranslator translator, Expr.Aggregate aggregate, int[] processes) {
+    this.translator = translator;
+    this.name = aggregate.domain().names().getFirst();
+    this.processes = processes;
+    var bare = (Expr.Aggregate) aggregate.mapChildren(this::withoutEntries);
+    Expr required = Conjuncts.all(Conjuncts.requiredBy(bare), bare.span());
+    boolean logical = List.of(Fold.ANY, Fold.ALL, Fold.COUNT).contains(bare.fold());
+    conditionIsExact = isShared(required);
+    condition = lookups.isEmpty() ? null : translator.formula(weakened(required));
+    if (logical) {
+      value = () -> TermFactory.ONE;
+    } else {
+      value = !lookups.isEmpty() && isShared(bare.body()) ? translator.term(bare.body()) : null;
+    }
+  }
+
+  /** The holders, ascending, as the outer names now stand; none if the keys are not fixed. */
+  Optional<int[]> find() {
+    found.clear();
+    for (Lookup lookup : lookups) {
+      if (!(lookup.key.get() instanceof Term.Constant(long key))) {
+        return Optional.empty();
+      }
+      MapVariable map = lookup.map;
+      map.addHolders(lookup.text ? map.keyOfCode(key) : map.keyOfInteger(key), found);
+    }
+    int[] holders = new int[found.cardinality()];
+    int count = 0;
+    for (int holder = found.nextSetBit(0); holder >= 0; holder = found.nextSetBit(holder + 1)) {
+      holders[count] = holder;
+      count += Arrays.binarySearch(processes, holder) >= 0 ? 1 : 0;
+    }
+    return lookups.isEmpty() ? Optional.empty() : Optional.of(Arrays.copyOf(holders, count));
+  }
+
+  /**
+   * What each process that is no holder adds, and when; none if they differ. For {@code all}, the
+   * condition is that of a counterexample.
+   *
+   * @param zeroIsIdle whether a member whose value is 0 can be left out
+   */
+  Optional<Term.Option> ofOthers(boolean zeroIsIdle) {
+    Formula guard = condition.get();
+    Term added = value == null || MemberValue.isFalse(guard) ? null : value.get();
+    if (MemberValue.isFalse(guard) || zeroIsIdle && TermFactory.ZERO.equals(added)) {
+      return Optional.of(MemberValue.NOTHING);
+    }
+    return conditionIsExact && added != null
+        ? Optional.of(new Term.Option(guard, added))
+        : Optional.empty();
+  }
+
+  private Expr withoutEntries(Expr expr) {
+    return switch (expr) {
+      case Expr.Aggregate _ -> expr;
+      case Expr.HasKey has when isLookup(has.map(), has.key()) ->
+          new Expr.BooleanLiteral(has.negated(), has.span());
+      case Expr.MapEntry entry when isLookup(entry.map(), entry.key()) ->
+          switch (translator.trace.maps().get(entry.map().map()).type()) {
+            case STRING -> new Expr.StringLiteral("", entry.span());
+            case BOOLEAN -> new Expr.BooleanLiteral(false, entry.span());
+            case INTEGER -> new Expr.IntegerLiteral(0, entry.span());
+          };
+      default -> zeroIfFactorIs(expr.mapChildren(this::withoutEntries));
+    };
+  }
+
+  private static Expr zeroIfFactorIs(Expr expr) {
+    boolean zero =
+        expr instanceof Expr.Arithmetic product
+            && product.operator() == Expr.Operator.MULTIPLY
+            && product.children().stream()
+                .anyMatch(it -> it instanceof Expr.IntegerLiteral factor && factor.value() == 0);
+    return zero ? new Expr.IntegerLiteral(0, expr.span()) : expr;
+  }
+
+  /** Notes the entry if it is the member's, and its key is the same for all members. */
+  private boolean isLookup(Expr.MapRef read, Expr key) {
+    MapVariable map = translator.trace.maps().get(read.map());
+    return map != null
+        && read.state().boundName().equals(Optional.of(name))
+        && isShared(key)
+        && lookups.add(new Lookup(map, translator.term(key), translator.isText(key)));
+  }
+
+  /** A condition that follows from this one, and is the same for all members. */
+  private Expr weakened(Expr required) {
+    if (isShared(required)) {
+      return required;
+    }
+    return switch (required) {
+      case Expr.And _, Expr.Or _ -> required.mapChildren(this::weakened);
+      case Expr.Not(Expr inner, _) when inner instanceof Expr.And || inner instanceof Expr.Or ->
+          weakened(Conjuncts.negation(inner));
+      default -> new Expr.BooleanLiteral(true, required.span());
+    };
+  }
+
+  /** Inner aggregates don't count, since translating them twice at each level would multiply. */
+  private boolean isShared(Expr expr) {
+    return !OuterReads.hasAggregate(expr) && !FreeNames.mention(expr, name);
+  }
+}
