@@ -3,17 +3,26 @@ package io.cutcheck.detect.search.program;
 import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Turns a sum of step functions and messages in flight into an input: a value at the least cut, and
  * effects.
  */
-final class InputCompiler {
+final class InputCompiler implements FormulaCompiler.Inputs {
+  /** A leaf that is used more often than this is shared, so that its effects are not copied. */
+  private static final int MAX_COPIES = 4;
+
+  /** Once there are so many effects, every leaf is shared. */
+  private static final int MAX_EFFECTS_TO_COPY = 4 << 20;
+
   private static final int WORDS_PER_EFFECT = 3;
 
   private final MemoryLimit memory = new MemoryLimit();
@@ -23,6 +32,7 @@ final class InputCompiler {
   private final int[] greatest;
   private final ProgramNodes.Builder nodes;
   private final MoveEffects.Builder effects = new MoveEffects.Builder();
+  private final Map<Term, Integer> copies = new IdentityHashMap<>();
   private long initial;
 
   InputCompiler(EventOrder order, ProgramNodes.Builder nodes) {
@@ -33,7 +43,19 @@ final class InputCompiler {
     this.nodes = nodes;
   }
 
-  int add(long constant, List<Addend> leaves) {
+  @Override
+  public boolean merges(Term leaf) {
+    return effects.size() < MAX_EFFECTS_TO_COPY
+        && copies.merge(leaf, 1, Integer::sum) <= MAX_COPIES;
+  }
+
+  @Override
+  public boolean shares(StepFunction leaf) {
+    return true;
+  }
+
+  @Override
+  public int add(long constant, List<Addend> leaves) {
     initial = constant;
     NodeRange range = NodeRange.of(constant);
     for (Addend leaf : leaves) {
@@ -44,10 +66,6 @@ final class InputCompiler {
       range = range.plus(own.times(leaf.factor()));
     }
     return nodes.input(initial, range);
-  }
-
-  int effectCount() {
-    return effects.size();
   }
 
   MoveEffects effects() {

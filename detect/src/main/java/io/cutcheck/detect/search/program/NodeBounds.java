@@ -86,19 +86,15 @@ public final class NodeBounds {
       case PRODUCT -> product(node, left, right);
       case QUOTIENT -> quotient(node, left, nodes.constant(node));
       case REMAINDER -> remainder(node, left, nodes.constant(node));
-      case GREATEST -> {
-        long low = Math.max(lows[left], lows[right]);
-        set(node, new NodeRange(low, Math.max(highs[left], highs[right])), either(left, right));
-      }
-      case LEAST -> {
-        long low = Math.min(lows[left], lows[right]);
-        set(node, new NodeRange(low, Math.min(highs[left], highs[right])), either(left, right));
-      }
+      case GREATEST, LEAST -> set(node, byRanges(node, left, right), either(left, right));
       case CHOICE -> choice(node, left, nodes.operand(node, 1), right);
-      case LESS -> truth(node, highs[left] < lows[right] || lows[left] >= highs[right]);
-      case AT_MOST -> truth(node, highs[left] <= lows[right] || lows[left] > highs[right]);
+      case LESS, AT_MOST -> set(node, byRanges(node, left, right), 1);
       case EQUAL, NOT_EQUAL -> truth(node, isFixed(left) && isFixed(right) || differ(left, right));
     }
+  }
+
+  private NodeRange byRanges(int node, int left, int right) {
+    return nodes.op(node).bound(range(left), range(right));
   }
 
   private void sum(int node) {
@@ -123,9 +119,7 @@ public final class NodeBounds {
   }
 
   private void quotient(int node, int dividend, long divisor) {
-    NodeRange range =
-        new NodeRange(
-            Math.floorDiv(lows[dividend], divisor), Math.floorDiv(highs[dividend], divisor));
+    NodeRange range = NodeOperator.QUOTIENT.bound(range(dividend), NodeRange.of(divisor));
     set(node, range, strides[dividend] % divisor == 0 ? strides[dividend] / divisor : 1);
   }
 

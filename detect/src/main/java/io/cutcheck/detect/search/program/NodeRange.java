@@ -1,10 +1,10 @@
 package io.cutcheck.detect.search.program;
 
 /** The values from {@code low} to {@code high}. What would overflow becomes {@link #ALL}. */
-record NodeRange(long low, long high) {
-  static final NodeRange ALL = new NodeRange(Long.MIN_VALUE, Long.MAX_VALUE);
+public record NodeRange(long low, long high) {
+  public static final NodeRange ALL = new NodeRange(Long.MIN_VALUE, Long.MAX_VALUE);
 
-  static NodeRange of(long value) {
+  public static NodeRange of(long value) {
     return new NodeRange(value, value);
   }
 
@@ -17,7 +17,7 @@ record NodeRange(long low, long high) {
     return Math.multiplyHigh(a, b) != (a * b) >> 63;
   }
 
-  boolean isSingle() {
+  public boolean isSingle() {
     return low == high;
   }
 
@@ -26,13 +26,13 @@ record NodeRange(long low, long high) {
     return high - low >= 0;
   }
 
-  NodeRange plus(NodeRange other) {
+  public NodeRange plus(NodeRange other) {
     return sumOverflows(low, other.low) || sumOverflows(high, other.high)
         ? ALL
         : new NodeRange(low + other.low, high + other.high);
   }
 
-  NodeRange times(long factor) {
+  public NodeRange times(long factor) {
     if (productOverflows(low, factor) || productOverflows(high, factor)) {
       return ALL;
     }
@@ -41,11 +41,24 @@ record NodeRange(long low, long high) {
     return new NodeRange(Math.min(one, other), Math.max(one, other));
   }
 
-  NodeRange times(NodeRange other) {
+  public NodeRange times(NodeRange other) {
     return times(other.low).span(times(other.high));
   }
 
-  NodeRange span(NodeRange other) {
+  public NodeRange minus(NodeRange other) {
+    return plus(other.times(-1));
+  }
+
+  /** The values in both, of which there must be one. */
+  public NodeRange meet(NodeRange other) {
+    return new NodeRange(Math.max(low, other.low), Math.min(high, other.high));
+  }
+
+  public boolean isZero() {
+    return low == 0 && high == 0;
+  }
+
+  public NodeRange span(NodeRange other) {
     return new NodeRange(Math.min(low, other.low), Math.max(high, other.high));
   }
 }

@@ -5,12 +5,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * The graph of a compiled formula. Operands come before their users, and the last node is the
  * formula. Each use of an operand has a <em>slot</em>.
  */
-final class ProgramNodes {
+public final class ProgramNodes {
   private final NodeOperator[] ops;
   private final long[] constants;
   private final NodeRange[] ranges;
@@ -47,7 +48,7 @@ final class ProgramNodes {
     }
   }
 
-  int count() {
+  public int count() {
     return ops.length;
   }
 
@@ -55,12 +56,12 @@ final class ProgramNodes {
     return ops.length - 1;
   }
 
-  NodeOperator op(int node) {
+  public NodeOperator op(int node) {
     return ops[node];
   }
 
   /** An input's value at the least cut, a sum's constant, or a divisor. */
-  long constant(int node) {
+  public long constant(int node) {
     return constants[node];
   }
 
@@ -69,11 +70,11 @@ final class ProgramNodes {
     return ranges[input];
   }
 
-  int firstOperand(int node) {
+  public int firstOperand(int node) {
     return firstOperand[node];
   }
 
-  int operandAt(int slot) {
+  public int operandAt(int slot) {
     return operands[slot];
   }
 
@@ -81,19 +82,19 @@ final class ProgramNodes {
     return factors[slot];
   }
 
-  int operand(int node, int index) {
+  public int operand(int node, int index) {
     return operands[firstOperand[node] + index];
   }
 
-  int firstUse(int node) {
+  public int firstUse(int node) {
     return firstUse[node];
   }
 
-  int user(int use) {
+  public int user(int use) {
     return users[use];
   }
 
-  long useFactor(int use) {
+  public long useFactor(int use) {
     return useFactors[use];
   }
 
@@ -122,6 +123,27 @@ final class ProgramNodes {
     };
   }
 
+  /** Bounds on a node that is no input, from those on its operands. Exact if those are. */
+  public NodeRange bound(int node, IntFunction<NodeRange> rangeOf) {
+    int first = firstOperand[node];
+    if (ops[node] == NodeOperator.SUM) {
+      NodeRange total = NodeRange.of(constants[node]);
+      for (int slot = first; slot < firstOperand[node + 1]; slot++) {
+        total = total.plus(rangeOf.apply(operands[slot]).times(factors[slot]));
+      }
+      return total;
+    }
+    NodeRange left = rangeOf.apply(operands[first]);
+    if (ops[node] == NodeOperator.CHOICE) {
+      return left.isSingle()
+          ? rangeOf.apply(operands[left.isZero() ? first + 2 : first + 1])
+          : rangeOf.apply(operands[first + 1]).span(rangeOf.apply(operands[first + 2]));
+    }
+    boolean divides = first + 1 == firstOperand[node + 1];
+    return ops[node].bound(
+        left, divides ? NodeRange.of(constants[node]) : rangeOf.apply(operands[first + 1]));
+  }
+
   private long sum(int node, long[] values) {
     long sum = constants[node];
     for (int slot = firstOperand[node]; slot < firstOperand[node + 1]; slot++) {
@@ -130,7 +152,7 @@ final class ProgramNodes {
     return sum;
   }
 
-  static final class Builder {
+  public static final class Builder {
     private final List<NodeOperator> ops = new ArrayList<>();
     private final LongArrayList constants = new LongArrayList();
     private final List<NodeRange> ranges = new ArrayList<>();
@@ -139,11 +161,11 @@ final class ProgramNodes {
     private final LongArrayList factors = new LongArrayList();
 
     /** The number that the next node gets. */
-    int next() {
+    public int next() {
       return ops.size();
     }
 
-    int input(long initial, NodeRange range) {
+    public int input(long initial, NodeRange range) {
       int node = add(NodeOperator.INPUT, initial);
       ranges.set(node, range);
       return node;
@@ -167,7 +189,7 @@ final class ProgramNodes {
       return ops.size() - 1;
     }
 
-    ProgramNodes build() {
+    public ProgramNodes build() {
       return new ProgramNodes(this);
     }
   }

@@ -5,10 +5,8 @@ import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
-import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.search.space.SearchSpace;
+import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.query.meter.SafePoint;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -18,59 +16,91 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Turns a formula into nodes. All step functions and messages in flight of one sum become one
- * input, so a move changes the sum with one addition, and "all" and "any" become sums that count.
+ * Turns formulas and terms into nodes. "All" and "any" become sums that count. The step functions
+ * and messages in flight of one sum may become one input, so that a move changes it with one
+ * addition.
  */
-final class ProgramCompiler {
-  /** A leaf that is used more often than this is shared, so that its effects are not copied. */
-  private static final int MAX_COPIES = 4;
+public final class FormulaCompiler {
+  /** Makes the nodes for step functions and messages in flight, which are the <em>leaves</em>. */
+  public interface Inputs {
+    /** Whether this leaf of a sum is to be in one input with the others. Asked for each use. */
+    boolean merges(Term leaf);
 
-  /** Once there are so many effects, every leaf is shared. */
-  private static final int MAX_EFFECTS_TO_COPY = 4 << 20;
+    /** Whether all uses of this leaf that are not merged are to have one node. */
+    boolean shares(StepFunction leaf);
+
+    /** The node of a single leaf, or of merged ones plus a constant. */
+    int add(long constant, List<Addend> leaves);
+  }
 
   private static final int STEPS_PER_PART = 20;
 
-  private final EventOrder order;
-  private final ProgramNodes.Builder nodes = new ProgramNodes.Builder();
-  private final InputCompiler inputs;
-  private final Map<Object, Integer> compiled = new IdentityHashMap<>();
-  private final Map<Term, Integer> copies = new IdentityHashMap<>();
-  private final Long2IntOpenHashMap constants = new Long2IntOpenHashMap();
+  /** Numbers up to this can be moved to the other side of a comparison. */
+  private static final long MOST_MOVED = 1L << 61;
 
+  private final ProgramNodes.Builder nodes;
+  private final Inputs inputs;
+  private final Map<Object, Integer> compiled = new IdentityHashMap<>();
+  private final Long2IntOpenHashMap constants = new Long2IntOpenHashMap();
   private final Meter meter;
 
-  ProgramCompiler(EventOrder order, SafePoint safePoint) {
-    this.meter = Meter.of(Long.MAX_VALUE, safePoint);
-    this.order = order;
-    this.inputs = new InputCompiler(order, nodes);
+  /** The meter is polled, and not charged. */
+  public FormulaCompiler(ProgramNodes.Builder nodes, Inputs inputs, Meter meter) {
+    this.nodes = nodes;
+    this.inputs = inputs;
+    this.meter = meter;
   }
 
-  Program compile(Formula formula) {
-    int root = node(formula);
-    if (root != nodes.next() - 1) {
-      nodes.sum(0, IntArrayList.of(root), LongArrayList.of(1));
-    }
-    return new Program(SearchSpace.of(order), nodes.build(), inputs.effects(), meter.safePoint());
+  /** A node for the term, the last so far, that no other term shares. */
+  public int newSum(Term term) {
+    Addends addends = new Addends();
+    TermFactory.addends(term).forEach(addend -> addends.add(addend.factor(), addend.term()));
+    return addends.plus(TermFactory.constantOf(term));
   }
 
-  private int node(Object part) {
+  /** The node of a formula or a term. */
+  int node(Object part) {
     meter.poll(STEPS_PER_PART);
-    Integer known = compiled.get(part);
-    if (known == null) {
-      known = part instanceof Formula formula ? formula(formula) : term((Term) part);
-      compiled.put(part, known);
+    boolean shared =
+        part instanceof StepFunction steps
+            ? inputs.shares(steps)
+            : !(part instanceof Formula.Local || part instanceof Term.Constant);
+    int node = shared ? compiled.getOrDefault(part, -1) : -1;
+    if (node < 0) {
+      node = part instanceof Formula formula ? formula(formula) : term((Term) part);
+      if (shared) {
+        compiled.put(part, node);
+      }
     }
-    return known;
+    return node;
   }
 
   private int formula(Formula formula) {
     return switch (formula) {
       case Formula.Truth truth -> constant(truth.value() ? 1 : 0);
       case Formula.Local local -> node(local.holds());
-      case Formula.Compare compare -> compare(compare);
+      case Formula.Compare compare -> compare(withoutOffset(compare));
       case Formula.All all -> atLeast(all.parts().size(), all.parts());
       case Formula.Any any -> atLeast(1, any.parts());
     };
+  }
+
+  /** Makes {@code 7 - x > 0} into {@code 7 > x}, so that many such comparisons use one node. */
+  private static Formula.Compare withoutOffset(Formula.Compare compare) {
+    boolean onLeft = compare.right() instanceof Term.Constant;
+    if ((onLeft ? compare.left() : compare.right()) instanceof Term.Sum(long offset, var addends)
+        && (onLeft ? compare.right() : compare.left()) instanceof Term.Constant(long bound)
+        && addends.size() == 1
+        && Math.abs(addends.getFirst().factor()) == 1
+        && Math.abs((double) offset) + Math.abs((double) bound) < MOST_MOVED) {
+      Term bare = addends.getFirst().term();
+      long sign = addends.getFirst().factor();
+      Term number = new Term.Constant(sign * (bound - offset));
+      return onLeft == sign > 0
+          ? new Formula.Compare(compare.relation(), bare, number)
+          : new Formula.Compare(compare.relation(), number, bare);
+    }
+    return compare;
   }
 
   private int compare(Formula.Compare compare) {
@@ -98,11 +128,7 @@ final class ProgramCompiler {
     return switch (term) {
       case Term.Constant constant -> constant(constant.value());
       case StepFunction _, InFlightSum _ -> inputs.add(0, List.of(new Addend(1, term)));
-      case Term.Sum sum -> {
-        Addends addends = new Addends();
-        sum.addends().forEach(addend -> addends.add(addend.factor(), addend.term()));
-        yield addends.plus(sum.constant());
-      }
+      case Term.Sum sum -> newSum(sum);
       case Term.Product product ->
           nodes.add(NodeOperator.PRODUCT, 0, node(product.left()), node(product.right()));
       case Term.Quotient quotient ->
@@ -155,8 +181,7 @@ final class ProgramCompiler {
 
     void add(long factor, Object part) {
       if ((part instanceof StepFunction || part instanceof InFlightSum)
-          && inputs.effectCount() < MAX_EFFECTS_TO_COPY
-          && copies.merge((Term) part, 1, Integer::sum) <= MAX_COPIES) {
+          && inputs.merges((Term) part)) {
         leaves.add(new Addend(factor, (Term) part));
       } else {
         others.add(node(part));
