@@ -80,7 +80,16 @@ class PlantedBugsTest {
         "of " + branches + " bugs, these gave a wrong verdict and were caught: " + caught);
     assertThat(caught)
         .containsKeys(
-            "bind", "rules", "linear", "pair", "closure", "interval", "order", "search", "sum");
+            "bind",
+            "induction",
+            "rules",
+            "linear",
+            "pair",
+            "closure",
+            "interval",
+            "order",
+            "search",
+            "sum");
   }
 
   private static List<Trial> trials(BiFunction<Trace, Question, Status> certified) {

@@ -7,6 +7,9 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaEvaluator;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.Linearizer;
+import io.cutcheck.detect.plan.Conclusion;
+import io.cutcheck.detect.rules.laws.LawRule;
+import io.cutcheck.detect.rules.laws.WrittenGoal;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.ClockSkew;
@@ -114,10 +117,10 @@ class LongHistoriesTest {
       Trace trace = RandomRuns.withHistory(seed, 3, 240).trace();
       BruteForce truth = new BruteForce(trace);
       List<int[]> cuts = randomSchedule(trace, truth, new Random(seed));
-      for (int bound = -4; bound <= 8; bound += 4) {
-        Query query = Queries.parse("possibly " + sum + " > " + bound);
+      for (int bound = -3; bound <= 9; bound += 4) {
+        Query query = Queries.parse("definitely " + sum + " == " + bound);
         FormulaFactory formulas = new FormulaFactory(Meter.unlimited());
-        Formula formula = new Binder(trace).bind(query.predicate(), formulas);
+        Formula formula = afterInduction(trace, query);
         for (int at = 0; at < cuts.size(); at += 17) {
           assertThat(isTrue(formula, trace, cuts.get(at)))
               .isEqualTo(truth.isTrue(query, cuts.get(at)));
@@ -130,6 +133,27 @@ class LongHistoriesTest {
       }
     }
     assertThat(linear).isGreaterThan(30);
+  }
+
+  /** What the rule for laws leaves to the others. */
+  private static Formula afterInduction(Trace trace, Query query) {
+    Formula[] left = {Formula.FALSE};
+    InductionTest.withContext(
+        trace,
+        context -> {
+          Formula bound = new Binder(trace).bind(query.predicate(), context.formulas());
+          var goal =
+              new WrittenGoal(
+                  query.modality(),
+                  context.wholeRun(),
+                  bound,
+                  rest -> Conclusion.open(context.wholeRun(), rest, ""));
+          if (new LawRule().apply(goal, context).orElseGet(goal::undecided)
+              instanceof Conclusion.Open open) {
+            left[0] = open.formula();
+          }
+        });
+    return left[0];
   }
 
   private static Formula bound(Trace trace, Query query) {

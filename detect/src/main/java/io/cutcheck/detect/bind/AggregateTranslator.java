@@ -67,14 +67,6 @@ final class AggregateTranslator {
         : () -> new Accumulator(Fold.SUM, translator.formulas);
   }
 
-  /** Whether some aggregate in the expression has a domain other than processes and inflight. */
-  static boolean rangesOverKeysOrPast(Expr expr) {
-    return (expr instanceof Expr.Aggregate it
-            && !isOfProcesses(it.domain())
-            && !ExpressionTranslator.isInFlight(it.domain()))
-        || expr.children().stream().anyMatch(AggregateTranslator::rangesOverKeysOrPast);
-  }
-
   private static boolean isOfProcesses(Domain domain) {
     return domain instanceof Domain.Processes || domain instanceof Domain.ProcessPairs;
   }

@@ -2,13 +2,10 @@ package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
-import io.cutcheck.detect.order.ClusterClocks;
-import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Trace;
 import java.util.IdentityHashMap;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /** Turns predicates that fit one run into formulas. They share how the messages are grouped. */
 public final class Binder {
@@ -23,15 +20,10 @@ public final class Binder {
   }
 
   public Formula bind(Expr predicate, FormulaFactory formulas) {
-    return bind(predicate, formulas, () -> new ClusterClocks(EventOrder.of(trace)));
-  }
-
-  /** The clocks, of the whole run, are asked for only if a sum has many products. */
-  public Formula bind(Expr predicate, FormulaFactory formulas, Supplier<ClusterClocks> clocks) {
     try {
       Expr nested = ClauseNesting.of(predicate);
       formulas.memory().keep(WORDS_PER_EXPRESSION * sizeAsTree(nested, new IdentityHashMap<>()));
-      return new ExpressionTranslator(trace, formulas, flights, clocks).formula(nested).get();
+      return new ExpressionTranslator(trace, formulas, flights).formula(nested).get();
     } finally {
       flights.trim();
     }

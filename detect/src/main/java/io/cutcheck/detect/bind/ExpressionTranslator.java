@@ -6,7 +6,6 @@ import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.formula.TermFactory;
-import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.fit.RunSchema;
@@ -34,11 +33,9 @@ final class ExpressionTranslator {
   final BindingScope scope;
   final RunSchema schema;
   final ReadTranslator reads;
-  private final ProductElimination products;
   private final AggregateTranslator aggregates = new AggregateTranslator(this);
 
-  ExpressionTranslator(
-      Trace trace, FormulaFactory formulas, InFlightSums flights, Supplier<ClusterClocks> clocks) {
+  ExpressionTranslator(Trace trace, FormulaFactory formulas, InFlightSums flights) {
     this.flights = flights;
     this.trace = trace;
     this.formulas = formulas;
@@ -46,7 +43,6 @@ final class ExpressionTranslator {
     this.scope = new BindingScope(formulas.memory());
     this.values = new RunValues(trace, formulas);
     this.schema = new RunSchema(trace, Map.of());
-    this.products = new ProductElimination(trace.events(), formulas, clocks);
     this.reads = new ReadTranslator(this);
   }
 
@@ -107,9 +103,7 @@ final class ExpressionTranslator {
       case Expr.Comparison comparison -> {
         Supplier<Term> left = operand(comparison.left(), comparison.right());
         Supplier<Term> right = operand(comparison.right(), comparison.left());
-        yield AggregateTranslator.rangesOverKeysOrPast(expr)
-            ? () -> compareSums(comparison.relation(), left.get(), right.get())
-            : () -> formulas.compare(comparison.relation(), left.get(), right.get());
+        yield () -> formulas.compare(comparison.relation(), left.get(), right.get());
       }
       case Expr.InList membership -> membership(membership);
       case Expr.Before before -> reads.before(before);
@@ -136,12 +130,6 @@ final class ExpressionTranslator {
         yield () -> isOne(value.get());
       }
     };
-  }
-
-  private Formula compareSums(Relation relation, Term left, Term right) {
-    return ProductElimination.mayHelp(left, right) && terms.areModest(left, right)
-        ? formulas.compare(relation, products.of(terms.minus(left, right)), 0)
-        : formulas.compare(relation, left, right);
   }
 
   private Formula isOne(Term flag) {

@@ -5,6 +5,8 @@ import io.cutcheck.query.Relation;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -27,7 +29,42 @@ public final class Linearizer {
   }
 
   public static boolean isLinear(Addend addend) {
-    return addend.term() instanceof StepFunction || addend.term() instanceof InFlightSum;
+    return isLinear(addend.term());
+  }
+
+  /** Whether the term is a step function, or messages in flight. */
+  public static boolean isLinear(Term term) {
+    return term instanceof StepFunction || term instanceof InFlightSum;
+  }
+
+  /** The same sum, with each message in flight counted at its sender and against its receiver. */
+  public Term withoutMessages(Term sum) {
+    List<Addend> addends = TermFactory.addends(sum);
+    if (addends.stream().noneMatch(addend -> addend.term() instanceof InFlightSum)) {
+      return sum;
+    }
+    List<Addend> rest = new ArrayList<>(addends);
+    rest.removeIf(Linearizer::isLinear);
+    List<Addend> linear = addends.stream().filter(Linearizer::isLinear).toList();
+    Collected whole = spread(rest.isEmpty() ? sum : terms.sum(TermFactory.constantOf(sum), linear));
+    whole.parts.forEach(part -> rest.add(new Addend(1, part)));
+    return terms.sum(whole.constant, rest);
+  }
+
+  /**
+   * The sum that has this value at the empty cut, and that these events change by these amounts.
+   */
+  public Term ofChanges(long first, IntArrayList changing, LongArrayList amounts) {
+    formulas.meter().charge(changing.size());
+    SparseChanges changes = new SparseChanges(changing.size());
+    for (int at = 0; at < changing.size(); at++) {
+      changes.add(changing.getInt(at), amounts.getLong(at));
+    }
+    return terms.sum(
+        first,
+        changes.byProcess(trace.events()).stream()
+            .map(it -> new Addend(1, TermFactory.of(it)))
+            .toList());
   }
 
   /** Whether this is a linear sum of more than two processes' values, or of messages. */

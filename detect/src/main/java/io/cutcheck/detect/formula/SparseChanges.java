@@ -37,7 +37,7 @@ final class SparseChanges {
     }
   }
 
-  private void add(int event, long amount) {
+  void add(int event, long amount) {
     keys[size] = (long) event << Integer.SIZE | size;
     amounts[size++] = amount;
   }

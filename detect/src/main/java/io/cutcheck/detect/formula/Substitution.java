@@ -5,24 +5,35 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
- * Replaces some terms by constants, and simplifies the result. Wherever those terms have those
- * values, the result means the same as the original. Untouched parts keep their identity.
+ * Replaces some parts, such as terms by constants, and simplifies the result. Wherever they equal
+ * their replacements, the result means the same as the original. Untouched parts keep their
+ * identity.
  */
 public final class Substitution {
   private static final int WORK_PER_PART = 20;
 
   private final FormulaFactory formulas;
   private final TermFactory terms;
-  private final Function<Term, Term.Constant> valueOf;
+  private final UnaryOperator<Object> replacementOf;
   private final Map<Object, Object> done = new IdentityHashMap<>();
 
   /** The function gives null for a term that stays, and otherwise a value that it can have. */
   public Substitution(FormulaFactory formulas, Function<Term, Term.Constant> valueOf) {
+    this(part -> part instanceof Term term ? valueOf.apply(term) : null, formulas);
+  }
+
+  private Substitution(UnaryOperator<Object> replacementOf, FormulaFactory formulas) {
     this.formulas = formulas;
     this.terms = formulas.terms();
-    this.valueOf = valueOf;
+    this.replacementOf = replacementOf;
+  }
+
+  /** Replaces formulas by formulas, and terms by terms. */
+  public static Substitution ofParts(FormulaFactory formulas, Map<Object, Object> replacements) {
+    return new Substitution(replacements::get, formulas);
   }
 
   public Formula in(Formula formula) {
@@ -35,9 +46,9 @@ public final class Substitution {
 
   private Object rewritten(Object part) {
     formulas.meter().charge(WORK_PER_PART);
-    Object result = part instanceof Term term ? valueOf.apply(term) : null;
-    List<?> parts = Subformulas.of(part);
-    if (result != null || parts.isEmpty()) {
+    Object result = replacementOf.apply(part);
+    List<?> parts = result == null ? Subformulas.of(part) : List.of();
+    if (parts.isEmpty()) {
       return result == null ? part : result;
     }
     result = done.get(part);

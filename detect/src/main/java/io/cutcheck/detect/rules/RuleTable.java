@@ -22,6 +22,8 @@ import io.cutcheck.detect.rules.join.JoinGoal;
 import io.cutcheck.detect.rules.join.JoinRule;
 import io.cutcheck.detect.rules.join.JoinScheduleRule;
 import io.cutcheck.detect.rules.join.RelationalFormRule;
+import io.cutcheck.detect.rules.laws.LawRule;
+import io.cutcheck.detect.rules.laws.WrittenGoal;
 import io.cutcheck.detect.rules.possibly.AnyIntervalGoal;
 import io.cutcheck.detect.rules.possibly.AnyIntervalRule;
 import io.cutcheck.detect.rules.possibly.ConjunctionGoal;
@@ -49,6 +51,7 @@ import io.cutcheck.detect.rules.possibly.WeakeningRule;
 import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
 import io.cutcheck.detect.rules.possibly.WholeFormulaRule;
 import io.cutcheck.detect.rules.text.AlternativesRule;
+import io.cutcheck.detect.rules.text.BalanceRule;
 import io.cutcheck.detect.rules.text.BeforeSearchGoal;
 import io.cutcheck.detect.rules.text.SingleCutsRule;
 import io.cutcheck.detect.rules.text.TrialScheduleRule;
@@ -78,6 +81,11 @@ public final class RuleTable {
               "alternatives",
               new AlternativesRule(),
               "takes the operands of an \"or\" in turn"),
+          step(
+              TEXT,
+              "balance",
+              new BalanceRule(),
+              "writes it out, in case it is a conservation law"),
           step(TEXT, "relational", RelationalFormRule.IF_SUITED, "restates it as a join"),
           step(TEXT, "write out", new WriteOutRule(), "writes the aggregates out for this run"),
           step(TEXT, "relational", RelationalFormRule.OTHERWISE, "restates it as a join"),
@@ -94,6 +102,11 @@ public final class RuleTable {
           method(
               JOIN, "join", new JoinBottleneckRule(), "finds a match that every schedule passes"),
           method(JOIN, "join", new JoinScheduleRule(), "finds no match along one schedule"),
+          method(
+              WrittenGoal.class,
+              "induction",
+              new LawRule(),
+              "finds by how much each event changes a sum, whatever the others have done"),
           method(
               WHOLE,
               "weaken",

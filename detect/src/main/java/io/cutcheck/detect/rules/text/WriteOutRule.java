@@ -10,6 +10,7 @@ import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.plan.SymbolicGoal;
 import io.cutcheck.detect.rules.definitely.DefinitelyGoal;
+import io.cutcheck.detect.rules.laws.WrittenGoal;
 import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
@@ -18,6 +19,7 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Function;
 
 /**
  * Writes a predicate's aggregates out for this run, and hands the formula to the rules for
@@ -88,10 +90,13 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   private static Conclusion decide(SymbolicGoal goal, PlanningContext context) {
     Formula bound = bind(goal, context);
     context.meter().allowOnly(stepsWorthPlanning(goal.order(), bound));
+    Function<Formula, Conclusion> otherRules =
+        formula ->
+            goal.modality() == Modality.POSSIBLY
+                ? possibly(goal.order(), formula, context)
+                : context.solve(new DefinitelyGoal(goal.order(), formula, context));
     try {
-      return goal.modality() == Modality.POSSIBLY
-          ? possibly(goal.order(), bound, context)
-          : context.solve(new DefinitelyGoal(goal.order(), bound, context));
+      return context.solve(new WrittenGoal(goal.modality(), goal.order(), bound, otherRules));
     } catch (MemoryLimit.Exceeded | OutOfSteps _) {
       return Conclusion.open(goal.order(), bound, "it has too many separate cases");
     }
@@ -118,11 +123,11 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
         : conclusion;
   }
 
-  private static Formula bind(SymbolicGoal goal, PlanningContext context) {
+  static Formula bind(SymbolicGoal goal, PlanningContext context) {
     Deque<Binder> idle = context.shared(IdleBinders.class, IdleBinders::new).binders;
     Binder binder = Objects.requireNonNullElseGet(idle.poll(), () -> new Binder(context.trace()));
     try {
-      return binder.bind(goal.predicate(), context.formulas(), context::clusterClocks);
+      return binder.bind(goal.predicate(), context.formulas());
     } finally {
       idle.push(binder);
     }

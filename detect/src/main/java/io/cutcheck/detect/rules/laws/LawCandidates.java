@@ -1,0 +1,161 @@
+package io.cutcheck.detect.rules.laws;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaEvaluator;
+import io.cutcheck.detect.formula.Linearizer;
+import io.cutcheck.detect.formula.Normaliser;
+import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.formula.Subformulas;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.query.Relation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Picks the sums of a formula on which induction is worth trying: the difference of a comparison's
+ * sides, or a sum inside a comparison that has nothing else, as in {@code abs(sum) > 0}. It goes by
+ * their values at three cuts, so that most thresholds cost next to nothing. Any choice is sound.
+ */
+final class LawCandidates {
+  /** Why a sum is tried. */
+  enum Hope {
+    /** It has one value at all three cuts. */
+    CONSTANT,
+    /** The least change makes its comparison come out otherwise: it may be a law that is broken. */
+    WITNESS,
+    /** It has a product for each of many keys, and only a linear form would make it tractable. */
+    LINEAR
+  }
+
+  /**
+   * @param place the comparison whose sides differ by the sum, or else the sum as it was found
+   * @param sum has no messages in flight among its addends
+   * @param first its value at the empty cut
+   */
+  record Candidate(Object place, Term sum, long first, Hope hope) {}
+
+  private static final int LEAST_PRODUCTS = 32;
+  private static final int WORK_PER_PART = 4;
+
+  private final PlanningContext context;
+  private final FormulaEvaluator atStart;
+  private final List<FormulaEvaluator> later;
+  private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final List<Candidate> found = new ArrayList<>();
+  private long charged;
+
+  private LawCandidates(PlanningContext context) {
+    EventOrder order = context.wholeRun();
+    this.context = context;
+    this.atStart = new FormulaEvaluator(context.trace(), order.least());
+    this.later =
+        Stream.of(order.cutAt(order.openCount() / 2), order.greatest())
+            .map(cut -> new FormulaEvaluator(context.trace(), cut))
+            .toList();
+  }
+
+  static List<Candidate> in(Formula formula, PlanningContext context) {
+    LawCandidates candidates = new LawCandidates(context);
+    candidates.search(formula, false);
+    return candidates.found;
+  }
+
+  /** {@code onEdge}: the part is inside a comparison that the least change may turn. */
+  private void search(Object part, boolean onEdge) {
+    context.meter().charge(WORK_PER_PART);
+    if (part instanceof StepFunction
+        || part instanceof Formula formula && Normaliser.isPlain(formula)
+        || !visited.add(part)) {
+      return;
+    }
+    switch (part) {
+      case Formula.Compare compare -> searchComparison(compare, onEdge);
+      case Term.Sum sum when sum.addends().size() > 1 ->
+          consider(sum, sum, TermFactory.ZERO, onEdge);
+      default -> Subformulas.of(part).forEach(inner -> search(inner, onEdge));
+    }
+  }
+
+  private void searchComparison(Formula.Compare compare, boolean onEdge) {
+    List<Term> varying = varyingAddends(compare.left(), compare.right());
+    if (varying.size() > 1) {
+      boolean twoLocals = varying.size() == 2 && areLocal(varying);
+      if (!twoLocals) {
+        consider(compare, compare.left(), compare.right(), onEdge || isOnEdge(compare));
+      }
+    } else if (!varying.isEmpty() && !Linearizer.isLinear(varying.getFirst())) {
+      search(varying.getFirst(), onEdge || isOnEdge(compare));
+    }
+  }
+
+  private boolean isOnEdge(Formula.Compare compare) {
+    double gap = (double) atStart.valueOf(compare.left()) - atStart.valueOf(compare.right());
+    boolean onEdge =
+        gap == 0 && compare.relation() == Relation.NOT_EQUAL
+            || Math.abs(gap) <= 1
+                && later.stream().anyMatch(cut -> cut.isTrue(compare) != atStart.isTrue(compare));
+    chargeEvaluations();
+    return onEdge;
+  }
+
+  private void consider(Object place, Term left, Term right, boolean onEdge) {
+    List<Term> addends = varyingAddends(left, right);
+    // Functions of different processes can't cancel, so such a sum is of use only for a witness.
+    if (!onEdge && areLocal(addends) || !context.terms().areModest(left, right)) {
+      return;
+    }
+    long first = atStart.valueOf(left) - atStart.valueOf(right);
+    Hope hope = null;
+    if (hasManyProducts(addends)) {
+      hope = Hope.LINEAR;
+    } else if (onEdge) {
+      hope = Hope.WITNESS;
+    } else if (later.stream().allMatch(cut -> cut.valueOf(left) - cut.valueOf(right) == first)) {
+      hope = Hope.CONSTANT;
+    }
+    chargeEvaluations();
+    if (hope != null) {
+      Term sum = context.linearizer().withoutMessages(context.terms().minus(left, right));
+      if (hope != Hope.CONSTANT
+          || sum instanceof Term.Constant
+          || !areLocal(varyingAddends(sum, TermFactory.ZERO))) {
+        found.add(new Candidate(place, sum, first, hope));
+      }
+    }
+  }
+
+  /** A product for each process is left to the rules that split into cases. */
+  private boolean hasManyProducts(List<Term> addends) {
+    return addends.stream()
+            .filter(addend -> addend instanceof Term.Choice || addend instanceof Term.Product)
+            .count()
+        > Math.max(LEAST_PRODUCTS, context.trace().processNames().size());
+  }
+
+  private static boolean areLocal(List<Term> addends) {
+    return addends.stream().allMatch(StepFunction.class::isInstance);
+  }
+
+  private static List<Term> varyingAddends(Term left, Term right) {
+    List<Term> varying = new ArrayList<>();
+    for (Term side : List.of(left, right)) {
+      if (!(side instanceof Term.Constant)) {
+        TermFactory.addends(side).forEach(addend -> varying.add(addend.term()));
+      }
+    }
+    return varying;
+  }
+
+  private void chargeEvaluations() {
+    long work = atStart.work() + later.stream().mapToLong(FormulaEvaluator::work).sum();
+    context.meter().charge(WORK_PER_PART * (work - charged));
+    charged = work;
+  }
+}

@@ -1,0 +1,84 @@
+package io.cutcheck.detect.rules.text;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.MemoryLimit;
+import io.cutcheck.detect.join.JoinQuery;
+import io.cutcheck.detect.plan.Conclusion;
+import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.detect.plan.SymbolicGoal;
+import io.cutcheck.detect.rules.laws.WrittenGoal;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Expr.Domain;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A law for each key looks like a join, but a join would try all states of the key's holders
+ * against each other. So a predicate with a <em>balance</em> is first written out for induction
+ * alone. That is a comparison of a total over messages or keys with something else that changes.
+ */
+public final class BalanceRule implements Rule<SymbolicGoal> {
+  private static final int PASSES = 600;
+
+  @Override
+  public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
+    if (!hasBalance(goal.predicate())
+        || JoinQuery.of(goal.predicate(), context.trace()).filter(JoinQuery::suitsJoin).isEmpty()) {
+      return Optional.empty();
+    }
+    PlanningContext nested = context.nested(context.stepsOfPasses(PASSES));
+    try {
+      Formula bound = WriteOutRule.bind(goal, nested);
+      Conclusion conclusion =
+          nested.solve(
+              new WrittenGoal(
+                  goal.modality(),
+                  goal.order(),
+                  bound,
+                  rest -> Conclusion.open(goal.order(), rest, "it is no law")));
+      return Optional.of(conclusion).filter(it -> !(it instanceof Conclusion.Open));
+    } catch (MemoryLimit.Exceeded _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Not for each message, event or pair, or only at the end: joins are better at those. */
+  private static boolean hasBalance(Expr expr) {
+    return switch (expr) {
+      case Expr.Comparison comparison when isBalance(comparison) -> true;
+      case Expr.Aggregate it
+          when !ranges(
+              it, Domain.Processes.class, Domain.AllKeys.class, Domain.PresentKeys.class) ->
+          false;
+      case Expr.And and when and.operands().stream().anyMatch(Expr.Ended.class::isInstance) ->
+          false;
+      default -> expr.children().stream().anyMatch(BalanceRule::hasBalance);
+    };
+  }
+
+  private static boolean ranges(Expr.Aggregate aggregate, Class<?>... kinds) {
+    return aggregate.clauses().stream()
+        .allMatch(it -> List.of(kinds).contains(it.domain().getClass()));
+  }
+
+  private static boolean isBalance(Expr.Comparison comparison) {
+    List<Expr> amounts = amountsIn(comparison).toList();
+    return amounts.size() > 1 && amounts.stream().anyMatch(BalanceRule::isTotal);
+  }
+
+  /** The aggregates and the reads of states that an arithmetical expression combines. */
+  private static Stream<Expr> amountsIn(Expr expr) {
+    return expr instanceof Expr.Aggregate || !expr.states().isEmpty()
+        ? Stream.of(expr)
+        : expr.children().stream().flatMap(BalanceRule::amountsIn);
+  }
+
+  private static boolean isTotal(Expr amount) {
+    return amount instanceof Expr.Aggregate it
+        && (it.fold() == Expr.Fold.SUM || it.fold() == Expr.Fold.COUNT)
+        && (!ranges(it, Domain.Processes.class, Domain.ProcessPairs.class)
+            || amountsIn(it.body()).anyMatch(BalanceRule::isTotal));
+  }
+}
