@@ -82,7 +82,7 @@ public final class ConservationCheck extends TermRewriter {
       term.operands().forEach(operand -> collect(operand, start, seen));
       return;
     }
-    var bounds = new BoxBounds(run, meter);
+    var bounds = new TermInterval(run, meter);
     for (Part part : sum.parts()) {
       if (!part.isLinear()) {
         CandidateSum candidate = candidates.computeIfAbsent(sum, _ -> new CandidateSum());

@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 final class EventChange {
   private final Run run;
   private final EventBoxes boxes;
-  private final BoxBounds bounds;
+  private final TermInterval bounds;
   private final CaseCloser closer;
   private final Meter meter;
 
@@ -35,7 +35,7 @@ final class EventChange {
   EventChange(Run run, EventBoxes boxes, CaseCloser closer, Meter meter) {
     this.run = run;
     this.boxes = boxes;
-    this.bounds = new BoxBounds(run, meter);
+    this.bounds = new TermInterval(run, meter);
     this.closer = closer;
     this.meter = meter;
   }

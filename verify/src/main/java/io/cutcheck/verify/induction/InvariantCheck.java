@@ -31,7 +31,7 @@ public final class InvariantCheck {
     disjuncts.forEach(index::add);
     var boxes = new EventBoxes(order, meter);
     boxes.learnWholePast();
-    var bounds = new BoxBounds(run, meter);
+    var bounds = new TermInterval(run, meter);
     IntList changed = new IntArrayList();
     while (boxes.advance()) {
       index.changedBy(boxes.event(), changed);

@@ -100,7 +100,7 @@ final class AggregateCompiler {
     DomainScan scan = unbound.remove(name);
     List<CompiledExpr> conditions = takeTestable();
     var index =
-        new MemberIndex(
+        new MemberSelector(
             name,
             scan,
             conditions,

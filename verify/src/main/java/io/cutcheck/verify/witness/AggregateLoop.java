@@ -22,7 +22,7 @@ final class AggregateLoop {
   private static final long STEPS_WORTH_REMEMBERING = 400;
   private static final int MOST_REMEMBERED = 200_000;
 
-  private final MemberIndex members;
+  private final MemberSelector members;
   private final Fold fold;
   private final List<NameRead> outerReads;
   private final Supplier<OptionalLong> inner;
@@ -35,7 +35,7 @@ final class AggregateLoop {
 
   AggregateLoop(
       LoopName name,
-      MemberIndex members,
+      MemberSelector members,
       Fold fold,
       List<NameRead> outerReads,
       Supplier<OptionalLong> inner,

@@ -35,15 +35,15 @@ public final class CutEvaluator {
     boolean visit(Supplier<List<BoundMember>> bound, long value);
   }
 
-  private final RunValues values;
+  private final RunAttributes values;
   private final int[] cut;
   private final List<Binding> hints;
 
   public CutEvaluator(Run run, int[] cut, ClockSkew skew, Meter meter) {
-    this(new RunValues(run, skew, meter), cut, List.of());
+    this(new RunAttributes(run, skew, meter), cut, List.of());
   }
 
-  private CutEvaluator(RunValues values, int[] cut, List<Binding> hints) {
+  private CutEvaluator(RunAttributes values, int[] cut, List<Binding> hints) {
     this.values = values;
     this.cut = cut.clone();
     this.hints = hints;

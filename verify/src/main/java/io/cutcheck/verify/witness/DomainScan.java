@@ -17,7 +17,7 @@ final class DomainScan {
   /** For a domain of processes or their events, those that its glob matches. */
   final int[] processes;
 
-  private final RunValues values;
+  private final RunAttributes values;
   private final Run run;
   private final int[] cut;
   private final Domain domain;

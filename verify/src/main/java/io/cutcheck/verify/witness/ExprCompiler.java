@@ -28,7 +28,8 @@ import java.util.function.LongBinaryOperator;
  *
  * @param scope the names in reach
  */
-record ExprCompiler(RunValues values, int[] cut, List<Binding> hints, Map<String, LoopName> scope) {
+record ExprCompiler(
+    RunAttributes values, int[] cut, List<Binding> hints, Map<String, LoopName> scope) {
   private static final int MOST_PARTS = 4;
 
   /** The same with one more name, which hides any outer one. */

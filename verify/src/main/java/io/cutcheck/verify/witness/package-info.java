@@ -6,6 +6,6 @@
  *
  * <p>An expression is compiled into closures, and an aggregate into nested loops. The few shortcuts
  * that keep those loops from being quadratic are all in {@link
- * io.cutcheck.verify.witness.AggregateLoop} and {@link io.cutcheck.verify.witness.MemberIndex}.
+ * io.cutcheck.verify.witness.AggregateLoop} and {@link io.cutcheck.verify.witness.MemberSelector}.
  */
 package io.cutcheck.verify.witness;

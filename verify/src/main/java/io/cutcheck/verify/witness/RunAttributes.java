@@ -11,7 +11,7 @@ import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
 
 /** What a query can read of a state or a message. None of it depends on the cut. */
-final class RunValues {
+final class RunAttributes {
   final Run run;
   final ClockSkew skew;
   final Meter meter;
@@ -23,7 +23,7 @@ final class RunValues {
 
   private CausalOrder order;
 
-  RunValues(Run run, ClockSkew skew, Meter meter) {
+  RunAttributes(Run run, ClockSkew skew, Meter meter) {
     this.run = run;
     this.skew = skew;
     this.meter = meter;

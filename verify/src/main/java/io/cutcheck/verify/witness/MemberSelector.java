@@ -29,7 +29,7 @@ import java.util.function.BooleanSupplier;
  *       stands for all in a minimum or maximum.
  * </ul>
  */
-final class MemberIndex {
+final class MemberSelector {
   private static final int SMALL_BUCKET = 8;
 
   private final LoopName name;
@@ -61,7 +61,7 @@ final class MemberIndex {
    * @param body null for a loop that has others inside it
    * @param ahead reads all that this loop and those inside it do
    */
-  MemberIndex(
+  MemberSelector(
       LoopName name,
       DomainScan scan,
       List<CompiledExpr> conditions,

@@ -19,7 +19,7 @@ import io.cutcheck.verify.term.Operation.Basic;
  * Interval arithmetic for one small term in one box. It allocates nothing, since an induction asks
  * millions of times, and so leaves its result in {@link #low} and {@link #high}.
  */
-final class BoxBounds {
+final class TermInterval {
   long low;
   long high;
 
@@ -29,7 +29,7 @@ final class BoxBounds {
   private int[] upper;
   private long steps;
 
-  BoxBounds(Run run, Meter meter) {
+  TermInterval(Run run, Meter meter) {
     this.run = run;
     this.meter = meter;
   }
