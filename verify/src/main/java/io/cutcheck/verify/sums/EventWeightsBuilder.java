@@ -40,7 +40,7 @@ public final class EventWeightsBuilder {
     return table;
   }
 
-  void addConstant(long amount) {
+  private void addConstant(long amount) {
     constant = Math.addExact(constant, amount);
   }
 

@@ -35,15 +35,13 @@ public final class LinearForms {
   private LinearForm compute(GroundTerm term) {
     long low = 0;
     long high = 0;
-    var others = Inequality.partsOf(term).stream().filter(part -> !part.isLinear()).toList();
-    EventWeightsBuilder table = EventWeightsBuilder.ofLinearParts(term, run, meter);
-    if (!ProductCancellation.addIfLinear(others, table, run, meter)) {
-      for (Part part : others) {
+    for (Part part : Inequality.partsOf(term)) {
+      if (!part.isLinear()) {
         low = Math.addExact(low, part.min());
         high = Math.addExact(high, part.max());
       }
     }
-    LinearForm form = table.toForm(low, high);
+    LinearForm form = EventWeightsBuilder.ofLinearParts(term, run, meter).toForm(low, high);
     return new LinearForm(
         distinct.computeIfAbsent(form.weights(), it -> it), form.unit(), form.low(), form.high());
   }
