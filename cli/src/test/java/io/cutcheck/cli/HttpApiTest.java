@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -368,6 +370,20 @@ class HttpApiTest {
     a.put("/v1/runs/r?suite=unknown", new byte[8 << 20]).is(404);
     a.get("/v1/runs/r/checks/s?wait=soon").is(400);
     a.get("/v1/runs/r/checks/s?wait=100").is(404);
+  }
+
+  /** Prometheus sees no increase in a counter that first appears with the value 1. */
+  @Test
+  void everyMetricOfTheAlertRulesIsThereBeforeAnythingGoesWrong() throws Exception {
+    String rules = Files.readString(Ran.REPOSITORY.resolve("deploy/alerts.yml"));
+    List<String> names =
+        Pattern.compile("cutcheck_(?!certificate)\\w+")
+            .matcher(rules)
+            .results()
+            .map(MatchResult::group)
+            .toList();
+
+    assertThat(a.get("/metrics").text()).contains(names);
   }
 
   @Test

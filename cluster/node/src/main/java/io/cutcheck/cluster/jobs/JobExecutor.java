@@ -16,6 +16,7 @@ import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Trace;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
@@ -43,6 +44,7 @@ public final class JobExecutor {
   private final Function<QuestionContext, CheckOptions> options;
   private final OwnerSelector owners;
   private final MeterRegistry metrics;
+  private final Counter failures;
   private final BackgroundTasks tasks;
   private final Clock clock;
   private final Map<CheckId, JobAttempt> running = new ConcurrentHashMap<>();
@@ -65,6 +67,7 @@ public final class JobExecutor {
     this.options = options;
     this.owners = owners;
     this.metrics = metrics;
+    failures = metrics.counter("cutcheck.job.failures"); // An alert must see it rise from 0.
     this.tasks = tasks;
     this.clock = tasks.clock();
   }
@@ -143,7 +146,7 @@ public final class JobExecutor {
       return false;
     }
     if (attempt.failure() != null) {
-      metrics.counter("cutcheck.job.failures").increment();
+      failures.increment();
       amendClaim(attempt, true, claim -> claim.withAttempts(claim.attempts(), attempt.failure()));
     } else if (attempt.continuesAs().isPresent()) {
       metrics.counter("cutcheck.job.preemptions").increment();
