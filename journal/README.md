@@ -11,6 +11,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | the whole | [modules](modules.md) | why there are `check`, `view` and `testkit` |
 | | [baseline](baseline.md) | the first version that did the whole job, against which later ones are timed |
 | reading | [reading-logs](reading-logs.md) | learn the shapes of a run's lines, and read them without looking at keys |
+| | [hostile-input](hostile-input.md) | input that is small on the wire and large on the heap |
 | | [reading-payments](reading-payments.md) | keep only changes, in few bytes; parse groups of logs in parallel, and merge them in order |
 | | [query-front-end](query-front-end.md) | a parser by hand, and how a query is fitted to a run |
 | | [span-order](span-order.md) | ordering OpenTelemetry spans whose clock is coarse |
