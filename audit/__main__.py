@@ -23,7 +23,7 @@ from api import Api, Transport
 from history import History
 
 CUTCHECK = Path(__file__).resolve().parent.parent / "cutcheck"
-EVERY_KIND = sorted({*decks.BOTH, *decks.RECOVERY, *ceph.KINDS})
+EVERY_KIND = sorted({*decks.DECKS["all"], *decks.RECOVERY, *ceph.KINDS})
 
 
 def _history(folder):
