@@ -18,10 +18,14 @@ import io.cutcheck.cluster.security.Tls;
  *
  * MODE is {@code open:RUNS:SECONDS} to keep so many runs open, {@code rate:RUNS_A_SECOND:SECONDS},
  * or {@code store:AT_ONCE:RUNS} to fill the cluster with unchecked runs. Checked runs are deleted
- * again. It prints the Unix time at which each run was due and its wait, and then a summary.
+ * again. For each it prints {@code run DUE WAIT ACKNOWLEDGED NAME}: the Unix time at which it was due,
+ * and the seconds from then to its final report and to its acknowledgement. Every few seconds it prints
+ * {@code cluster TIME NODES RUNS_SHORT_OF_COPIES}, and last a summary. bench/fault-waits.py reads that.
  */
 class Steady {
   static final ObjectMapper JSON = new ObjectMapper();
+
+  static final int STEADY_SECONDS = 300;
 
   record Result(double due, double finished) {}
 
@@ -29,7 +33,6 @@ class Steady {
   final AtomicInteger numbers = new AtomicInteger();
   final Queue<Result> results = new ConcurrentLinkedQueue<>();
   ClusterClient cluster;
-  String suite;
   List<Path> tars;
 
   void main(String[] arguments) throws Exception {
@@ -40,7 +43,8 @@ class Steady {
             Files.readString(credentials.resolve("write.token")).strip(),
             Tls.trusting(credentials.resolve("ca.pem")),
             Duration.ofMinutes(2));
-    suite = cluster.draftSuite("steady", Files.readString(Path.of(arguments[2])));
+    cluster.putSuite(batch, Files.readString(Path.of(arguments[2])));
+    Thread.startVirtualThread(this::watchCopies);
     tars = Stream.of(arguments).skip(4).map(Path::of).toList();
     String[] mode = arguments[3].split(":");
     double amount = Double.parseDouble(mode[1]);
@@ -61,7 +65,7 @@ class Steady {
         done.get();
       }
     }
-    summarize(start + length / 4.0, start + length);
+    summarize(start + Math.max(length / 4.0, length - STEADY_SECONDS), start + length);
   }
 
   Void store(int runs) throws Exception {
@@ -81,10 +85,11 @@ class Steady {
   Void decide(double due) throws Exception {
     Thread.sleep(Math.max(0, (long) (1000 * (due - now()))));
     int number = numbers.getAndIncrement();
-    String run = upload(number, suite);
-    JsonNode report = cluster.awaitReport(run, suite, false);
+    String run = upload(number, batch);
+    double acknowledged = now();
+    JsonNode report = cluster.awaitReport(run, batch, false);
     results.add(new Result(due, now()));
-    System.out.printf("%.1f %.1f %s%n", due, now() - due, run);
+    System.out.printf("run %.1f %.1f %.1f %s%n", due, now() - due, acknowledged - due, run);
     JsonNode local = JSON.readTree(new File(tars.get(number % tars.size()) + ".json"));
     if (!verdicts(report).equals(verdicts(local))) {
       throw new AssertionError("the report of " + run + " differs from the local one");
@@ -100,6 +105,19 @@ class Steady {
       throw new AssertionError(run + ": " + result);
     }
     return run;
+  }
+
+  void watchCopies() {
+    try {
+      for (; ; Thread.sleep(5000)) {
+        JsonNode state = cluster.get("/v1/cluster");
+        System.out.printf(
+            "cluster %.1f %d %s%n",
+            now(), state.path("nodes").size(), state.at("/replicas/under_replicated"));
+      }
+    } catch (IOException | InterruptedException e) {
+      System.err.println("the copies are no longer watched: " + e);
+    }
   }
 
   void summarize(double from, double to) {
