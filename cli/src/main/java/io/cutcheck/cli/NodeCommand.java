@@ -44,6 +44,7 @@ final class NodeCommand implements Callable<Integer> {
   private static final String DEFAULT = " (default: ${DEFAULT-VALUE}).";
 
   private static final int KEEPER_PORTS = 4;
+  private static final long MOST_REPAIR_MIB = 100_000;
 
   /** A call that waits for a slow disk keeps its carrier, so one core needs more than one. */
   private static final String CARRIERS = "jdk.virtualThreadScheduler.parallelism";
@@ -86,6 +87,14 @@ final class NodeCommand implements Callable<Integer> {
       converter = Time.class,
       description = "How long a node may be gone before its copies are made anew" + DEFAULT)
   private Duration repairAfter;
+
+  @Option(
+      names = "--repair-rate",
+      paramLabel = "MIB",
+      description =
+          "What a busy node sends and receives a second, for each core, to restore copies"
+              + DEFAULT)
+  private long repairMib = 8;
 
   @Option(
       names = "--disk-reserve",
@@ -205,12 +214,16 @@ final class NodeCommand implements Callable<Integer> {
       if (place.id().contains("/") || place.id().contains(",") || place.id().startsWith(".")) {
         NameRule.require(place.id());
       }
+      if (repairMib < 1 || repairMib > MOST_REPAIR_MIB) {
+        throw new IllegalArgumentException("--repair-rate must be from 1 to " + MOST_REPAIR_MIB);
+      }
       protocolLog.ifPresent(folder -> ProtocolLog.start(folder, place.id()));
       return new NodeSettings(
           data,
           place,
           allowedHosts,
           new StoreSettings(copies, retention, repairAfter, reserveMib << 20),
+          cores * repairMib << 20,
           s3.settings(),
           new CheckingSettings(
               cores,

@@ -14,6 +14,7 @@ public record NodeSettings(
     CoordinationOptions place,
     List<String> allowedHosts,
     StoreSettings store,
+    long repairBytesASecond,
     S3Settings s3,
     CheckingSettings jobs,
     SearchSettings search) {}

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.http;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.peer.PeerEndpoint;
+import io.cutcheck.cluster.peer.PeerEndpoint.Download;
 import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.upload.UploadForwarder.Offer;
@@ -11,7 +12,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Optional;
 
 /** The calls that nodes make to each other. They are no part of the public API. */
 public record PeerRoutes(RunStore store, NodeServices jobs) {
@@ -36,19 +36,23 @@ public record PeerRoutes(RunStore store, NodeServices jobs) {
       throws IOException, InterruptedException {
     switch (endpoint.handler().handle(call)) {
       case null -> call.replyEmpty();
-      case Path file -> send(call, Optional.of(file));
+      case Download download -> send(call, download);
       case Object value -> call.reply(200, value);
     }
   }
 
   private void offered(HttpCall call) throws IOException {
-    send(call, jobs.uploads().forwarder().offered(call.name("upload")));
+    Path file =
+        jobs.uploads()
+            .forwarder()
+            .offered(call.name("upload"))
+            .orElseThrow(() -> HttpProblem.notFound("such file here"));
+    send(call, new Download(file, in -> in));
   }
 
-  private static void send(HttpCall call, Optional<Path> found) throws IOException {
-    Path file = found.orElseThrow(() -> HttpProblem.notFound("such file here"));
-    try (InputStream in = Files.newInputStream(file)) {
-      long bytes = Files.size(file);
+  private static void send(HttpCall call, Download download) throws IOException {
+    try (InputStream in = download.filter().apply(Files.newInputStream(download.file()))) {
+      long bytes = Files.size(download.file());
       call.stream(
           "application/octet-stream",
           bytes,

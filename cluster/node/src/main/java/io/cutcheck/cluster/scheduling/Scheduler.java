@@ -17,6 +17,13 @@ public final class Scheduler {
   static final long SLICE_NANOS = Duration.ofMillis(50).toNanos();
 
   /**
+   * The recent use of the cores is a moving average, which bridges the gaps between a night's runs.
+   */
+  private static final double USE_MEMORY_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private static final double BUSY_FROM = 0.2;
+
+  /**
    * How busy the node is.
    *
    * @param backlog the uploads ahead of a new one, for each core, in MiB of trace; 0 while a core
@@ -35,6 +42,7 @@ public final class Scheduler {
   private final AdmissionController admission;
   private final CoreAllocator allocator;
   private volatile long decidedAtNanos;
+  private double recentUse;
 
   public Scheduler(int cores, long memoryBytes, Clock clock) {
     this.cores = cores;
@@ -85,6 +93,14 @@ public final class Scheduler {
         Math.max(0, admission.freeMemory()));
   }
 
+  /** Whether work other than spare work has lately used a good part of the cores. */
+  public synchronized boolean isBusy() {
+    if (isDecisionDue()) {
+      update(() -> {});
+    }
+    return recentUse >= BUSY_FROM;
+  }
+
   /** The core time that a class of work has had since the node started. */
   public synchronized Duration timeUsedBy(WorkClass workClass) {
     return Duration.ofNanos(allocator.usedNanos(workClass));
@@ -128,6 +144,10 @@ public final class Scheduler {
 
   private void charge(long nanos, long now) {
     boost.refill(nanos);
+    long running =
+        permits.stream().filter(p -> p.running && p.workClass != WorkClass.SPARE).count();
+    double use = Math.min(1, (double) running / cores);
+    recentUse = use + (recentUse - use) * Math.exp(-nanos / USE_MEMORY_NANOS);
     for (Permit permit : permits) {
       if (permit.running) {
         allocator.charge(permit.workClass, nanos);

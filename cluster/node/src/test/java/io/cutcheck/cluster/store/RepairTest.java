@@ -129,7 +129,7 @@ class RepairTest {
             catalog,
             node.peers(),
             node.store().replicator(),
-            new RepairQueue(Clock.SYSTEM),
+            new RepairQueue(Clock.SYSTEM, _ -> true),
             Duration.ZERO)
         .repair(RUN);
   }

@@ -1,7 +1,9 @@
 package io.cutcheck.cluster.peer;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.function.UnaryOperator;
 
 /**
  * A call that this node answers for other nodes, whatever the {@link Transport}.
@@ -21,11 +23,14 @@ public record PeerEndpoint(String method, String pattern, Handler handler) {
   }
 
   /**
-   * Returns null for no content, a {@link Path} for that file's bytes, or else a value for JSON.
+   * Returns null for no content, a {@link Download} for a file's bytes, or else a value for JSON.
    */
   public interface Handler {
     Object handle(Request request) throws IOException, InterruptedException;
   }
+
+  /** A file to send, which is read through the filter. */
+  public record Download(Path file, UnaryOperator<InputStream> filter) {}
 
   public static PeerEndpoint get(String pattern, Handler handler) {
     return new PeerEndpoint("GET", pattern, handler);

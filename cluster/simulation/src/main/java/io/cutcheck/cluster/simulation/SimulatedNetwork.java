@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -140,7 +139,11 @@ public final class SimulatedNetwork {
   private static byte[] encode(Object answer) throws IOException {
     return switch (answer) {
       case null -> new byte[0];
-      case Path file -> Files.readAllBytes(file);
+      case PeerEndpoint.Download download -> {
+        try (var in = download.filter().apply(Files.newInputStream(download.file()))) {
+          yield in.readAllBytes();
+        }
+      }
       default -> HttpJson.MAPPER.writeValueAsBytes(answer);
     };
   }

@@ -3,39 +3,39 @@ package io.cutcheck.cluster.store;
 import io.cutcheck.cluster.common.Clock;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * The runs that this node has to check or repair, each with the time when that is due. It also
  * remembers with which nodes each run is shared, so that a node's arrival or departure concerns
  * only those who share runs with it. Nothing here needs to survive a restart.
+ *
+ * <p>Ordinary repairs are {@linkplain RepairThrottle throttled}, and may take minutes between them.
+ * So runs that are down to one copy have a lane of their own, and so have reviews, which free the
+ * space of deleted runs.
  */
 final class RepairQueue {
   /** Long enough for the write that noticed the lack to be in the catalog. */
   private static final Duration SOON = Duration.ofSeconds(1);
 
-  private record Due(long atNanos, String run) {}
-
-  private final Clock clock;
-  private final long origin;
-  private final Semaphore scheduled = new Semaphore(0);
+  private final Predicate<String> isMember;
   private final Map<String, List<String>> peersByRun = new HashMap<>();
   private final Set<String> lacking = new HashSet<>();
-  private final Map<String, Due> dueByRun = new HashMap<>();
-  private final TreeSet<Due> due =
-      new TreeSet<>(Comparator.comparingLong(Due::atNanos).thenComparing(Due::run));
+  private final DueRuns lastCopies;
+  private final DueRuns repairs;
+  private final DueRuns reviews;
 
-  RepairQueue(Clock clock) {
-    this.clock = clock;
-    this.origin = clock.nanoTime();
+  RepairQueue(Clock clock, Predicate<String> isMember) {
+    this.isMember = isMember;
+    lastCopies = new DueRuns(clock);
+    repairs = new DueRuns(clock);
+    reviews = new DueRuns(clock);
   }
 
   /** The catalog's word on who holds the run. */
@@ -61,7 +61,7 @@ final class RepairQueue {
 
   synchronized void lacking(String run, Duration delay) {
     lacking.add(run);
-    schedule(run, delay);
+    laneOf(run).schedule(run, delay);
   }
 
   synchronized void whole(String run) {
@@ -74,12 +74,14 @@ final class RepairQueue {
 
   /** It may have come with an old or empty disk, and it may be the spare that others lacked. */
   synchronized void joined(String node) {
-    List.copyOf(lacking).forEach(run -> schedule(run, Duration.ZERO));
+    List.copyOf(lacking).forEach(run -> lacking(run, Duration.ZERO));
     sharedRuns(node).forEach(run -> lacking(run, Duration.ZERO));
   }
 
   synchronized void left(String node, Duration grace) {
-    sharedRuns(node).forEach(run -> lacking(run, lacking.contains(run) ? Duration.ZERO : grace));
+    sharedRuns(node)
+        .forEach(
+            run -> lacking(run, lacking.contains(run) || isLastCopy(run) ? Duration.ZERO : grace));
   }
 
   private List<String> sharedRuns(String node) {
@@ -89,44 +91,29 @@ final class RepairQueue {
         .toList();
   }
 
-  /** Keeps the earlier time if the run is scheduled already. */
-  synchronized void schedule(String run, Duration delay) {
-    var next = new Due(now() + delay.toNanos(), run);
-    Due old = dueByRun.get(run);
-    if (old == null || next.atNanos() < old.atNanos()) {
-      if (old != null) {
-        due.remove(old);
-      }
-      due.add(next);
-      dueByRun.put(run, next);
-      wakeOne();
-    }
+  /** Has the run looked at, though no copy is known to be missing. */
+  void schedule(String run, Duration delay) {
+    reviews.schedule(run, delay);
   }
 
-  /** Waits until a run is due, and removes it from the queue. */
-  String take() throws InterruptedException {
-    while (true) {
-      long nanos;
-      synchronized (this) {
-        nanos = due.isEmpty() ? Long.MAX_VALUE : due.first().atNanos() - now();
-        if (nanos <= 0) {
-          String run = due.removeFirst().run();
-          dueByRun.remove(run);
-          wakeOne(); // The next may be due too.
-          return run;
-        }
-      }
-      clock.<Boolean>await(Duration.ofNanos(nanos), scheduled::tryAcquire);
-    }
+  synchronized void retry(String run, Duration delay) {
+    (lacking.contains(run) ? laneOf(run) : reviews).schedule(run, delay);
   }
 
-  private void wakeOne() {
-    if (scheduled.availablePermits() == 0) {
-      scheduled.release();
-    }
+  DueRuns lastCopies() {
+    return lastCopies;
   }
 
-  private long now() {
-    return clock.nanoTime() - origin;
+  List<DueRuns> otherLanes() {
+    return List.of(repairs, reviews);
+  }
+
+  private DueRuns laneOf(String run) {
+    return isLastCopy(run) ? lastCopies : repairs;
+  }
+
+  private boolean isLastCopy(String run) {
+    return peersByRun.containsKey(run)
+        && peersByRun.get(run).stream().filter(isMember).count() <= 1;
   }
 }

@@ -20,7 +20,11 @@ import java.util.stream.Stream;
  * upgrade, so none may change.
  */
 record ReplicaEndpoints(
-    LocalReplicas disk, Replicator replicator, ManifestReplicator manifests, RepairQueue repairs) {
+    LocalReplicas disk,
+    Replicator replicator,
+    ManifestReplicator manifests,
+    RepairQueue repairs,
+    RepairThrottle throttle) {
   private static final int MOST_BYTES = 2 << 20;
   private static final int MOST_MANIFEST_BYTES = 64 << 20;
 
@@ -38,13 +42,16 @@ record ReplicaEndpoints(
         PeerEndpoint.post("/peer/scrub/{run}", this::scrub));
   }
 
-  private Path file(Request call) throws Unavailable {
+  private PeerEndpoint.Download file(Request call) throws Unavailable {
     String run = call.name("run");
     long bytes = call.number("bytes", 0);
-    return Optional.of(call.name("hash"))
-        .filter(Blob::isHash)
-        .flatMap(hash -> disk.unchecked(run, new Blob(hash, bytes)))
-        .orElseThrow(() -> new Unavailable("there is no such file here"));
+    Path file =
+        Optional.of(call.name("hash"))
+            .filter(Blob::isHash)
+            .flatMap(hash -> disk.unchecked(run, new Blob(hash, bytes)))
+            .orElseThrow(() -> new Unavailable("there is no such file here"));
+    return new PeerEndpoint.Download(
+        file, call.number("paced", 0) > 0 ? throttle::paced : in -> in);
   }
 
   private ReplicaFetcher.Held hold(Request call) throws IOException, InterruptedException {

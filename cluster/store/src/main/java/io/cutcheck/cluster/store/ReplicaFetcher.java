@@ -30,18 +30,28 @@ public final class ReplicaFetcher {
    *
    * @param nodes those that have the files, or are asked to hold them too; the likeliest first
    * @param thorough whether files that it has already must be read through and synced
+   * @param paced whether missing files can wait, and are copied within the {@link RepairThrottle}
    * @param replyTo the caller's name in the {@link ProtocolLog}, if it writes one
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Hold(
-      String run, List<Blob> files, List<String> nodes, boolean thorough, String replyTo) {
+      String run,
+      List<Blob> files,
+      List<String> nodes,
+      boolean thorough,
+      boolean paced,
+      String replyTo) {
     public Hold {
       NameRule.require(run);
     }
 
     /** A request from this node. */
     public Hold(String run, List<Blob> files, List<String> nodes, boolean thorough) {
-      this(run, files, nodes, thorough, ProtocolLog.address());
+      this(run, files, nodes, thorough, false, ProtocolLog.address());
+    }
+
+    Hold pacedIf(boolean canWait) {
+      return new Hold(run, files, nodes, thorough, canWait, replyTo);
     }
 
     Hold byName() {
@@ -73,10 +83,13 @@ public final class ReplicaFetcher {
   private final SetAsideFolder setAside;
   private final ScratchFolder scratch;
   private final Peers peers;
+  private final RepairThrottle throttle;
   private final Clock clock;
   private final Map<String, CountDownLatch> fetching = new ConcurrentHashMap<>();
 
-  ReplicaFetcher(NodeDisk disk, ScratchFolder scratch, Peers peers, Clock clock) {
+  ReplicaFetcher(
+      NodeDisk disk, ScratchFolder scratch, Peers peers, RepairThrottle throttle, Clock clock) {
+    this.throttle = throttle;
     this.clock = clock;
     this.disk = disk.replicas();
     this.setAside = disk.setAside();
@@ -102,8 +115,9 @@ public final class ReplicaFetcher {
   }
 
   private void hold(Hold request, Blob blob) throws IOException, InterruptedException {
-    // Both surviving replicas ask for the same repair. Let it be fetched once.
-    String key = request.run() + "/" + blob.hash();
+    // Both surviving replicas ask for the same repair. Let it be fetched once, but let nothing
+    // urgent wait for a throttled copy.
+    String key = request.run() + "/" + blob.hash() + (request.paced() ? ", throttled" : "");
     var mine = new CountDownLatch(1);
     for (CountDownLatch other; (other = fetching.putIfAbsent(key, mine)) != null; ) {
       if (!clock.await(LONGEST_FETCH, other::await)) {
@@ -116,7 +130,7 @@ public final class ReplicaFetcher {
         if (scratch.freeBytes() < blob.bytes() && disk.files(request.run()).isEmpty()) {
           throw new Unavailable("this node's disk is full");
         }
-        try (HashedFile spool = fetch(request.run(), blob, request.nodes())) {
+        try (HashedFile spool = fetch(request.run(), blob, request.nodes(), request.paced())) {
           disk.keep(request.run(), spool);
         }
       }
@@ -174,20 +188,26 @@ public final class ReplicaFetcher {
           return bytes;
         }
       } catch (IOException removedMeanwhile) {
-        return fromPeers(run, blob, replicas, sink);
+        return fromPeers(run, blob, replicas, false, sink);
       }
     }
-    return fromPeers(run, blob, replicas, sink);
+    return fromPeers(run, blob, replicas, false, sink);
   }
 
   /** A checked scratch copy from the first of these nodes that has a sound one. */
   public HashedFile fetch(String run, Blob blob, List<String> nodes) throws IOException {
+    return fetch(run, blob, nodes, false);
+  }
+
+  private HashedFile fetch(String run, Blob blob, List<String> nodes, boolean paced)
+      throws IOException {
     return fromPeers(
         run,
         blob,
         nodes,
+        paced,
         in -> {
-          HashedFile spool = scratch.spool(in, blob.bytes());
+          HashedFile spool = scratch.spool(paced ? throttle.paced(in) : in, blob.bytes());
           if (spool.blob().equals(blob)) {
             return spool;
           }
@@ -196,9 +216,16 @@ public final class ReplicaFetcher {
         });
   }
 
-  private <T> T fromPeers(String run, Blob blob, List<String> nodes, Sink<T> sink)
+  private <T> T fromPeers(String run, Blob blob, List<String> nodes, boolean paced, Sink<T> sink)
       throws IOException {
-    String path = "/peer/files/" + run + "/" + blob.hash() + "?bytes=" + blob.bytes();
+    String path =
+        "/peer/files/"
+            + run
+            + "/"
+            + blob.hash()
+            + "?bytes="
+            + blob.bytes()
+            + (paced ? "&paced=1" : "");
     var failures = new ArrayList<String>();
     for (Member peer : peers.live(nodes)) {
       if (!peers.isSelf(peer.id())) {

@@ -48,7 +48,12 @@ final class ReplicaRepair {
     this.grace = grace;
   }
 
+  /** Copies within the {@link RepairThrottle}, unless the run is down to one copy. */
   State repair(String name) throws IOException, InterruptedException {
+    return repair(name, true);
+  }
+
+  State repair(String name, boolean mayWait) throws IOException, InterruptedException {
     var silentToTwo = new HashSet<Member>();
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(name);
@@ -61,12 +66,17 @@ final class ReplicaRepair {
       var sources = Stream.concat(replicas.stream(), Stream.of(peers.self().id())).distinct();
       List<Blob> files = catalog.runs().files(run);
       var request = new Hold(name, files, sources.toList(), false);
-      var probe = ReplicaProbe.of(peers, replicator, request, replicas, silentToTwo);
+      // With a replica away, another that lacks the files leaves the run with one copy.
+      boolean allPresent = peers.live(replicas).size() >= replicator.wanted();
+      var probe =
+          ReplicaProbe.of(
+              peers, replicator, request.pacedIf(mayWait && allPresent), replicas, silentToTwo);
       List<Member> sound = probe.sound();
       if (sound.size() >= replicator.majority() && !probe.lost().isEmpty()) {
         recompute(run, probe.lost(), sound.getFirst());
       }
-      List<String> repaired = recruit(request, replicas, probe, draining);
+      List<String> repaired =
+          recruit(request.pacedIf(mayWait && sound.size() > 1), replicas, probe, draining);
       if (repaired.equals(replicas)) {
         boolean whole =
             probe.complete()

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ public final class ReplicatedStore implements RunStore {
   private final BackgroundTasks tasks;
   private final Clock clock;
   private final RepairQueue repairs;
+  private final RepairThrottle throttle;
   private final ReplicaFetcher copies;
   private final Replicator replicator;
   private final ReplicaRepair repair;
@@ -53,7 +55,8 @@ public final class ReplicatedStore implements RunStore {
       throws IOException {
     this.tasks = tasks;
     clock = tasks.clock();
-    repairs = new RepairQueue(clock);
+    repairs = new RepairQueue(clock, node -> peers.find(node).isPresent());
+    throttle = new RepairThrottle(clock);
     this.catalog = catalog;
     this.peers = peers;
     this.settings = settings;
@@ -62,7 +65,7 @@ public final class ReplicatedStore implements RunStore {
     disk = folders.replicas();
     collector = new GarbageCollector(catalog, folders, peers.self().id());
     manifests = new ManifestReplicator(catalog, peers, folders, collector, tasks);
-    copies = new ReplicaFetcher(folders, scratch, peers, clock);
+    copies = new ReplicaFetcher(folders, scratch, peers, throttle, clock);
     replicator = new Replicator(peers, copies, repairs, settings.copies(), tasks);
     repair = new ReplicaRepair(catalog, peers, replicator, repairs, settings.repairAfter());
     retention = new RetentionPolicy(catalog, settings.retention());
@@ -254,6 +257,11 @@ public final class ReplicatedStore implements RunStore {
   }
 
   @Override
+  public void limitRepair(long bytesASecond, BooleanSupplier whileBusy) {
+    throttle.limit(bytesASecond, whileBusy);
+  }
+
+  @Override
   public ScratchFolder scratch() {
     return scratch;
   }
@@ -273,7 +281,7 @@ public final class ReplicatedStore implements RunStore {
 
   @Override
   public List<PeerEndpoint> endpoints() {
-    return new ReplicaEndpoints(disk, replicator, manifests, repairs).all();
+    return new ReplicaEndpoints(disk, replicator, manifests, repairs, throttle).all();
   }
 
   @Override

@@ -117,7 +117,8 @@ public final class Replicator {
   }
 
   Relayed askThrough(Member witness, Member node, Hold request) throws IOException {
-    var relay = new Relay(node.id(), request);
+    // A throttled copy could outlast the witness's patience, and pass for silence.
+    var relay = new Relay(node.id(), request.pacedIf(false));
     return peers.post(witness, "/peer/relay", relay, Relayed.class, SECOND_TRY.multipliedBy(2));
   }
 

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.peer.PeerEndpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Where the runs' files live: traces, reports and checkpoints. Files are immutable, and every read
@@ -61,6 +62,9 @@ public interface RunStore {
 
   /** A hint that the node is busy moving bytes, and should get no new copies for a while. */
   void avoid(String node);
+
+  /** Limits the bytes that this node sends and receives to restore copies, while it is busy. */
+  void limitRepair(long bytesASecond, BooleanSupplier whileBusy);
 
   ScratchFolder scratch();
 

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 final class StoreMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(StoreMaintenance.class);
-  private static final int REPAIRERS = 2;
+  private static final int WORKERS_A_LANE = 2;
 
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(15);
   private static final Duration SWEEP_EVERY = Duration.ofMinutes(10);
@@ -78,8 +78,12 @@ final class StoreMaintenance {
   void start() {
     disk.onDamage(run -> repairs.lacking(run, Duration.ZERO));
     peers.onChange(repairs::joined, node -> repairs.left(node, settings.repairAfter()));
-    for (int i = 0; i < REPAIRERS; i++) {
-      tasks.repeat("repair", Duration.ZERO, () -> review(repairs.take()));
+    for (int i = 0; i < WORKERS_A_LANE; i++) {
+      // Nothing in this lane is throttled, or a run that has just got a second copy would block it.
+      tasks.repeat("repair", Duration.ZERO, () -> review(repairs.lastCopies().take(), false));
+      for (DueRuns lane : repairs.otherLanes()) {
+        tasks.repeat("repair", Duration.ZERO, () -> review(lane.take(), true));
+      }
     }
     tasks.repeat("anti-entropy scan", Duration.ofSeconds(1), this::scan);
     Duration sweepEvery = Collections.min(List.of(SWEEP_EVERY, settings.retention().dividedBy(4)));
@@ -88,9 +92,9 @@ final class StoreMaintenance {
     tasks.repeat("sample", Duration.ofSeconds(5), this::sample);
   }
 
-  private void review(String run) throws InterruptedException {
+  private void review(String run, boolean mayWait) throws InterruptedException {
     try {
-      State state = repair.repair(run);
+      State state = repair.repair(run, mayWait);
       if (state == State.LACKING) {
         boolean here = disk.files(run).size() > catalog.runs().read(run).checks();
         repairs.lacking(run, here ? unlessHopeless(RETRY) : RETRY);
@@ -109,7 +113,7 @@ final class StoreMaintenance {
       }
     } catch (IOException e) {
       LOG.debug("can't look after {} now", run, e);
-      repairs.schedule(run, RETRY);
+      repairs.retry(run, RETRY);
     }
   }
 

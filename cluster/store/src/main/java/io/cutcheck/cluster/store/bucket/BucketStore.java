@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -166,6 +167,11 @@ public final class BucketStore implements RunStore {
   @Override
   public void avoid(String node) {
     // No copies go to nodes.
+  }
+
+  @Override
+  public void limitRepair(long bytesASecond, BooleanSupplier whileBusy) {
+    // The object store repairs itself.
   }
 
   @Override

@@ -1,0 +1,136 @@
+package io.cutcheck.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** How fast lost copies come back, in virtual time. A busy node moves one run in two seconds. */
+class RepairShareTest {
+  private static final int NODES = 6;
+  private static final int RUNS = 120;
+  private static final int RUN_BYTES = 1000;
+  private static final int BYTES_A_SECOND = RUN_BYTES / 2;
+
+  /** A session's end and the grace for a restart, and a little for the copying. */
+  private static final Duration UNTHROTTLED = Duration.ofSeconds(22);
+
+  @Test
+  void anIdleClusterRepairsAtOnce() {
+    play(
+        false,
+        (cluster, _) -> {
+          cluster.node("n1").kill();
+          cluster.clock().sleep(UNTHROTTLED);
+          assertThat(withFewerCopiesThan(3, cluster)).isEmpty();
+        });
+  }
+
+  @Test
+  void aBusyClusterRepairsWithinItsShareAndStillFreesSpace() {
+    play(
+        true,
+        (cluster, stores) -> {
+          cluster.node("n1").kill();
+          int lost = withFewerCopiesThan(3, cluster).size();
+          // Each copy is sent once and received once.
+          var atFullShare =
+              Duration.ofSeconds(2L * lost * RUN_BYTES / BYTES_A_SECOND / (NODES - 1));
+          cluster.clock().sleep(UNTHROTTLED);
+          List<String> left = withFewerCopiesThan(3, cluster);
+          assertThat(left).hasSizeGreaterThan(lost / 2);
+
+          SimulatedNode node = cluster.node("n0");
+          node.call(
+              () -> {
+                stores.of(node).delete(left.getLast());
+                return null;
+              });
+          cluster.clock().sleep(Duration.ofSeconds(2));
+          for (SimulatedNode other : cluster.nodes()) {
+            assertThat(other.isKilled() ? List.of() : stores.filesOnDisk(other, left.getLast()))
+                .isEmpty();
+          }
+
+          cluster.clock().sleep(atFullShare.multipliedBy(2));
+          assertThat(withFewerCopiesThan(3, cluster)).isEmpty();
+        });
+  }
+
+  @Test
+  void aLastCopyWaitsNeitherForOtherRepairsNorForTheThrottle() {
+    play(
+        true,
+        (cluster, _) -> {
+          cluster.node("n1").kill();
+          cluster.clock().sleep(UNTHROTTLED);
+          cluster.node("n2").kill();
+          assertThat(withFewerCopiesThan(2, cluster)).hasSizeGreaterThan(5);
+
+          cluster.clock().sleep(Duration.ofSeconds(12));
+          assertThat(withFewerCopiesThan(2, cluster)).isEmpty();
+          assertThat(withFewerCopiesThan(3, cluster)).isNotEmpty();
+        });
+  }
+
+  private interface Scenario {
+    void play(SimulatedCluster cluster, SimulatedStores stores) throws Exception;
+  }
+
+  private static void play(boolean busy, Scenario scenario) {
+    SimulatedCluster.playMany(
+        10,
+        cluster -> {
+          try (var stores =
+              new SimulatedStores(cluster, Medium.DISKS, NODES, Duration.ofDays(14))) {
+            for (int i = 0; i < RUNS; i++) {
+              upload(stores, cluster.node("n" + i % NODES), "run" + i);
+            }
+            cluster.clock().sleep(Duration.ofSeconds(20));
+            cluster
+                .nodes()
+                .forEach(node -> stores.of(node).limitRepair(BYTES_A_SECOND, () -> busy));
+            scenario.play(cluster, stores);
+          }
+        });
+  }
+
+  private static void upload(SimulatedStores stores, SimulatedNode node, String run)
+      throws Exception {
+    RunStore store = stores.of(node);
+    node.call(
+        () -> {
+          RunEntry absent = node.catalog().runs().read(run);
+          try (HashedFile tar =
+              store.scratch().spool(new ByteArrayInputStream(new byte[RUN_BYTES]), RUN_BYTES)) {
+            var record =
+                new RunRecord(
+                    tar.blob(), store.storeTrace(run, tar), List.of(), 1, 1, 1, true, "", 0, 0);
+            return node.catalog().change(absent).put(record).commit();
+          }
+        });
+  }
+
+  private static List<String> withFewerCopiesThan(int copies, SimulatedCluster cluster)
+      throws IOException {
+    Catalog catalog = cluster.node("n0").catalog();
+    var found = new ArrayList<String>();
+    for (RunEntry run : catalog.runs().readAll(catalog.runs().names())) {
+      if (run.record().replicas().stream().filter(id -> !cluster.node(id).isKilled()).count()
+          < copies) {
+        found.add(run.name());
+      }
+    }
+    return found;
+  }
+}
