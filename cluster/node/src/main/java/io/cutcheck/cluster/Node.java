@@ -138,7 +138,13 @@ public final class Node implements AutoCloseable {
     new SourceRoutes(sources).addTo(routes);
     var housekeeping = new PinAndDeleteService(catalog, store);
     new RunRoutes(lookup, store, housekeeping).addTo(routes);
-    new UploadRoutes(lookup, store, sources, jobs.uploads(), settings.jobs().limits().logBytes())
+    new UploadRoutes(
+            lookup,
+            store,
+            sources,
+            jobs.uploads(),
+            jobs.stages(),
+            settings.jobs().limits().logBytes())
         .addTo(routes);
     new CheckRoutes(lookup, jobs.submitter(), jobs.canceller(), jobs.reports()).addTo(routes);
     new BatchRoutes(lookup, jobs.submitter(), jobs.canceller(), housekeeping).addTo(routes);

@@ -1,4 +1,4 @@
-// The nodes, the copies, the queues and the searches that are running.
+// The nodes, the copies, the queues, the waits and the searches that are running.
 import { poll, load } from 'page/api.js';
 import { html, link, number, refresh, table, tile } from 'page/dom.js';
 import { runChips } from 'page/home.js';
@@ -25,12 +25,32 @@ function searchRow(node, check) {
   return [html('a', { href }, run), adHoc ? 'an ad-hoc query' : name, node.id];
 }
 
+const STAGES = {
+  receiving: 'Receiving the tar', routing: 'Finding a node with room', forwarding: 'Fetching it from a busier node',
+  waiting_to_validate: 'Waiting to be validated', validating: 'Validating', storing: 'Storing, until acknowledged',
+  waiting_to_check: 'Waiting to be checked', reloading: 'Reading it again', checking: 'Checking',
+  publishing: 'Publishing the verdicts',
+};
+
+/** One stage over all nodes, with the node on which it took longest. */
+function stageRows(nodes) {
+  const seconds = (value) => `${value.toFixed(1)} s`;
+  const all = nodes.flatMap((node) => (node.stages ?? []).map((times) => ({ ...times, node: node.id })));
+  return Object.entries(STAGES).flatMap(([stage, title]) => {
+    const times = all.filter((one) => one.stage === stage).toSorted((a, b) => b.longest_seconds - a.longest_seconds);
+    const runs = times.reduce((sum, one) => sum + one.runs, 0);
+    const total = times.reduce((sum, one) => sum + one.runs * one.mean_seconds, 0);
+    return runs ? [[title, number(runs), seconds(total / runs), seconds(times[0].longest_seconds), times[0].node]] : [];
+  });
+}
+
 export async function clusterScreen({ show, signal }) {
   const body = html('div');
   await poll(signal, async () => {
     const { nodes, departed, runs, jobs, alarms, replicas } = await load('/v1/cluster', { signal });
     const ready = nodes.filter((node) => node.ready).length;
     const searches = nodes.flatMap((node) => (node.searches ?? []).map((one) => searchRow(node, one)));
+    const stages = stageRows(nodes);
     refresh(body,
       alarms.map((alarm) => html('p.note.failed', `Alarm: ${alarm}`)),
       html('div.tiles', tile(ready, 'nodes ready', 'passed'),
@@ -41,6 +61,8 @@ export async function clusterScreen({ show, signal }) {
       departed.length > 0 && html('p.note.warned', `Gone: ${departed.join(', ')}`),
       replicas.examples.length > 0 && html('p.note.warned', 'Short of copies: ',
         runChips(replicas.examples, (run) => link('runs', run))),
+      html('h2', 'Where the last uploads spent their time'),
+      stages.length ? table(['Stage', 'Runs', 'Mean', 'Longest', 'On'], stages) : html('p.quiet', 'None yet.'),
       html('h2', 'Long searches'),
       searches.length ? table(['Run', 'Suite', 'Owner'], searches) : html('p.quiet', 'None now.'),
       html('h2', 'Nodes'),

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.store.StoreStatus;
@@ -16,6 +17,7 @@ import java.util.List;
  * @param damaged how many bad copies it has found on its disk since it started
  * @param setAside how many acknowledged runs it has that the catalog has lost track of
  * @param zookeeperAddress of its ZooKeeper server, or empty if it has none; null from version 1.0
+ * @param stages where its last uploads have spent their time; null from version 1.0
  */
 public record NodeStatus(
     boolean ready,
@@ -33,7 +35,8 @@ public record NodeStatus(
     List<String> lackingRuns,
     long damaged,
     int setAside,
-    String zookeeperAddress) {
+    String zookeeperAddress,
+    List<StageTimes.Recent> stages) {
   static final int MOST_NAMED = 100;
 
   public static NodeStatus of(
@@ -57,6 +60,7 @@ public record NodeStatus(
         lacking.stream().limit(MOST_NAMED).toList(),
         stored.damaged(),
         stored.setAside(),
-        coordination.serverAddress().map(Object::toString).orElse(""));
+        coordination.serverAddress().map(Object::toString).orElse(""),
+        jobs.stages().recent());
   }
 }

@@ -5,6 +5,8 @@ import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.s3.SourceBuckets;
+import io.cutcheck.cluster.scheduling.StageTimes;
+import io.cutcheck.cluster.scheduling.StageTimes.Stage;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.upload.StateOnArrival;
@@ -28,6 +30,7 @@ public final class UploadRoutes {
   private final RunStore store;
   private final SourceBuckets sources;
   private final UploadRouter router;
+  private final StageTimes stages;
   private final long mostTarBytes;
   private final Semaphore uploads = new Semaphore(MOST_UPLOADS);
 
@@ -36,12 +39,14 @@ public final class UploadRoutes {
       RunStore store,
       SourceBuckets sources,
       UploadRouter router,
+      StageTimes stages,
       long mostTarBytes) {
 
     this.lookup = lookup;
     this.store = store;
     this.sources = sources;
     this.router = router;
+    this.stages = stages;
     this.mostTarBytes = mostTarBytes;
   }
 
@@ -51,6 +56,7 @@ public final class UploadRoutes {
 
   private void upload(HttpCall call) throws IOException, InterruptedException {
     call.drainUpTo(mostTarBytes);
+    long arrivedAt = stages.now();
     String run = call.name("run");
     String asked = call.nameParameter("suite").orElse(null);
     String batch = call.nameParameter("batch").orElse(null);
@@ -68,6 +74,7 @@ public final class UploadRoutes {
     }
     UploadReceipt receipt;
     try (ReceivedUpload received = receive(call, run)) {
+      stages.end(Stage.RECEIVING, arrivedAt);
       call.requireClient();
       long nonce = ThreadLocalRandom.current().nextLong();
       receipt = router.accept(new UploadRequest(run, suite, batch, tags, nonce, found), received);

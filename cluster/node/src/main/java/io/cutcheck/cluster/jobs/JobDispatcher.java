@@ -6,12 +6,15 @@ import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.scheduling.StageTimes;
+import io.cutcheck.cluster.scheduling.StageTimes.Stage;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Trace;
@@ -20,8 +23,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Starts the jobs in this node's queue, each when the scheduler admits it. */
 public final class JobDispatcher {
@@ -31,47 +34,32 @@ public final class JobDispatcher {
       List.of(WorkClass.UPLOAD, WorkClass.AD_HOC, WorkClass.RECHECK, WorkClass.LONG);
 
   /**
-   * A job that is held by its caller, so that the dispatcher does not start it. Closing it
-   * publishes what was computed, and hands whatever is left of the job back to the dispatcher.
+   * Waiting jobs may keep traces in one part in so many of the memory, besides what is admitted.
+   */
+  private static final int KEPT_TRACES_DIVISOR = 3;
+
+  /**
+   * A job that an upload is about to record. It is held, so that it does not start before it has
+   * the upload's trace. Closing it puts it in line, where it is dropped if it was never recorded.
    */
   public final class Reservation implements AutoCloseable {
-    private final QueuedJob job;
-    private final WorkClass workClass;
-    private final Duration retryAfter;
-    private JobAttempt attempt;
-    private boolean computed;
+    private QueuedJob job;
 
-    private Reservation(QueuedJob job, WorkClass workClass, Duration retryAfter) {
-      this.job = job;
-      this.workClass = workClass;
-      this.retryAfter = retryAfter;
+    private Reservation(CheckId id) {
+      job = new QueuedJob(id, JobOrigin.UPLOAD, clock.nanoTime());
     }
 
-    /** Runs the job that was recorded with this run, on the trace that its upload has just read. */
-    public void compute(RunEntry run, Trace trace, Permit permit)
-        throws IOException, InterruptedException {
-      Suite suite = suites.suite(job.id().name()).orElseThrow();
-      compute(new JobAttempt(job, run, suite, permit, clock), () -> loader.uploaded(run, trace));
-    }
-
-    private void compute(JobAttempt begun, Callable<Trace> load) throws InterruptedException {
-      attempt = begun;
-      computed = executor.compute(attempt, load);
+    public void recorded(RunRecord run, Trace trace) {
+      long kept = queue.keptBytes();
+      boolean fits =
+          kept == 0 || kept + run.memoryBytes() <= scheduler.memoryBytes() / KEPT_TRACES_DIVISOR;
+      job =
+          QueuedJob.uploaded(job.id(), run, Optional.of(trace).filter(_ -> fits), clock.nanoTime());
     }
 
     @Override
     public void close() {
-      if (attempt == null) {
-        requeue(job, workClass, retryAfter);
-        return;
-      }
-      try {
-        executor.conclude(attempt, computed);
-      } catch (InterruptedException stopping) {
-        Thread.currentThread().interrupt();
-      } finally {
-        attempt.continuesAs().ifPresentOrElse(next -> queue.enqueue(job, next), () -> release(job));
-      }
+      queue.enqueue(job, WorkClass.UPLOAD);
     }
   }
 
@@ -81,6 +69,7 @@ public final class JobDispatcher {
   private final TraceLoader loader;
   private final SuiteCache suites;
   private final JobExecutor executor;
+  private final StageTimes stages;
   private final BackgroundTasks tasks;
   private final Clock clock;
   private final JobQueue queue = new JobQueue();
@@ -93,6 +82,7 @@ public final class JobDispatcher {
       TraceLoader loader,
       SuiteCache suites,
       JobExecutor executor,
+      StageTimes stages,
       BackgroundTasks tasks) {
     this.catalog = catalog;
     this.peers = peers;
@@ -100,6 +90,7 @@ public final class JobDispatcher {
     this.loader = loader;
     this.suites = suites;
     this.executor = executor;
+    this.stages = stages;
     this.tasks = tasks;
     this.clock = tasks.clock();
   }
@@ -128,16 +119,28 @@ public final class JobDispatcher {
 
   /** Reserves the job that an upload is about to record. Empty if this node holds it already. */
   public Optional<Reservation> reserve(CheckId id) {
-    var job = new QueuedJob(id, JobOrigin.UPLOAD, clock.nanoTime());
-    return queue.hold(id)
-        ? Optional.of(new Reservation(job, WorkClass.UPLOAD, Duration.ZERO))
-        : Optional.empty();
+    return queue.hold(id) ? Optional.of(new Reservation(id)) : Optional.empty();
   }
 
-  /** Drops the jobs that were cancelled, without waiting for the next periodic look at them. */
+  /**
+   * The first checks that wait here and that the scheduler does not know of yet, in its unit of
+   * cost.
+   */
+  public long waitingCost() {
+    return queue.waitingCost();
+  }
+
+  /**
+   * Drops the jobs that were cancelled or taken away, without waiting for the next look at them.
+   */
   public void review() throws Unavailable {
     catalog.catchUp();
     executor.reviewAll();
+    for (QueuedJob job : queue.waitingUploads()) {
+      if (job.cost() > 0 && executor.ownJob(job.id()).isEmpty() && queue.withdraw(job)) {
+        release(job);
+      }
+    }
     queue.markAllChanged();
   }
 
@@ -196,14 +199,53 @@ public final class JobDispatcher {
 
   private void run(QueuedJob job, WorkClass workClass, Suite suite, Permit permit)
       throws IOException, InterruptedException {
-    try (var reservation = new Reservation(job, workClass, Duration.ofSeconds(1));
-        permit) {
-      Optional<JobAttempt> attempt = executor.begin(job, suite, permit);
-      if (attempt.isPresent()) {
-        reservation.compute(
-            attempt.get(), () -> loader.load(attempt.get().runEntry(), job.id().isAdHoc()));
+    JobAttempt attempt = null;
+    boolean computed = false;
+    try (permit) {
+      attempt = executor.begin(job, suite, permit).orElse(null);
+      computed = attempt != null && compute(job, attempt);
+    } finally {
+      if (attempt == null) {
+        requeue(job, workClass, Duration.ofSeconds(1));
+      } else {
+        conclude(job, attempt, computed);
       }
     }
+  }
+
+  private boolean compute(QueuedJob job, JobAttempt attempt) throws InterruptedException {
+    RunEntry run = attempt.runEntry();
+    var beganAt = new AtomicLong(endStage(job, Stage.WAITING_TO_CHECK, job.queuedAtNanos()));
+    boolean computed =
+        executor.compute(
+            attempt,
+            () -> {
+              if (job.takeTrace(run.record()).orElse(null) instanceof Trace kept) {
+                return loader.uploaded(run, kept);
+              }
+              Trace trace = loader.load(run, job.id().isAdHoc());
+              beganAt.set(endStage(job, Stage.RELOADING, beganAt.get()));
+              return trace;
+            });
+    endStage(job, Stage.CHECKING, beganAt.get());
+    return computed;
+  }
+
+  /** Publishes what was computed, and puts what is left of the job back in line. */
+  private void conclude(QueuedJob job, JobAttempt attempt, boolean computed)
+      throws InterruptedException {
+    long beganAt = stages.now();
+    try {
+      executor.conclude(attempt, computed);
+      endStage(job, Stage.PUBLISHING, beganAt);
+    } finally {
+      attempt.continuesAs().ifPresentOrElse(next -> queue.enqueue(job, next), () -> release(job));
+    }
+  }
+
+  /** Other jobs are meant to wait, and would hide how long uploads do. */
+  private long endStage(QueuedJob job, Stage stage, long beganAt) {
+    return job.usualClass() == WorkClass.UPLOAD ? stages.end(stage, beganAt) : beganAt;
   }
 
   /**

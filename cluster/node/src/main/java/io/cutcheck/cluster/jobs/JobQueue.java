@@ -6,6 +6,7 @@ import io.cutcheck.cluster.scheduling.WorkClass;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -35,6 +36,9 @@ final class JobQueue {
   private final Map<WorkClass, WaitingLine> lines = new EnumMap<>(WorkClass.class);
   private final Map<WorkClass, Semaphore> lengths = new EnumMap<>(WorkClass.class);
 
+  private long waitingCost;
+  private long keptBytes;
+
   JobQueue() {
     for (WorkClass workClass : WorkClass.values()) {
       lines.put(workClass, new WaitingLine(workClass));
@@ -61,6 +65,8 @@ final class JobQueue {
     line.preferred.add(job);
     line.longestWaiting.add(job);
     line.changes++;
+    waitingCost += job.cost();
+    keptBytes += job.keptBytes();
     lengths.get(workClass).release();
   }
 
@@ -71,10 +77,40 @@ final class JobQueue {
       QueuedJob job =
           (ServiceHistory.isRoundRobin(line.taken++) ? line.longestWaiting : line.preferred)
               .getFirst();
-      line.preferred.remove(job);
-      line.longestWaiting.remove(job);
+      remove(line, job);
       return job;
     }
+  }
+
+  /** The first checks that are in line. */
+  synchronized List<QueuedJob> waitingUploads() {
+    return List.copyOf(lines.get(WorkClass.UPLOAD).preferred);
+  }
+
+  /** Takes one of those out of line. False if it is being started. It stays held. */
+  synchronized boolean withdraw(QueuedJob job) {
+    WaitingLine line = lines.get(WorkClass.UPLOAD);
+    boolean waiting = line.preferred.contains(job) && lengths.get(WorkClass.UPLOAD).tryAcquire();
+    if (waiting) {
+      remove(line, line.preferred.ceiling(job));
+    }
+    return waiting;
+  }
+
+  synchronized long waitingCost() {
+    return waitingCost;
+  }
+
+  /** The size of the traces that the waiting jobs hold. */
+  synchronized long keptBytes() {
+    return keptBytes;
+  }
+
+  private void remove(WaitingLine line, QueuedJob job) {
+    line.preferred.remove(job);
+    line.longestWaiting.remove(job);
+    waitingCost -= job.cost();
+    keptBytes -= job.keptBytes();
   }
 
   /** Rises whenever the job that was last taken may no longer be the right one to start. */

@@ -2,18 +2,29 @@ package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.JobOrigin;
+import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.scheduling.ServiceHistory;
 import io.cutcheck.cluster.scheduling.WorkClass;
+import io.cutcheck.trace.Trace;
+import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** What this node remembers of a job between its attempts. For one thread at a time. */
 final class QueuedJob {
-  /** An acknowledged upload's check goes ahead of all uploads that are still to be validated. */
+  /** A first check that comes from another node, or from before a restart, has waited already. */
   private static final long HEAD_START_NANOS = Duration.ofHours(1).toNanos();
 
+  /**
+   * A first check whose trace was not kept lets those that have theirs pass for so long. In strict
+   * order, most runs of an overloaded night would be parsed twice.
+   */
+  private static final long SETBACK_NANOS = Duration.ofMinutes(5).toNanos();
+
   private final CheckId id;
+  private final long queuedAtNanos;
   private final WorkClass usualClass;
   private final ServiceHistory history;
 
@@ -22,16 +33,62 @@ final class QueuedJob {
 
   private boolean backedOff;
 
+  /** What an upload on this node has handed over, until the first attempt. */
+  private RunRecord uploaded;
+
+  private SoftReference<Trace> trace;
+
   QueuedJob(CheckId id, JobOrigin origin, long nowNanos) {
+    this(id, origin, nowNanos, origin == JobOrigin.UPLOAD ? nowNanos - HEAD_START_NANOS : nowNanos);
+  }
+
+  private QueuedJob(CheckId id, JobOrigin origin, long nowNanos, long rankNanos) {
     this.id = id;
+    this.queuedAtNanos = nowNanos;
     this.usualClass =
         switch (origin) {
           case AD_HOC -> WorkClass.AD_HOC;
           case UPLOAD -> WorkClass.UPLOAD;
           case BACKGROUND -> WorkClass.RECHECK;
         };
-    this.history =
-        new ServiceHistory(origin == JobOrigin.UPLOAD ? nowNanos - HEAD_START_NANOS : nowNanos);
+    this.history = new ServiceHistory(rankNanos);
+  }
+
+  /**
+   * The first check of a run that this node has just recorded. Its trace gives way if the heap is
+   * short.
+   */
+  static QueuedJob uploaded(CheckId id, RunRecord run, Optional<Trace> trace, long nowNanos) {
+    var job =
+        new QueuedJob(
+            id,
+            JobOrigin.UPLOAD,
+            nowNanos,
+            trace.isPresent() ? nowNanos : nowNanos + SETBACK_NANOS);
+    job.uploaded = run;
+    job.trace = trace.map(SoftReference::new).orElse(null);
+    return job;
+  }
+
+  /** The trace that the upload has handed over, once, if it is still here and still that run's. */
+  Optional<Trace> takeTrace(RunRecord run) {
+    Trace kept = trace != null && uploaded.trace().equals(run.trace()) ? trace.get() : null;
+    trace = null;
+    uploaded = null;
+    return Optional.ofNullable(kept);
+  }
+
+  long keptBytes() {
+    return trace == null ? 0 : uploaded.memoryBytes();
+  }
+
+  /** What it adds to the backlog while it waits. That of a job from elsewhere is not known yet. */
+  long cost() {
+    return uploaded == null ? 0 : TraceLoader.cost(uploaded.memoryBytes());
+  }
+
+  long queuedAtNanos() {
+    return queuedAtNanos;
   }
 
   CheckId id() {

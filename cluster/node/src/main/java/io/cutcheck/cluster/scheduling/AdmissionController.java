@@ -10,10 +10,11 @@ import java.util.stream.Stream;
 /**
  * Decides which work may hold memory, so that large runs wait here and don't exhaust the heap.
  *
- * <p>Uploads may use all of it. Any other class may hold a third, and all of them together two
- * thirds, but one piece of work is never too large by itself. Work that waits for memory holds back
- * all behind it, so it is not starved, unless only the end of long work could make room for it.
- * Long work is preempted when others need its memory and it has had its turn.
+ * <p>Uploads may use all of it, and have two places a core: one for validating and one for
+ * checking. Any other class may hold a third, and all of them together two thirds, but one piece of
+ * work is never too large by itself. Work that waits for memory holds back all behind it, so it is
+ * not starved, unless only the end of long work could make room for it. Long work is preempted when
+ * others need its memory and it has had its turn.
  */
 final class AdmissionController {
   private static final int PLACES_A_CORE = 4;
@@ -45,7 +46,7 @@ final class AdmissionController {
       long besideLongWork = budget - memoryOf(p -> p.workClass == WorkClass.LONG);
       long wanted =
           permit.memory == Permit.ALL_MEMORY ? Math.max(besideLongWork, 1) : permit.memory;
-      if (!hasPlaceInClass(permit.workClass, wanted, waiting)) {
+      if (!hasPlaceInClass(permit, wanted, waiting)) {
         if (permit.workClass == WorkClass.LONG) {
           preemptFor(permit, false);
         }
@@ -68,6 +69,7 @@ final class AdmissionController {
         .filter(p -> !p.admitted && p.stop == null)
         .sorted(
             Comparator.<Permit, Boolean>comparing(p -> !boost.appliesTo(p.workClass))
+                .thenComparing(p -> !p.acknowledges)
                 .thenComparingLong(AdmissionController::rank))
         .toList();
   }
@@ -82,9 +84,11 @@ final class AdmissionController {
     return permit.workClass == WorkClass.UPLOAD || boost.appliesTo(permit.workClass);
   }
 
-  private boolean hasPlaceInClass(WorkClass workClass, long wanted, List<Permit> waiting) {
-    List<Permit> inside = admitted(p -> p.workClass == workClass).toList();
-    return switch (workClass) {
+  private boolean hasPlaceInClass(Permit permit, long wanted, List<Permit> waiting) {
+    List<Permit> inside =
+        admitted(p -> p.workClass == permit.workClass && p.acknowledges == permit.acknowledges)
+            .toList();
+    return switch (permit.workClass) {
       case UPLOAD -> inside.stream().filter(p -> !p.waitsForIo).count() < cores;
       case SPARE -> wanted == 0 || waiting.stream().allMatch(p -> p.workClass == WorkClass.SPARE);
       default -> fitsBeside(inside, wanted);

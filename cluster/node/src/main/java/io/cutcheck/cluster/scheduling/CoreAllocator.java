@@ -12,7 +12,8 @@ import java.util.Set;
 /**
  * Decides which admitted work has the cores, by stride scheduling (Waldspurger and Weihl, 1995).
  * Each class has a pass: the time that it has used, divided by its weight. A core goes to the class
- * with the lowest. Within a class, uploads run in order of arrival, and other work takes turns.
+ * with the lowest. Within a class, uploads are validated before any is checked, each in order of
+ * arrival, and other work takes turns.
  */
 final class CoreAllocator {
   /** How far behind the others a class's pass may fall, which bounds what it can save up. */
@@ -49,7 +50,10 @@ final class CoreAllocator {
       }
     }
     lines.forEach(
-        (workClass, line) -> line.sort(Comparator.comparing(p -> p.history, order(workClass))));
+        (workClass, line) ->
+            line.sort(
+                Comparator.<Permit, Boolean>comparing(p -> !p.acknowledges)
+                    .thenComparing(p -> p.history, order(workClass))));
     Set<Permit> chosen = choose(lines);
     for (Permit permit : permits) {
       boolean had = permit.granted;

@@ -30,6 +30,7 @@ public final class Permit implements SafePoint, AutoCloseable {
   final ServiceHistory history;
   final long cost;
   final long requestedAtNanos;
+  final boolean acknowledges;
   volatile WorkClass workClass;
   volatile long memory;
   volatile TimeLimits limits = TimeLimits.NONE;
@@ -51,13 +52,15 @@ public final class Permit implements SafePoint, AutoCloseable {
       WorkClass workClass,
       ServiceHistory history,
       long memory,
-      long cost) {
+      long cost,
+      boolean acknowledges) {
     this.scheduler = scheduler;
     this.clock = clock;
     this.workClass = workClass;
     this.history = history;
     this.memory = memory;
     this.cost = cost;
+    this.acknowledges = acknowledges;
     this.requestedAtNanos = clock.nanoTime();
   }
 

@@ -69,15 +69,28 @@ public final class Scheduler {
    * @param cost the size of the work, in MiB of trace
    */
   public Permit request(WorkClass workClass, ServiceHistory history, long memory, long cost) {
-    long wanted = memory == Permit.ALL_MEMORY ? memory : Math.min(memory, memoryBytes);
-    var permit = new Permit(this, clock, workClass, history, wanted, cost);
-    update(() -> permits.add(permit));
-    return permit;
+    return add(workClass, history, memory, cost, false);
   }
 
   /** The same, for work that has just been asked for. */
   public Permit request(WorkClass workClass, long memory, long cost) {
     return request(workClass, new ServiceHistory(clock.nanoTime()), memory, cost);
+  }
+
+  /**
+   * The same, for work that an upload's acknowledgement waits for. It has the uploads' share, and
+   * within that it goes before all checks, and pauses those that have begun.
+   */
+  public Permit requestToAcknowledge(long memory, long cost) {
+    return add(WorkClass.UPLOAD, new ServiceHistory(clock.nanoTime()), memory, cost, true);
+  }
+
+  private Permit add(
+      WorkClass workClass, ServiceHistory history, long memory, long cost, boolean acknowledges) {
+    long wanted = memory == Permit.ALL_MEMORY ? memory : Math.min(memory, memoryBytes);
+    var permit = new Permit(this, clock, workClass, history, wanted, cost, acknowledges);
+    update(() -> permits.add(permit));
+    return permit;
   }
 
   public synchronized Load load() {

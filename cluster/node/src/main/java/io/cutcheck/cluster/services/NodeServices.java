@@ -25,6 +25,7 @@ import io.cutcheck.cluster.reports.OnDemandWork;
 import io.cutcheck.cluster.reports.ProofService;
 import io.cutcheck.cluster.reports.ReportReader;
 import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.search.SearchService;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.RunStore;
@@ -35,11 +36,11 @@ import io.cutcheck.cluster.upload.UploadRouter;
 import io.cutcheck.cluster.upload.UploadValidator;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
-import java.util.Optional;
 
 /** The parts of a node that take uploads, check runs and answer reads. */
 public record NodeServices(
     Scheduler scheduler,
+    StageTimes stages,
     ColumnCache columns,
     SuiteCache suites,
     UploadRouter uploads,
@@ -48,7 +49,7 @@ public record NodeServices(
     JobDispatcher dispatcher,
     JobExecutor executor,
     JobTakeover takeover,
-    Optional<JobStealer> stealer,
+    JobStealer stealer,
     SearchService searches,
     ReportReader reports,
     OnDemandViews views,
@@ -66,6 +67,7 @@ public record NodeServices(
       BackgroundTasks tasks) {
     Clock clock = tasks.clock();
     var scheduler = new Scheduler(settings.cores(), settings.memoryBytes(), clock);
+    var stages = new StageTimes(metrics, clock);
     var columns = new ColumnCache(store.scratch(), settings.columnCacheBytes(), catalog);
     // Cached traces are softly held: they give way to checks, so they need no share of their own.
     var loader = new TraceLoader(store, columns, settings.memoryBytes() / 7);
@@ -82,9 +84,10 @@ public record NodeServices(
         new SearchService(search, options, catalog, peers, store, scheduler, loader, tasks);
     var executor =
         new JobExecutor(catalog, peers, publisher, searches::optionsFor, owners, metrics, tasks);
-    var dispatcher = new JobDispatcher(catalog, peers, scheduler, loader, suites, executor, tasks);
+    var dispatcher =
+        new JobDispatcher(catalog, peers, scheduler, loader, suites, executor, stages, tasks);
     var submitter = new JobSubmitter(catalog, owners, settings.querySpaceBytes(), clock);
-    var validator = new UploadValidator(scheduler, loader, settings.limits());
+    var validator = new UploadValidator(scheduler, loader, settings.limits(), stages);
     var recorder = new UploadRecorder(catalog, peers, store, validator, submitter, clock);
     var pipeline =
         new UploadPipeline(
@@ -92,23 +95,29 @@ public record NodeServices(
             new UploadCompressor(store.scratch(), scheduler),
             recorder,
             dispatcher,
-            tasks);
+            stages);
+    var uploads = new UploadRouter(catalog, peers, store, scheduler, pipeline, metrics, tasks);
     var onDemand = new OnDemandWork(scheduler, loader, options, clock);
     var proofs = new ProofService(suites, publisher, onDemand);
     var digests = new DigestBuilder(catalog, publisher, clock);
     return new NodeServices(
         scheduler,
+        stages,
         columns,
         suites,
-        new UploadRouter(catalog, peers, store, scheduler, pipeline, metrics, tasks),
+        uploads,
         submitter,
         new JobCanceller(catalog, peers, suites),
         dispatcher,
         executor,
         new JobTakeover(catalog, peers, owners, metrics),
-        store.isShared()
-            ? Optional.of(new JobStealer(catalog, peers, tasks, dispatcher::jobs, settings.cores()))
-            : Optional.empty(),
+        new JobStealer(
+            catalog,
+            peers,
+            tasks,
+            () -> dispatcher.jobs() < settings.cores() && uploads.backlog() == 0,
+            store::nodesFor,
+            settings.cores()),
         searches,
         new ReportReader(catalog, peers, publisher, suites, executor, proofs, clock),
         new OnDemandViews(onDemand),
@@ -121,7 +130,7 @@ public record NodeServices(
   public Closeable start(BackgroundTasks tasks) {
     columns.start(tasks);
     takeover.start(tasks);
-    stealer.ifPresent(JobStealer::start);
+    stealer.start();
     return dispatcher.start();
   }
 }

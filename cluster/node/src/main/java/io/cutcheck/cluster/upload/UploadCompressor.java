@@ -3,7 +3,6 @@ package io.cutcheck.cluster.upload;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
-import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.scheduling.WorkerThread;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ScratchFolder;
@@ -26,7 +25,7 @@ public record UploadCompressor(ScratchFolder scratch, Scheduler scheduler) {
       return scratch.duplicate(tar);
     }
     try (Permit permit =
-        scheduler.request(WorkClass.UPLOAD, 0, TraceLoader.cost(tar.blob().bytes() / 4))) {
+        scheduler.requestToAcknowledge(0, TraceLoader.cost(tar.blob().bytes() / 4))) {
       permit.requireAdmission(LONGEST_WAIT);
       return compress(tar, permit);
     }

@@ -64,7 +64,7 @@ public record UploadRecorder(
       }
       RunRecord record = recordOf(upload, tar, replicas, trace).with(tags);
       RunTransaction change = catalog.change(run).put(record);
-      var claim = new JobClaim(peers.self().id(), JobOrigin.UPLOAD, 1, null);
+      var claim = new JobClaim(peers.self().id(), JobOrigin.UPLOAD, 0, null);
       upload.check().ifPresent(check -> change.add(check, CheckRecord.pending(null, claim)));
       if (change.commit()) {
         return Optional.of(

@@ -5,11 +5,14 @@ import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.scheduling.StageTimes;
+import io.cutcheck.cluster.scheduling.StageTimes.Stage;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.RunStore;
@@ -18,8 +21,10 @@ import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
@@ -29,10 +34,19 @@ import org.slf4j.LoggerFactory;
 public final class UploadRouter {
   private static final Logger LOG = LoggerFactory.getLogger(UploadRouter.class);
 
-  /** Backlogs are in MiB of trace for each core. A full-size run is about 200, and takes 2 s. */
+  /** Backlogs are in MiB of trace for each core. A full-size run is about 200. */
   private static final long REFUSE_FROM = 2000;
 
   private static final int MOST_WAITING_A_CORE = 128;
+
+  /**
+   * A few uploads may wait for room, since sending one again costs more than holding it. That is
+   * all that slows down a client which uploads a whole night.
+   */
+  private static final int HELD_A_CORE = 4;
+
+  private static final Duration LONGEST_HOLD = Duration.ofSeconds(45);
+  private static final Duration POLL = Duration.ofMillis(100);
 
   private interface TarSupplier {
     HashedFile get() throws IOException;
@@ -46,6 +60,9 @@ public final class UploadRouter {
   private final UploadForwarder forwarder;
   private final ForwardingLoad forwardingLoad;
   private final MeterRegistry metrics;
+  private final StageTimes stages;
+  private final Clock clock;
+  private final Semaphore held;
 
   /** Work that was taken on and the scheduler does not know of yet. */
   private final AtomicLong reserved = new AtomicLong();
@@ -66,6 +83,9 @@ public final class UploadRouter {
     this.forwardingLoad = new ForwardingLoad(scheduler.cores(), tasks.clock()::nanoTime);
     this.forwarder = new UploadForwarder(peers, forwardingLoad, tasks);
     this.metrics = metrics;
+    this.stages = pipeline.stages();
+    this.clock = tasks.clock();
+    this.held = new Semaphore(HELD_A_CORE * scheduler.cores());
   }
 
   public UploadForwarder forwarder() {
@@ -85,7 +105,9 @@ public final class UploadRouter {
     // In this order, an upload that is just reaching the scheduler is counted twice, and never
     // missed.
     long notYetQueued = reserved.get() / scheduler.cores();
-    return notYetQueued + scheduler.load().backlog();
+    return notYetQueued
+        + scheduler.load().backlog()
+        + pipeline.dispatcher().waitingCost() / scheduler.cores();
   }
 
   /** Takes an upload from a client. */
@@ -113,6 +135,7 @@ public final class UploadRouter {
 
   private UploadReceipt route(UploadRequest upload, ReceivedUpload received)
       throws RejectedRun, IOException, InterruptedException {
+    long receivedAt = stages.now();
     RunEntry run = catalog.runs().read(upload.run());
     if (run.exists()) {
       return pipeline.repeat(upload, received.hashed());
@@ -124,9 +147,27 @@ public final class UploadRouter {
         metrics.counter("cutcheck.uploads.passed.on").increment();
         return receipt.get();
       }
-      reserve(estimate, _ -> true);
+      awaitRoom(estimate);
     }
+    stages.end(Stage.ROUTING, receivedAt);
     return validateHere(upload, estimate, received::hashed);
+  }
+
+  private void awaitRoom(long estimate) throws Unavailable, InterruptedException {
+    if (held.tryAcquire()) {
+      try {
+        for (long start = clock.nanoTime();
+            takesRuns() && !clock.hasElapsed(LONGEST_HOLD, start);
+            clock.sleep(POLL)) {
+          if (reserve(estimate, _ -> queued() < REFUSE_FROM)) {
+            return;
+          }
+        }
+      } finally {
+        held.release();
+      }
+    }
+    reserve(estimate, _ -> true);
   }
 
   private long estimate(UploadRequest upload, ReceivedUpload received)
@@ -148,11 +189,17 @@ public final class UploadRouter {
       throw new Unavailable("this node has become as busy");
     }
     try {
-      return validateHere(
-          offer.upload(), offer.estimate(), () -> forwarder.fetch(offer, store.scratch()));
+      return validateHere(offer.upload(), offer.estimate(), () -> fetch(offer));
     } catch (RejectedRun e) {
       return UploadReceipt.rejected(offer.upload().run(), e);
     }
+  }
+
+  private HashedFile fetch(Offer offer) throws IOException {
+    long beganAt = stages.now();
+    HashedFile tar = forwarder.fetch(offer, store.scratch());
+    stages.end(Stage.FORWARDING, beganAt);
+    return tar;
   }
 
   /** Looks at the backlog and adds to it in one step, so that the next of a burst sees more. */

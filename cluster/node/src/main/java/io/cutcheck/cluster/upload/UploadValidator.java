@@ -5,7 +5,8 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
-import io.cutcheck.cluster.scheduling.WorkClass;
+import io.cutcheck.cluster.scheduling.StageTimes;
+import io.cutcheck.cluster.scheduling.StageTimes.Stage;
 import io.cutcheck.cluster.scheduling.WorkerThread;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.Problem;
@@ -34,8 +35,11 @@ public final class UploadValidator {
   private final Scheduler scheduler;
   private final TraceLoader loader;
   private final Limits limits;
+  private final StageTimes stages;
 
-  public UploadValidator(Scheduler scheduler, TraceLoader loader, Limits limits) {
+  public UploadValidator(
+      Scheduler scheduler, TraceLoader loader, Limits limits, StageTimes stages) {
+    this.stages = stages;
     this.scheduler = scheduler;
     this.loader = loader;
     this.limits = limits.withMemoryBytes(Math.min(limits.memoryBytes(), scheduler.memoryBytes()));
@@ -73,12 +77,16 @@ public final class UploadValidator {
 
   private ValidatedRun validate(RunSource logs, long memory, long cost, Runnable queued)
       throws RejectedRun, IOException, InterruptedException {
-    Permit permit = scheduler.request(WorkClass.UPLOAD, memory, cost);
+    Permit permit = scheduler.requestToAcknowledge(memory, cost);
     queued.run();
     Trace trace = null;
     try {
+      long requestedAt = stages.now();
+      permit.requireAdmission(LONGEST_WAIT);
+      long admittedAt = stages.end(Stage.WAITING_TO_VALIDATE, requestedAt);
       trace = read(permit, logs, source -> parse(source, memory));
-      permit.resize(TraceLoader.memoryToCheck(trace.memoryBytes(), trace.events().count()));
+      stages.end(Stage.VALIDATING, admittedAt);
+      permit.resize(SLACK_BYTES + trace.memoryBytes());
       return new ValidatedRun(trace, permit);
     } finally {
       if (trace == null) {
@@ -107,7 +115,7 @@ public final class UploadValidator {
   boolean sameLogs(RunSource logs, RunEntry stored)
       throws RejectedRun, IOException, InterruptedException {
     long cost = TraceLoader.cost(stored.record().memoryBytes() / 2);
-    try (Permit permit = scheduler.request(WorkClass.UPLOAD, SLACK_BYTES, cost)) {
+    try (Permit permit = scheduler.requestToAcknowledge(SLACK_BYTES, cost)) {
       return read(
           permit,
           logs,

@@ -69,11 +69,72 @@ class JobStealerTest {
         });
   }
 
+  @Test
+  void anIdleNodeTakesOneWaitingFirstCheckWhoseRunItHasAndLeavesTheRunningOne() {
+    SimulatedCluster.playMany(
+        50,
+        cluster -> {
+          Catalog catalog = cluster.start("busy", "").catalog();
+          catalog.open();
+          var started = new JobClaim("dead", JobOrigin.UPLOAD, 1, null);
+          var running = new JobClaim("busy", JobOrigin.UPLOAD, 1, null);
+          var waiting = new JobClaim("busy", JobOrigin.UPLOAD, 0, null);
+          addJob(catalog, "running", running, "idle");
+          addJob(catalog, "failing", running.withAttempts(3, "a bug").movedTo("busy"), "idle");
+          addJob(catalog, "taken-over", started.movedTo("busy"), "idle");
+          addJob(catalog, "far-1", waiting, "other");
+          addJob(catalog, "far-2", waiting, "other");
+
+          SimulatedNode idle = cluster.start("idle", "");
+          cluster.clock().sleep(Duration.ofSeconds(1));
+          var wanted = new AtomicInteger(1);
+          new JobStealer(
+                  idle.catalog(),
+                  idle.peers(),
+                  idle.tasks(),
+                  () -> wanted.getAndDecrement() > 0,
+                  run -> run.record().replicas(),
+                  1)
+              .start();
+          cluster.clock().sleep(Duration.ofSeconds(5));
+          catalog.catchUp();
+          assertThat(catalog.queues().of("idle"))
+              .extracting(job -> job.id().run())
+              .containsExactly("taken-over");
+
+          wanted.set(20);
+          cluster.clock().sleep(Duration.ofSeconds(20));
+          catalog.catchUp();
+          assertThat(catalog.queues().of("busy"))
+              .extracting(job -> job.id().run())
+              .containsExactly("failing", "running");
+        });
+  }
+
+  private static void addJob(Catalog catalog, String name, JobClaim claim, String replica)
+      throws Unavailable {
+    var run =
+        new RunRecord(
+            Sha256.of(new byte[0]), List.of("busy", replica), List.of(), 1, 1, 1, true, "", 0, 0);
+    catalog
+        .change(catalog.runs().read(name))
+        .put(run)
+        .add(new CheckId(name, "s"), CheckRecord.pending(null, claim))
+        .commit();
+  }
+
   /** Does the jobs in the node's queue one at a time, with the writes that a real node makes. */
   private static void work(SimulatedNode node) {
     Catalog catalog = node.catalog();
     var jobs = new AtomicInteger();
-    new JobStealer(catalog, node.peers(), node.tasks(), jobs::get, 1).start();
+    new JobStealer(
+            catalog,
+            node.peers(),
+            node.tasks(),
+            () -> jobs.get() == 0,
+            run -> run.record().replicas(),
+            1)
+        .start();
     node.tasks()
         .repeat(
             "work",

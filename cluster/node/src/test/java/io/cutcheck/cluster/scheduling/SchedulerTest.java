@@ -126,6 +126,47 @@ class SchedulerTest {
   }
 
   @Test
+  void anAcknowledgementWaitsForNoCheckAndOtherClassesKeepTheirShare() {
+    SimulatedCluster.playMany(
+        20,
+        cluster -> {
+          var node = new TestNode(cluster, 1 + cluster.random().nextInt(2));
+          for (int i = 0; i < 20; i++) {
+            node.start(WorkClass.UPLOAD, FULL_SIZE, Duration.ofSeconds(10));
+          }
+          SimulatedWork search = node.start(WorkClass.LONG, 1, SimulatedWork.ENDLESS);
+          node.sleep(11_000 + cluster.random().nextInt(10_000));
+
+          long start = cluster.clock().nanoTime();
+          Duration searched = search.done();
+          try (Permit validation = node.scheduler().requestToAcknowledge(FULL_SIZE, 1)) {
+            for (int step = 0; step < 100; step++) {
+              validation.reach();
+              node.sleep(AN_UPLOAD.toMillis() / 100);
+            }
+          }
+          assertThat(cluster.clock().since(start)).isLessThan(AN_UPLOAD.plusMillis(600));
+          assertThat(search.done()).isGreaterThan(searched);
+        });
+  }
+
+  @Test
+  void aNodeCountsAsBusyThroughTheGapsOfANightAndNotAfterIt() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var node = new TestNode(cluster, 1);
+          node.start(WorkClass.AD_HOC, 1, Duration.ofSeconds(1)).await();
+          assertThat(node.scheduler().isBusy()).isFalse();
+          node.uploadFor(Duration.ofMinutes(1), 0.7);
+          node.sleep(10_000);
+          assertThat(node.scheduler().isBusy()).isTrue();
+          node.sleep(20_000);
+          assertThat(node.scheduler().isBusy()).isFalse();
+        });
+  }
+
+  @Test
   void aPersonsQueryIsAnsweredAtOnceOnAnOverloadedNode() {
     SimulatedCluster.play(
         0,

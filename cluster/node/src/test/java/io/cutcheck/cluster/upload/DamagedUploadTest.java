@@ -4,14 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RejectedRun;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,11 +71,10 @@ class DamagedUploadTest {
 
   /** Neither upload gets as far as the parts that are left out. */
   private void create(HashedFile tar) throws Exception {
-    try (var tasks = new BackgroundTasks()) {
-      var validator = new UploadValidator(scheduler, null, Limits.DEFAULT);
-      new UploadPipeline(validator, null, null, null, tasks)
-          .create(new UploadRequest("run", null, null, Map.of(), 1, null), tar, 1000, () -> {});
-    }
+    var stages = new StageTimes(new SimpleMeterRegistry(), Clock.SYSTEM);
+    var validator = new UploadValidator(scheduler, null, Limits.DEFAULT, stages);
+    new UploadPipeline(validator, null, null, null, stages)
+        .create(new UploadRequest("run", null, null, Map.of(), 1, null), tar, 1000, () -> {});
   }
 
   private HashedFile tarOf(String log) throws IOException {

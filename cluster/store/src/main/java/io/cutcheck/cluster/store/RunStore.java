@@ -57,7 +57,7 @@ public interface RunStore {
   /** The nodes on which the run's jobs should run, the best first. Some may be down. */
   List<String> nodesFor(RunEntry run);
 
-  /** Whether every node reads every run equally well, so that a job may move to any. */
+  /** Whether the files lie apart from the nodes, so that runs have no replicas among them. */
   boolean isShared();
 
   /** A hint that the node is busy moving bytes, and should get no new copies for a while. */
