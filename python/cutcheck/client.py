@@ -1,10 +1,13 @@
 """A client for a cluster's HTTP API."""
 
+import contextlib
 import http.client
 import json
 import os
+import socket
 import tarfile
 import tempfile
+import threading
 import time
 import urllib.error
 import urllib.parse
@@ -13,6 +16,8 @@ from pathlib import Path
 
 _WAIT_SECONDS = 20
 _SOCKET_TIMEOUT_SECONDS = 120
+_SILENCE_SECONDS = 3
+_MOST_SILENCE_SECONDS = 20
 _RETRIED_STATUSES = (429, 502, 503, 504)
 
 
@@ -109,10 +114,11 @@ class Client:
 
     def _call(self, method, url, body=b"", content_type="application/json"):
         deadline = time.monotonic() + self._timeout
+        silence = _SILENCE_SECONDS
         while True:
             pause = 0.2
             try:
-                return self._send(method, url, body, content_type)
+                return self._send(method, url, body, content_type, silence)
             except urllib.error.HTTPError as error:
                 failure = ClusterError(error.code, _problem(error))
                 if error.code not in _RETRIED_STATUSES:
@@ -123,13 +129,16 @@ class Client:
                 raise
             except (OSError, http.client.HTTPException) as error:
                 failure = error
+                silence = min(silence + _SILENCE_SECONDS, _MOST_SILENCE_SECONDS)  # It may be only slow.
             if time.monotonic() + pause > deadline:
                 raise TimeoutError(f"{method} {url}: no server took it: {failure}") from failure
             self._current = (self._current + 1) % len(self._servers)
             time.sleep(pause)
 
-    def _send(self, method, url, body, content_type):
-        request = urllib.request.Request(self._servers[self._current] + url, method=method)
+    def _send(self, method, url, body, content_type, silence):
+        server = self._servers[self._current]
+        watchdog = _Watchdog(server, self._ssl_context, silence)
+        request = urllib.request.Request(server + url, method=method)
         if self._token:
             request.add_unredirected_header("Authorization", f"Bearer {self._token}")
         if body:
@@ -137,15 +146,49 @@ class Client:
         if isinstance(body, Path):
             with body.open("rb") as request.data:
                 request.add_header("Content-Length", str(body.stat().st_size))
-                return self._answer(request)
+                return watchdog.answer(request)
         request.data = body or None
-        return self._answer(request)
+        return watchdog.answer(request)
 
-    def _answer(self, request):
-        with urllib.request.urlopen(
-            request, timeout=_SOCKET_TIMEOUT_SECONDS, context=self._ssl_context
-        ) as response:
-            return json.loads(response.read() or "null")
+
+class _Watchdog(urllib.request.HTTPHandler, urllib.request.HTTPSHandler):
+    """Makes one call, and breaks it off if the node stops answering probes. A call itself may rightly take minutes."""
+
+    def __init__(self, server, ssl_context, silence_seconds):
+        super().__init__(context=ssl_context)
+        self._probe = dict(url=server + "/healthz", timeout=silence_seconds, context=ssl_context)
+        self._socket = None
+
+    def answer(self, request):
+        ended = threading.Event()
+        threading.Thread(target=self._watch, args=[ended], daemon=True).start()
+        try:
+            with urllib.request.build_opener(self).open(request, timeout=self._probe["timeout"]) as response:
+                return json.loads(response.read() or "null")
+        finally:
+            ended.set()
+
+    def do_open(self, http_class, req, **arguments):
+        watchdog = self
+
+        class Connection(http_class):
+            def connect(self):
+                super().connect()
+                self.sock.settimeout(_SOCKET_TIMEOUT_SECONDS)
+                watchdog._socket = self.sock
+
+        return super().do_open(Connection, req, **arguments)
+
+    def _watch(self, ended):
+        while not ended.wait(1):
+            try:
+                urllib.request.urlopen(**self._probe).close()
+            except urllib.error.HTTPError as refusal:
+                refusal.close()
+            except (OSError, http.client.HTTPException):
+                with contextlib.suppress(OSError):
+                    if self._socket:
+                        self._socket.shutdown(socket.SHUT_RDWR)
 
 
 def _url(*segments, **parameters):

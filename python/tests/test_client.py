@@ -52,6 +52,10 @@ def test_a_run_is_uploaded_checked_and_still_answered_after_its_node_dies(nodes,
         client.upload("r2", run.folder)
     assert refused.value.problem["rejected"][0]["code"] == "truncated"
 
+    os.kill(nodes[0]["pid"], signal.SIGSTOP)  # Its connections stay open, and nothing comes of them.
+    impatient = Client([node["url"] for node in nodes], timeout=60)
+    assert impatient.report("r1", "safety")["verdicts"][0]["status"] == "held"
+
     os.kill(nodes[0]["pid"], signal.SIGKILL)
     assert client.query("r1", 'definitely proc("a").leader')["status"] == "held"
     draft = client.draft_suite("safety", "[no]\nquery = 'possibly false'")

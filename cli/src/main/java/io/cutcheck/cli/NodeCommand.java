@@ -207,6 +207,9 @@ final class NodeCommand implements Callable<Integer> {
   private NodeSettings settings() throws IOException {
     System.getProperties().putIfAbsent(CARRIERS, "" + Math.max(32, cores));
     System.getProperties().putIfAbsent("http.maxConnections", "32");
+    // By default an idle connection is kept for 5 s, so most calls to a peer began with a
+    // handshake.
+    System.getProperties().putIfAbsent("http.keepAlive.time.server", "25");
     try {
       Optional.ofNullable(System.getenv("CUTCHECK_CRASH_AT")).ifPresent(CrashPoint::arm);
       Optional.ofNullable(System.getenv("CUTCHECK_FAIL_QUESTION")).ifPresent(InjectedFailure::arm);

@@ -12,13 +12,12 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
@@ -28,18 +27,24 @@ import javax.net.ssl.SSLContext;
 
 /** Sends a call to the nodes in turn until one answers it. Every call is safe to repeat. */
 final class RetryingSender implements AutoCloseable {
-  private static final Duration PROBE_EVERY = Duration.ofSeconds(2);
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
-  private static final Duration SHUN = Duration.ofSeconds(5);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(4);
+
+  /**
+   * A call leaves a node that has answered no probe for so long. Each time that it does, it allows
+   * the next as much more, so that it also ends on a cluster that is merely slow.
+   */
+  private static final Duration SILENCE = Duration.ofMillis(2500);
+
+  private static final int MOST_SILENCES = 8;
   private static final Duration LONGEST_CALL = Duration.ofMinutes(30);
 
-  private final List<URI> urls;
+  private final List<ServerHealth> servers;
   private final String token;
   private final Duration patience;
   private final HttpClient http;
   private final AtomicInteger turn =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 20));
-  private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
 
   /** The first failure since a call was last served, or null. */
   private final AtomicReference<Long> failingSinceNanos = new AtomicReference<>();
@@ -48,12 +53,14 @@ final class RetryingSender implements AutoCloseable {
     if (urls.isEmpty()) {
       throw new IllegalArgumentException("no server");
     }
-    this.urls = List.copyOf(urls);
     this.token = token;
     this.patience = patience;
     var builder =
-        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(PROBE_TIMEOUT);
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT);
     this.http = (tls == null ? builder : builder.sslContext(tls)).build();
+    this.servers = urls.stream().map(url -> new ServerHealth(url, http)).toList();
   }
 
   /**
@@ -88,32 +95,36 @@ final class RetryingSender implements AutoCloseable {
       String method, String path, BodyPublisher body, BodyHandler<byte[]> reader)
       throws ClusterException, InterruptedException {
     long start = System.nanoTime();
+    int silences = 0;
     for (int attempt = 1; ; attempt++) {
-      URI server = next();
+      ServerHealth server = next();
       ClusterException failure;
-      long pauseMillis = attempt < Math.min(urls.size(), 3) ? 0 : 300;
+      long pauseMillis = attempt < Math.min(servers.size(), 3) ? 0 : 300;
       try {
-        HttpResponse<byte[]> response = exchange(server, method, path, body, reader);
+        HttpResponse<byte[]> response =
+            exchange(server, allowedSilence(silences), method, path, body, reader);
         int status = response.statusCode();
 
         if (status < 500 && status != 408 && status != 429) {
           failingSinceNanos.set(null);
           return response;
         }
-        failure = new ClusterException(status, server + ": " + ClusterClient.detail(response));
+        failure =
+            new ClusterException(status, server.url() + ": " + ClusterClient.detail(response));
         if (pauseMillis > 0) {
           pauseMillis = 1000 * response.headers().firstValueAsLong("Retry-After").orElse(1);
         }
       } catch (IOException e) {
-        failedAtNanos.put(server, System.nanoTime());
-        failure = new ClusterException(0, server + " does not answer: " + e);
+        server.failed();
+        silences += e instanceof HttpTimeoutException ? 1 : 0;
+        failure = new ClusterException(0, server.url() + " does not answer: " + e);
         if (isRefusedCertificate(e)) {
           throw failure;
         }
       }
       long now = System.nanoTime();
       long failing = now - failingSinceNanos.updateAndGet(since -> since == null ? now : since);
-      boolean dead = failing > patience.toNanos() && attempt >= Math.min(urls.size(), 3);
+      boolean dead = failing > patience.toNanos() && attempt >= Math.min(servers.size(), 3);
       if (dead || now - start > Math.max(patience.toNanos(), LONGEST_CALL.toNanos())) {
         throw failure;
       }
@@ -127,34 +138,47 @@ final class RetryingSender implements AutoCloseable {
         && (failure instanceof CertificateException || isRefusedCertificate(failure.getCause()));
   }
 
-  private URI next() {
-    URI server = null;
-    for (int i = 0; i <= urls.size(); i++) {
-      server = urls.get(Math.floorMod(turn.getAndIncrement(), urls.size()));
-      Long failed = failedAtNanos.get(server);
-      if (failed == null || System.nanoTime() - failed > SHUN.toNanos()) {
+  /** The next usable one or, if there is none, just the next. */
+  private ServerHealth next() {
+    ServerHealth server = null;
+    for (int i = 0; i <= servers.size(); i++) {
+      server = servers.get(Math.floorMod(turn.getAndIncrement(), servers.size()));
+      if (server.isUsable()) {
         break;
       }
     }
     return server;
   }
 
-  /** A call may rightly take minutes, so a frozen node is told from a busy one by probing it. */
+  /** With nowhere else to go, there is less reason to hurry. */
+  private Duration allowedSilence(int silences) {
+    return SILENCE.multipliedBy(Math.min(MOST_SILENCES, silences + (servers.size() == 1 ? 2 : 1)));
+  }
+
   private HttpResponse<byte[]> exchange(
-      URI server, String method, String path, BodyPublisher body, BodyHandler<byte[]> reader)
+      ServerHealth server,
+      Duration allowedSilence,
+      String method,
+      String path,
+      BodyPublisher body,
+      BodyHandler<byte[]> reader)
       throws IOException, InterruptedException {
-    var request = HttpRequest.newBuilder(server.resolve(path)).method(method, body);
+    var request = HttpRequest.newBuilder(server.url().resolve(path)).method(method, body);
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }
     var answer = http.sendAsync(request.build(), reader);
     try {
-      for (long i = LONGEST_CALL.dividedBy(PROBE_EVERY); i > 0; i--) {
+      for (Duration waited = LOOK_EVERY;
+          waited.compareTo(LONGEST_CALL) < 0;
+          waited = waited.plus(LOOK_EVERY)) {
         try {
-          return answer.get(PROBE_EVERY.toMillis(), MILLISECONDS);
+          return answer.get(LOOK_EVERY.toMillis(), MILLISECONDS);
         } catch (TimeoutException slow) {
-          var probe = HttpRequest.newBuilder(server.resolve("/healthz")).timeout(PROBE_TIMEOUT);
-          http.send(probe.build(), BodyHandlers.discarding());
+          if (server.silence().compareTo(allowedSilence) > 0
+              && waited.compareTo(allowedSilence) > 0) {
+            throw new HttpTimeoutException("silent for " + allowedSilence.toMillis() + " ms");
+          }
         }
       }
       throw new IOException("no answer in " + LONGEST_CALL.toMinutes() + " minutes");

@@ -158,7 +158,10 @@ public final class JobExecutor {
     return true;
   }
 
-  /** Stops the attempts whose jobs were cancelled, deleted or moved to another node. */
+  /**
+   * Stops the attempts whose jobs were cancelled, deleted or finished. One that was moved to
+   * another node goes on unless it is long, since it is likely to end first.
+   */
   void reviewAll() throws Unavailable {
     for (JobAttempt attempt : running.values()) {
       review(attempt);
@@ -166,8 +169,13 @@ public final class JobExecutor {
   }
 
   private void review(JobAttempt attempt) throws Unavailable {
-    Optional<CheckEntry> check = recordOf(attempt, catalog.runs().read(attempt.id().run()));
-    if (check.isEmpty() || attempt.isCancelledBy(check.get().record())) {
+    boolean sameRun = isOf(attempt, catalog.runs().read(attempt.id().run()));
+    CheckRecord check = catalog.checks().read(attempt.id()).map(CheckEntry::record).orElse(null);
+    if (!sameRun
+        || check == null
+        || check.finished()
+        || attempt.isCancelledBy(check)
+        || attempt.isLong() && !peers.isSelf(check.claim().owner())) {
       attempt.cancel();
     }
   }
@@ -194,9 +202,11 @@ public final class JobExecutor {
   }
 
   private Optional<CheckEntry> recordOf(JobAttempt attempt, RunEntry run) throws Unavailable {
-    boolean sameRun =
-        run.exists() && run.record().trace().equals(attempt.runEntry().record().trace());
-    return sameRun ? ownJob(attempt.id()) : Optional.empty();
+    return isOf(attempt, run) ? ownJob(attempt.id()) : Optional.empty();
+  }
+
+  private static boolean isOf(JobAttempt attempt, RunEntry run) {
+    return run.exists() && run.record().trace().equals(attempt.runEntry().record().trace());
   }
 
   /**
@@ -209,7 +219,9 @@ public final class JobExecutor {
       if (check.isPresent()) {
         JobClaim claim = amendment.apply(check.get().record().claim());
         String owner =
-            move ? owners.other(run, claim.owner()).orElse(claim.owner()) : claim.owner();
+            move
+                ? owners.others(run, claim.owner()).stream().findFirst().orElse(claim.owner())
+                : claim.owner();
         catalog
             .change(run)
             .update(check.get(), check.get().record().with(claim.movedTo(owner)))

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.QueueTable.Queued;
 import io.cutcheck.cluster.catalog.RunEntry;
@@ -14,11 +15,14 @@ import io.cutcheck.cluster.peer.Peers;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,9 +31,10 @@ import org.slf4j.LoggerFactory;
  * Moves a dead node's jobs to other nodes that can read their runs. The coordinators do it for
  * every queue whose owner has no ZooKeeper session.
  *
- * <p>Any node does it sooner, for uploads and ad-hoc queries, when the owner refuses a connection.
- * That is safe because a job may run twice. Refusals that go on for longer than a session lasts are
- * blamed on this node's own link, and ignored.
+ * <p>Any node does it sooner, for uploads and ad-hoc queries, when the owner refuses a connection
+ * or does not answer a knock. That is safe because a job may run twice, and an owner that was only
+ * slow finishes what it has begun. Refusals that go on for longer than a session lasts are blamed
+ * on this node's own link, and ignored.
  */
 public final class JobTakeover {
   private static final Logger LOG = LoggerFactory.getLogger(JobTakeover.class);
@@ -55,7 +60,7 @@ public final class JobTakeover {
   }
 
   public void start(BackgroundTasks tasks) {
-    peers.onRefusal(node -> refused(node, tasks.clock().nanoTime()));
+    peers.onSilence(node -> refused(node, tasks.clock().nanoTime()));
     tasks.repeat("takeover", Duration.ofMillis(200), this::moveFromUnreachable);
     tasks.repeat("takeover", Duration.ofMillis(500), this::moveFromDeparted);
   }
@@ -72,11 +77,32 @@ public final class JobTakeover {
 
   void moveFromUnreachable() throws Unavailable {
     for (String node : closed) {
-      var urgent =
-          catalog.queues().of(node).stream().filter(job -> job.origin() != JobOrigin.BACKGROUND);
-      move(node, urgent.toList());
+      move(node, urgentJobsOf(node), _ -> true);
       closed.remove(node);
     }
+  }
+
+  private List<Queued> urgentJobsOf(String node) throws Unavailable {
+    return catalog.queues().of(node).stream()
+        .filter(job -> job.origin() != JobOrigin.BACKGROUND)
+        .toList();
+  }
+
+  /** Counts the job for the node that it chooses. */
+  private Optional<String> leastBusy(List<String> nodes, Map<String, Integer> queueLengths)
+      throws Unavailable {
+    for (String node : nodes) {
+      if (!queueLengths.containsKey(node)) {
+        queueLengths.put(node, catalog.queues().length(node));
+      }
+    }
+    Optional<String> best =
+        nodes.stream()
+            .min(
+                Comparator.<String, Boolean>comparing(node -> !peers.trusts(node))
+                    .thenComparing(queueLengths::get));
+    best.ifPresent(node -> queueLengths.merge(node, 1, Integer::sum));
+    return best;
   }
 
   private void moveFromDeparted() throws Unavailable {
@@ -84,7 +110,7 @@ public final class JobTakeover {
       for (String node : catalog.queues().owners()) {
         if (peers.find(node).isEmpty()) {
           List<Queued> jobs = catalog.queues().of(node);
-          move(node, jobs);
+          move(node, jobs, _ -> true);
           if (jobs.isEmpty()) {
             catalog.queues().removeIfEmpty(node);
           }
@@ -93,20 +119,23 @@ public final class JobTakeover {
     }
   }
 
-  private void move(String node, List<Queued> jobs) throws Unavailable {
+  private void move(String node, List<Queued> jobs, Predicate<JobClaim> which) throws Unavailable {
     for (List<CheckId> ids :
         jobs.stream().map(Queued::id).gather(Gatherers.windowFixed(MOVES_AT_ONCE)).toList()) {
       List<RunEntry> runs = catalog.runs().readAll(ids.stream().map(CheckId::run).toList());
       List<Optional<CheckEntry>> checks = catalog.checks().readAll(ids);
       var changes = new ArrayList<RunTransaction>();
+      var queueLengths = new HashMap<String, Integer>();
       for (int i = 0; i < ids.size(); i++) {
         RunEntry run = runs.get(i);
         CheckEntry check = checks.get(i).orElse(null);
         CheckRecord record = check == null ? null : check.record();
-        if (run.exists() && record != null && !record.finished()) {
-          owners
-              .other(run, node)
-              .filter(_ -> record.claim().owner().equals(node))
+        if (run.exists()
+            && record != null
+            && !record.finished()
+            && record.claim().owner().equals(node)
+            && which.test(record.claim())) {
+          leastBusy(owners.others(run, node), queueLengths)
               .map(successor -> record.with(record.claim().movedTo(successor)))
               .ifPresent(moved -> changes.add(catalog.change(run).update(check, moved)));
         }

@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
@@ -51,12 +50,12 @@ public record OwnerSelector(
     return owner;
   }
 
-  /** Any live one but this. */
-  Optional<String> other(RunEntry run, String node) {
+  /** The live ones but this, the trusted first. */
+  List<String> others(RunEntry run, String node) {
     return peers.live(shuffled(nodesFor.apply(run))).stream()
         .map(Member::id)
         .filter(id -> !id.equals(node))
-        .findFirst();
+        .toList();
   }
 
   /** With none alive the job is recorded all the same, and waits for one to return. */

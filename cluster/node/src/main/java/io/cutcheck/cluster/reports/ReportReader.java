@@ -131,7 +131,7 @@ public final class ReportReader {
         }
       }
       if (isOpen(check)) {
-        // A closed port starts the takeover.
+        // A closed port, or silence, starts the takeover.
         peers.find(check.get().record().claim().owner()).ifPresent(peers::knock);
       }
     }

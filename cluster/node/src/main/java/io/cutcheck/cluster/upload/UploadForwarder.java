@@ -18,6 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -36,10 +39,11 @@ public final class UploadForwarder {
 
   static final long FORWARD_FROM = 16;
 
-  private static final int CHOICES = 4;
+  private static final int CHOICES = 6;
   private static final int ROUNDS = 2;
   private static final Duration ASK_LIMIT = Duration.ofMillis(300);
   private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(250);
   private static final Duration LONGEST_UPLOAD = Duration.ofMinutes(5);
 
   /**
@@ -101,8 +105,7 @@ public final class UploadForwarder {
                 estimate,
                 forwardingLoad.isSignificant());
         try {
-          return Optional.of(
-              peers.post(peer.get(), "/peer/uploads", offer, UploadReceipt.class, LONGEST_UPLOAD));
+          return Optional.of(send(offer, peer.get()));
         } catch (IOException e) {
           LOG.debug("{} was not taken: {}", upload.run(), e.getMessage());
         }
@@ -110,6 +113,37 @@ public final class UploadForwarder {
       return Optional.empty();
     } finally {
       offered.remove(uploadId(upload));
+    }
+  }
+
+  /**
+   * Stops waiting for a peer that falls silent. If that was only slow it carries on, and the
+   * upload's nonce makes one upload of the two.
+   */
+  private UploadReceipt send(Offer offer, Member peer) throws IOException, InterruptedException {
+    var ended = new CountDownLatch(1);
+    Future<UploadReceipt> receipt =
+        tasks.submit(
+            () -> {
+              try {
+                return peers.post(
+                    peer, "/peer/uploads", offer, UploadReceipt.class, LONGEST_UPLOAD);
+              } finally {
+                ended.countDown();
+              }
+            });
+    try {
+      while (!receipt.isDone() && !tasks.clock().await(LOOK_EVERY, ended::await)) {
+        if (peers.isSilent(peer.id())) {
+          throw new Unavailable(peer.id() + " is silent");
+        }
+        peers.knock(peer);
+      }
+      return receipt.get();
+    } catch (ExecutionException e) {
+      throw new Unavailable(e.getCause().getMessage(), e.getCause());
+    } finally {
+      receipt.cancel(true);
     }
   }
 

@@ -6,6 +6,9 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.JobClaim;
+import io.cutcheck.cluster.catalog.JobOrigin;
+import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
@@ -62,6 +65,48 @@ class JobHistoriesTest {
               open);
         });
     assertThat(moved).as("jobs that had to be taken over").hasPositiveValue();
+  }
+
+  @Test
+  void aFirstCheckLeavesASilentOwnerBeforeItsSessionEndsAndStaysWithABusyOne() {
+    SimulatedCluster.playMany(
+        100,
+        cluster -> {
+          for (String id : NODES) {
+            start(cluster, id);
+          }
+          recordRuns(cluster);
+          SimulatedNode reader = cluster.node("a");
+          Catalog catalog = reader.catalog();
+          RunEntry run = catalog.runs().read("r0");
+          String owner = run.record().replicas().getLast();
+          var id = new CheckId("r0", "suite");
+          catalog
+              .change(run)
+              .add(id, CheckRecord.pending(null, new JobClaim(owner, JobOrigin.UPLOAD, 1, null)))
+              .commit();
+          reader
+              .tasks()
+              .repeat(
+                  "a client waits",
+                  Duration.ofMillis(100),
+                  () -> reader.peers().find(owner).ifPresent(reader.peers()::knock));
+
+          for (int pause = 0; pause < 10; pause++) {
+            cluster.node(owner).pause();
+            cluster.clock().sleep(Duration.ofMillis(1500));
+            cluster.node(owner).resume();
+            cluster.clock().sleep(Duration.ofMillis(500));
+          }
+          assertThat(catalog.checks().read(id).orElseThrow().record().claim().owner())
+              .isEqualTo(owner);
+
+          cluster.node(owner).pause();
+          cluster.clock().sleep(Duration.ofSeconds(4));
+          assertThat(reader.peers().find(owner)).as("it is still a member").isPresent();
+          assertThat(catalog.checks().read(id).orElseThrow().record().claim().owner())
+              .isNotEqualTo(owner);
+        });
   }
 
   private static void start(SimulatedCluster cluster, String id) throws InterruptedException {

@@ -36,6 +36,12 @@ public final class Peers {
   private static final Duration BEAT = Duration.ofMillis(250);
   private static final Duration KNOCK_WHILE_WAITING = Duration.ofSeconds(3);
   private static final Duration KNOCK_SILENCE = Duration.ofSeconds(5);
+
+  /**
+   * A node answers a knock without its disk, its scheduler or the catalog, so a busy one does too.
+   */
+  private static final Duration SILENT_AFTER = Duration.ofSeconds(2);
+
   private static final int COORDINATORS = 2;
 
   private final Membership membership;
@@ -45,8 +51,9 @@ public final class Peers {
   private final long startedAtNanos;
   private final Map<String, Long> failedAtNanos = new ConcurrentHashMap<>();
   private final Map<String, Long> knockedAtNanos = new ConcurrentHashMap<>();
+  private final Set<String> silent = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> leftAtNanos = new ConcurrentHashMap<>();
-  private final List<Consumer<String>> refusalListeners = new CopyOnWriteArrayList<>();
+  private final List<Consumer<String>> silenceListeners = new CopyOnWriteArrayList<>();
   private volatile MemberIndex index = MemberIndex.of(List.of(), Set.of());
   private volatile Set<String> draining = Set.of();
 
@@ -178,9 +185,12 @@ public final class Peers {
         });
   }
 
-  /** Hears of a node whose port refused a connection, which means that its process is gone. */
-  public void onRefusal(Consumer<String> listener) {
-    refusalListeners.add(listener);
+  /**
+   * Hears of a node whose port refused a connection, or that has left a knock unanswered. It may be
+   * only slow, so this is a reason to do its work elsewhere too, and to take nothing from it.
+   */
+  public void onSilence(Consumer<String> listener) {
+    silenceListeners.add(listener);
   }
 
   public <T> T get(Member peer, String path, Class<T> type, Duration timeout) throws IOException {
@@ -199,13 +209,34 @@ public final class Peers {
     tasks.once("a hint to a peer", () -> call(peer, path, new byte[0], DISTRUST, _ -> null));
   }
 
-  /** Finds out, at most once a second and without waiting, whether the peer's port is closed. */
+  /** Finds out, at most once a second and without waiting, whether the peer answers at all. */
   public void knock(Member peer) {
     long now = clock.nanoTime();
     long last = knockedAtNanos.merge(peer.id(), now, (a, b) -> b - a > KNOCK_EVERY_NANOS ? b : a);
     if (last == now && !isSelf(peer.id())) {
-      tell(peer, KNOCK);
+      tasks.once("a knock", () -> awaitKnock(peer));
     }
+  }
+
+  private void awaitKnock(Member peer) throws InterruptedException {
+    var answered = new CountDownLatch(1);
+    tasks.once(
+        "a knock",
+        () -> {
+          call(peer, KNOCK, new byte[0], KNOCK_SILENCE, _ -> null);
+          silent.remove(peer.id());
+          answered.countDown();
+        });
+    if (!clock.await(SILENT_AFTER, answered::await) && find(peer.id()).equals(Optional.of(peer))) {
+      silent.add(peer.id());
+      failedAtNanos.put(peer.id(), clock.nanoTime());
+      silenceListeners.forEach(listener -> listener.accept(peer.id()));
+    }
+  }
+
+  /** Whether a knock has just gone unanswered, and none has been answered since. */
+  public boolean isSilent(String node) {
+    return silent.contains(node) && !trusts(node);
   }
 
   public <T> T download(Member peer, String path, Transport.BodyReader<T> reader)
@@ -273,7 +304,7 @@ public final class Peers {
     }
     failedAtNanos.put(peer.id(), clock.nanoTime());
     if (cause instanceof ConnectException) {
-      refusalListeners.forEach(listener -> listener.accept(peer.id()));
+      silenceListeners.forEach(listener -> listener.accept(peer.id()));
     }
     return new Unavailable(peer.id() + ": " + cause, cause);
   }

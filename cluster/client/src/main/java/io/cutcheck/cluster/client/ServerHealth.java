@@ -1,0 +1,64 @@
+package io.cutcheck.cluster.client;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+
+/**
+ * What a client knows of one node. A call may rightly take minutes, so a dead node is told from a
+ * busy one by probing it, once a second for all the calls that ask. A node that has failed gets no
+ * new call until a probe says that it is ready: this is a circuit breaker, and no real call is
+ * spent on finding out.
+ */
+final class ServerHealth {
+  private static final Duration PROBE_EVERY = Duration.ofSeconds(1);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final URI url;
+  private final HttpClient http;
+  private long probedAtNanos = System.nanoTime() - PROBE_EVERY.toNanos();
+  private boolean ready = true;
+
+  /** When the oldest probe since the last answer was sent, or null. */
+  private Long silentSinceNanos;
+
+  ServerHealth(URI url, HttpClient http) {
+    this.url = url;
+    this.http = http;
+  }
+
+  URI url() {
+    return url;
+  }
+
+  synchronized void failed() {
+    ready = false;
+  }
+
+  synchronized boolean isUsable() {
+    if (ready && silentSinceNanos == null) {
+      return true;
+    }
+    return silence().compareTo(PROBE_EVERY) < 0 && ready;
+  }
+
+  /** For how long it has answered no probe. Asking keeps the probes going. */
+  synchronized Duration silence() {
+    long now = System.nanoTime();
+    if (now - probedAtNanos >= PROBE_EVERY.toNanos()) {
+      probedAtNanos = now;
+      silentSinceNanos = silentSinceNanos == null ? now : silentSinceNanos;
+      var probe = HttpRequest.newBuilder(url.resolve("/readyz")).timeout(PROBE_TIMEOUT).build();
+      http.sendAsync(probe, BodyHandlers.discarding())
+          .thenAccept(answer -> answered(answer.statusCode()));
+    }
+    return silentSinceNanos == null ? Duration.ZERO : Duration.ofNanos(now - silentSinceNanos);
+  }
+
+  private synchronized void answered(int status) {
+    silentSinceNanos = null;
+    ready = status == 200;
+  }
+}
