@@ -184,13 +184,21 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (var node = new Node(settings())) {
-      Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
       node.catchUp();
       Thread.currentThread().join();
     } catch (WrongStore e) {
       throw new UsageError("cutcheck: " + e.getMessage());
     }
     return ExitCode.OK.number();
+  }
+
+  private static void stop(Node node) {
+    try (node) {
+      node.handOver();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** The settings of a node that is a whole cluster, on loopback. */

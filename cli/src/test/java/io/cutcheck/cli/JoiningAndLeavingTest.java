@@ -3,6 +3,7 @@ package io.cutcheck.cli;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.generate.Recipe;
 import io.cutcheck.testkit.Eventually;
 import java.io.RandomAccessFile;
 import java.net.Socket;
@@ -55,6 +56,41 @@ class JoiningAndLeavingTest {
       }
       cluster.awaitReady(2);
       Sample.of(folder, "later", 1).upload(cluster.api(2)).assertIntact(cluster.api(0));
+    }
+  }
+
+  @Test
+  void aNodeThatIsToldToStopFinishesOrGivesAwayItsChecks() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 3, "--cores", "1")) {
+      Sample run = Sample.of(folder, "run", Recipe.of(1, 16, 300_000)).upload(cluster.api(0));
+      Eventually.holds(
+          "the check to begin",
+          () -> cluster.api(0).get("/metrics").text().contains("waiting_to_check"));
+
+      cluster.node(0).stop();
+      assertThat(cluster.node(0).log()).contains("checked run,run", "handed over");
+      run.assertIntact(cluster.api(1));
+    }
+  }
+
+  @Test
+  void aNodeThatJoinsAWorkingClusterWarmsUpOnAPeersJob() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 3, "--cores", "1")) {
+      assertThat(cluster.node(2).log()).doesNotContain("warmed up");
+      cluster.node(2).stop();
+      Sample run =
+          Sample.of(folder, "hard", Recipe.of(1, 8, 250_000).hot(100_000_000_000_000L, false));
+      Files.writeString(
+          run.suite(),
+          "[q]\n"
+              + "query = 'possibly sum(p.x for p in procs) % 101 == 16'\n"
+              + "budget = 1_000_000_000_000_000");
+      run.upload(cluster.api(0));
+
+      cluster.node(2).start();
+      Eventually.holds(
+          "it to be warm", () -> cluster.api(2).get("/readyz?warm=true").status() == 200);
+      Eventually.holds("its log", () -> cluster.node(2).log().contains("warmed up on hard"));
     }
   }
 

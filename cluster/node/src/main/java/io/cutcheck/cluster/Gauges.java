@@ -26,6 +26,7 @@ record Gauges(MeterRegistry metrics) {
         "leader",
         "1 while this node leads the ZooKeeper servers",
         () -> coordination.leadsEnsemble() ? 1 : 0);
+    add("warm", "1 once this node has warmed up", () -> jobs.warmUp().isDone() ? 1 : 0);
     add("members", "nodes in the cluster", () -> coordination.members().list().size());
     add(
         "zookeeper.servers",

@@ -32,6 +32,7 @@ import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.s3.S3Service;
 import io.cutcheck.cluster.s3.SourceBuckets;
+import io.cutcheck.cluster.services.Handover;
 import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.cluster.store.CatalogRebuilder;
 import io.cutcheck.cluster.store.ForeignCatalog;
@@ -171,9 +172,16 @@ public final class Node implements AutoCloseable {
     store.start();
     own(jobs.start(tasks));
     persist(store::catchUp);
+    persist(() -> jobs.warmUp().start(tasks));
     readiness.open();
     tasks.repeat("reopen", Duration.ofMillis(RETRY_MILLIS), this::reopenIfNeeded);
     LOG.info("{} is ready at {}", peers.self().id(), peers.self().url());
+  }
+
+  /** Takes no new work, and finishes or gives away what it has. Call it before {@link #close}. */
+  public void handOver() throws InterruptedException {
+    readiness.block("this node is stopping");
+    new Handover(jobs, tasks.clock()).run();
   }
 
   private void openCatalog() throws IOException {

@@ -9,7 +9,8 @@ const size = (bytes) =>
 
 function nodeRow(node) {
   const state = !node.answers ? badge('failed', 'no answer')
-    : node.ready ? badge('passed', 'ready') : badge('running', 'catching up');
+    : !node.ready ? badge('running', 'catching up')
+      : node.warm || !node.stages ? badge('passed', 'ready') : badge('running', 'warming up');
   const role = node.leader ? 'ZooKeeper leader' : node.keeper && 'ZooKeeper server';
   const figures = !node.answers ? Array(7).fill('') : [
     ...[node.cores, node.running, Math.max(0, node.jobs - node.running), node.runs].map(number),

@@ -47,6 +47,9 @@ public record ClusterRoutes(
     if (obstacle.get().orElse(null) instanceof String reason) {
       throw new HttpProblem(503, reason);
     }
+    if (call.flag("warm") && !status.get().warm()) {
+      throw new HttpProblem(503, "this node is still warming up");
+    }
     call.reply(200, Map.of("status", "ready"));
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 /**
  * What a node says of itself.
  *
+ * @param warm whether it has warmed up, and takes its full share of uploads
  * @param leader whether its ZooKeeper server leads the ensemble
  * @param jobs its checks, waiting or running
  * @param lacking how many of its runs may have too few copies; {@code lackingRuns} names some
@@ -21,6 +22,7 @@ import java.util.List;
  */
 public record NodeStatus(
     boolean ready,
+    boolean warm,
     boolean leader,
     int cores,
     double cpuSeconds,
@@ -46,6 +48,7 @@ public record NodeStatus(
     List<String> lacking = stored.underReplicated();
     return new NodeStatus(
         ready,
+        jobs.warmUp().isDone(),
         coordination.leadsEnsemble(),
         jobs.scheduler().cores(),
         ProcessHandle.current().info().totalCpuDuration().map(t -> t.toMillis() / 1e3).orElse(0.0),

@@ -75,6 +75,8 @@ public final class JobDispatcher {
   private final JobQueue queue = new JobQueue();
   private final Semaphore relist = new Semaphore(1);
 
+  private volatile boolean stopped;
+
   public JobDispatcher(
       Catalog catalog,
       Peers peers,
@@ -110,6 +112,11 @@ public final class JobDispatcher {
     return catalog
         .queues()
         .watch(peers.self().id(), job -> offer(job.id(), job.origin()), this::relistSoon);
+  }
+
+  /** Starts no more jobs. */
+  public void stop() {
+    stopped = true;
   }
 
   /** How many jobs this node has, waiting or running. */
@@ -163,6 +170,8 @@ public final class JobDispatcher {
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       requeue(job, workClass, Duration.ofSeconds(e instanceof IOException ? 1 : 60));
       throw e;
+    } finally {
+      queue.passedOn(workClass);
     }
   }
 
@@ -186,6 +195,7 @@ public final class JobDispatcher {
     Permit permit =
         scheduler.request(
             workClass, job.history(), memory, TraceLoader.cost(run.record().memoryBytes()));
+    queue.passedOn(workClass);
     while (!permit.awaitAdmission(POLL)) {
       if (queue.changes(workClass) != changesSeen) {
         permit.close();
@@ -194,7 +204,11 @@ public final class JobDispatcher {
       }
     }
     job.setBackedOff(false);
-    tasks.once("a job", () -> run(job, workClass, suite, permit));
+    if (stopped) {
+      permit.close();
+    } else {
+      tasks.once("a job", () -> run(job, workClass, suite, permit));
+    }
   }
 
   private void run(QueuedJob job, WorkClass workClass, Suite suite, Permit permit)

@@ -85,6 +85,12 @@ public final class JobExecutor {
         .toList();
   }
 
+  /** Stops every attempt, which then publishes what it has. Returns whether all have ended. */
+  public boolean stopAll() {
+    running.values().forEach(JobAttempt::cancel);
+    return running.isEmpty();
+  }
+
   /** The check's record, if it is an open job of this node's. */
   Optional<CheckEntry> ownJob(CheckId id) throws Unavailable {
     return catalog

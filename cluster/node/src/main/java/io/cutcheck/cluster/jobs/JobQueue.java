@@ -25,6 +25,7 @@ final class JobQueue {
     final NavigableSet<QueuedJob> longestWaiting = sortedBy(ServiceHistory.LONGEST_WAITING);
     long taken;
     long changes;
+    long costBeingStarted;
 
     WaitingLine(WorkClass workClass) {
       preferred =
@@ -78,6 +79,7 @@ final class JobQueue {
           (ServiceHistory.isRoundRobin(line.taken++) ? line.longestWaiting : line.preferred)
               .getFirst();
       remove(line, job);
+      line.costBeingStarted = job.cost();
       return job;
     }
   }
@@ -97,8 +99,13 @@ final class JobQueue {
     return waiting;
   }
 
+  /** The job that was last taken is known to the scheduler now, or has been put off. */
+  synchronized void passedOn(WorkClass workClass) {
+    lines.get(workClass).costBeingStarted = 0;
+  }
+
   synchronized long waitingCost() {
-    return waitingCost;
+    return waitingCost + lines.get(WorkClass.UPLOAD).costBeingStarted;
   }
 
   /** The size of the traces that the waiting jobs hold. */

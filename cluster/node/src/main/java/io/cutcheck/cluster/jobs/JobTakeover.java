@@ -82,6 +82,12 @@ public final class JobTakeover {
     }
   }
 
+  /** Moves this node's own urgent jobs that it has not started. */
+  public void giveAwayWaitingJobs() throws Unavailable {
+    String self = peers.self().id();
+    move(self, urgentJobsOf(self), JobClaim::waits);
+  }
+
   private List<Queued> urgentJobsOf(String node) throws Unavailable {
     return catalog.queues().of(node).stream()
         .filter(job -> job.origin() != JobOrigin.BACKGROUND)

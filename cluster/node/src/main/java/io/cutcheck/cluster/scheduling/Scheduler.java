@@ -106,6 +106,11 @@ public final class Scheduler {
         Math.max(0, admission.freeMemory()));
   }
 
+  /** Whether any work of this class is waiting or running. */
+  public synchronized boolean has(WorkClass workClass) {
+    return permits.stream().anyMatch(p -> p.workClass == workClass);
+  }
+
   /** Whether work other than spare work has lately used a good part of the cores. */
   public synchronized boolean isBusy() {
     if (isDecisionDue()) {

@@ -16,6 +16,7 @@ import io.cutcheck.cluster.jobs.OwnerSelector;
 import io.cutcheck.cluster.jobs.SuiteCache;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.jobs.VerdictPublisher;
+import io.cutcheck.cluster.jobs.WarmUp;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.reports.BatchHistory;
 import io.cutcheck.cluster.reports.DigestBuilder;
@@ -50,6 +51,7 @@ public record NodeServices(
     JobExecutor executor,
     JobTakeover takeover,
     JobStealer stealer,
+    WarmUp warmUp,
     SearchService searches,
     ReportReader reports,
     OnDemandViews views,
@@ -96,7 +98,10 @@ public record NodeServices(
             recorder,
             dispatcher,
             stages);
-    var uploads = new UploadRouter(catalog, peers, store, scheduler, pipeline, metrics, tasks);
+    var warmUp = new WarmUp(catalog, peers, scheduler, loader, suites, settings.options());
+    var uploads =
+        new UploadRouter(
+            catalog, peers, store, scheduler, pipeline, warmUp::isDone, metrics, tasks);
     var onDemand = new OnDemandWork(scheduler, loader, options, clock);
     var proofs = new ProofService(suites, publisher, onDemand);
     var digests = new DigestBuilder(catalog, publisher, clock);
@@ -118,6 +123,7 @@ public record NodeServices(
             () -> dispatcher.jobs() < settings.cores() && uploads.backlog() == 0,
             store::nodesFor,
             settings.cores()),
+        warmUp,
         searches,
         new ReportReader(catalog, peers, publisher, suites, executor, proofs, clock),
         new OnDemandViews(onDemand),

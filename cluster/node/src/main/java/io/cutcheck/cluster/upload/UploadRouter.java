@@ -13,6 +13,7 @@ import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.StageTimes.Stage;
+import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.RunStore;
@@ -25,7 +26,9 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +39,11 @@ public final class UploadRouter {
 
   /** Backlogs are in MiB of trace for each core. A full-size run is about 200. */
   private static final long REFUSE_FROM = 2000;
+
+  /**
+   * Added while the node warms up. It then takes uploads only if its peers have several runs each.
+   */
+  private static final long COLD_BACKLOG = 1200;
 
   private static final int MOST_WAITING_A_CORE = 128;
 
@@ -59,6 +67,7 @@ public final class UploadRouter {
   private final UploadPipeline pipeline;
   private final UploadForwarder forwarder;
   private final ForwardingLoad forwardingLoad;
+  private final BooleanSupplier warm;
   private final MeterRegistry metrics;
   private final StageTimes stages;
   private final Clock clock;
@@ -67,12 +76,16 @@ public final class UploadRouter {
   /** Work that was taken on and the scheduler does not know of yet. */
   private final AtomicLong reserved = new AtomicLong();
 
+  private final AtomicInteger open = new AtomicInteger();
+  private volatile boolean stopping;
+
   public UploadRouter(
       Catalog catalog,
       Peers peers,
       RunStore store,
       Scheduler scheduler,
       UploadPipeline pipeline,
+      BooleanSupplier warm,
       MeterRegistry metrics,
       BackgroundTasks tasks) {
     this.catalog = catalog;
@@ -82,6 +95,7 @@ public final class UploadRouter {
     this.pipeline = pipeline;
     this.forwardingLoad = new ForwardingLoad(scheduler.cores(), tasks.clock()::nanoTime);
     this.forwarder = new UploadForwarder(peers, forwardingLoad, tasks);
+    this.warm = warm;
     this.metrics = metrics;
     this.stages = pipeline.stages();
     this.clock = tasks.clock();
@@ -94,11 +108,26 @@ public final class UploadRouter {
 
   /** What a new upload would wait behind here. */
   public long backlog() {
-    return takesRuns() ? forwardingLoad.effectiveBacklog(queued()) : UploadForwarder.FULL;
+    long cold = warm.getAsBoolean() ? 0 : COLD_BACKLOG;
+    return takesRuns() ? cold + forwardingLoad.effectiveBacklog(queued()) : UploadForwarder.FULL;
+  }
+
+  /** From now on uploads are only passed on. */
+  public void stopTaking() {
+    stopping = true;
+  }
+
+  /**
+   * Whether no upload is on its way through this node, and no first check is waiting or running.
+   */
+  public boolean isIdle() {
+    return open.get() == 0
+        && pipeline.dispatcher().waitingCost() == 0
+        && !scheduler.has(WorkClass.UPLOAD);
   }
 
   private boolean takesRuns() {
-    return peers.isWorker() && store.scratch().freeBytes() > 0;
+    return !stopping && peers.isWorker() && store.scratch().freeBytes() > 0;
   }
 
   private long queued() {
@@ -115,10 +144,13 @@ public final class UploadRouter {
       throws IOException, InterruptedException {
     CrashPoint.UPLOAD_RECEIVED.reach();
     UploadReceipt receipt;
+    open.incrementAndGet();
     try {
       receipt = route(upload, received);
     } catch (RejectedRun e) {
       receipt = UploadReceipt.rejected(upload.run(), e);
+    } finally {
+      open.decrementAndGet();
     }
     String outcome = receipt.kind().name().toLowerCase(Locale.ROOT);
     metrics.counter("cutcheck.uploads", "outcome", outcome).increment();
@@ -188,10 +220,13 @@ public final class UploadRouter {
     if (!reserve(offer.estimate(), backlog -> PeerSelector.isWorthIt(offer.backlog(), backlog))) {
       throw new Unavailable("this node has become as busy");
     }
+    open.incrementAndGet();
     try {
       return validateHere(offer.upload(), offer.estimate(), () -> fetch(offer));
     } catch (RejectedRun e) {
       return UploadReceipt.rejected(offer.upload().run(), e);
+    } finally {
+      open.decrementAndGet();
     }
   }
 
