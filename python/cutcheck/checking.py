@@ -3,6 +3,7 @@
 import importlib.metadata
 import json
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -12,17 +13,24 @@ from pathlib import Path
 # The higher exit codes mean that the program failed, and say nothing about the run.
 _HIGHEST_VERDICT_EXIT = 3
 
+# As in "  ok    most_credits  measured 1,200  (sum)".
+_PEAK = re.compile(r"^  \S+ +(.+?) +measured (-?[0-9,]+)", re.MULTILINE)
+
 
 class CheckFailed(AssertionError):
     """A verdict was not as expected, or the logs or the query were refused."""
 
 
-def check(run, *queries, suite=None, expect=None, strict=True, page=None, options=()):
+def check(run, *queries, suite=None, expect=None, params=None, only=(), strict=True, page=None, options=()):
     """Raises CheckFailed, with the reason, unless every verdict on the run is as expected.
+
+    Returns the values of the peaks ("highest", "lowest"), by their names. Queries are named query1 and so on.
 
     run: a folder or tar of logs.
     expect: for the queries. By default "never_held" for possibly, and "held" for definitely.
     suite: a suite's file, instead of queries.
+    params: overrides of the suite's parameters, such as {"cap": 5}.
+    only: a glob, or several, for the names of the suite's questions to ask.
     strict: whether a warning, such as that of a likely typo, is a failure.
     page: where to save a page that shows the witnesses.
     options: more options for `cutcheck check`, such as ["--skew", "10"].
@@ -34,6 +42,8 @@ def check(run, *queries, suite=None, expect=None, strict=True, page=None, option
             suite = Path(scratch, "queries.toml")
             suite.write_text(_suite_text(queries, expect), encoding="utf-8")
         command = [find_program(), "check", run, "--suite", suite, *options]
+        command += [f"--param={name}={json.dumps(value, ensure_ascii=False)}" for name, value in (params or {}).items()]
+        command += [f"--only={glob}" for glob in ([only] if isinstance(only, str) else only)]
         command += ["--strict"] if strict else []
         command += ["--html", page] if page else []
         done = subprocess.run(
@@ -48,6 +58,7 @@ def check(run, *queries, suite=None, expect=None, strict=True, page=None, option
     if done.returncode:
         saved = f"\npage: {Path(page).absolute().as_uri()}" if page and Path(page).exists() else ""
         raise CheckFailed(f"{done.stdout.strip()}{saved}\nlogs: {run}")
+    return {name: int(value.replace(",", "")) for name, value in _PEAK.findall(done.stdout)}
 
 
 def _suite_text(queries, expect):

@@ -6,6 +6,7 @@
 
 The marker takes the arguments of `cutcheck.check`. A relative suite is sought beside the test's
 file first. The run is checked when the test function returns, before its fixtures are torn down.
+The value of each peak becomes a property of the test.
 """
 
 from pathlib import Path
@@ -19,7 +20,7 @@ from .run_log import RunLog
 def pytest_configure(config):
     config.addinivalue_line(
         "markers",
-        "cutcheck(*queries, suite=None, expect=None, strict=True, options=()):"
+        "cutcheck(*queries, suite=None, expect=None, params=None, only=(), strict=True, options=()):"
         " check the logs of the run_log fixture when the test ends",
     )
 
@@ -48,7 +49,7 @@ def pytest_runtest_call(item):
         if beside_test.is_file():
             arguments["suite"] = beside_test
         try:
-            check(run.folder, *marker.args, **arguments)
+            item.user_properties.extend(check(run.folder, *marker.args, **arguments).items())
         except CheckFailed as failure:
             failures.append(str(failure))
     if failures:

@@ -24,3 +24,22 @@ def test_a_test_fails_with_its_witness_unless_verdicts_are_as_expected(pytester)
     result.stdout.fnmatch_lines(
         ["*test_hand_over?False?*", "*witness: a=0 b=1*", "page: file://*.html", '*warning*"kepper"*']
     )
+
+
+def test_a_suite_takes_parameters_and_its_peaks_become_properties(pytester):
+    pytester.makefile(
+        ".toml",
+        shared="[params]\neach = 1\nwho = ''\n[left_out]\nquery = 'possibly true'",
+        counted="include = ['shared.toml']\n[most_tokens]\nquery = 'highest each * proc(who).tokens'",
+    )
+    pytester.makepyfile(
+        """
+        import pytest
+
+        @pytest.mark.cutcheck(suite="counted.toml", params={"each": 1000, "who": "a"}, only="most_*")
+        def test_tokens(run_log):
+            run_log.process("a", tokens=2).event(set={"tokens": 1})
+        """
+    )
+    pytester.runpytest("--junitxml=results.xml").assert_outcomes(passed=1)
+    assert '<property name="most_tokens" value="2000"' in (pytester.path / "results.xml").read_text()

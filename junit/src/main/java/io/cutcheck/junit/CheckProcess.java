@@ -8,8 +8,11 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.ExtensionConfigurationException;
 
@@ -18,6 +21,10 @@ final class CheckProcess {
   /** The higher exit codes mean that the program failed, and say nothing about the run. */
   private static final int HIGHEST_VERDICT_EXIT = 3;
 
+  /** As in " ok most_credits measured 1,200 (sum)". */
+  private static final Pattern PEAK = Pattern.compile("(?m)^  \\S+ +(.+?) +measured (-?[0-9,]+)");
+
+  private final Map<String, String> peaks = new LinkedHashMap<>();
   private final String command;
   private final Path run;
 
@@ -29,13 +36,14 @@ final class CheckProcess {
   }
 
   /** Returns what to tell the user, unless every verdict is as expected. */
-  Optional<String> failure(Path suite, Cutcheck annotation, int number)
+  Optional<String> failure(Path suite, List<String> suiteOptions, Cutcheck annotation, int number)
       throws IOException, InterruptedException {
     String name = number == 1 ? "report" : "report-" + number;
     Path page = run.resolveSibling(name + ".html");
     Path output = run.resolveSibling(name + ".txt");
     List<String> words = new ArrayList<>(List.of(command, "check", run.toString()));
     words.addAll(List.of("--suite", suite.toString(), "--html", page.toString()));
+    words.addAll(suiteOptions);
     words.addAll(List.of(annotation.options()));
     if (annotation.strict()) {
       words.add("--strict");
@@ -52,8 +60,16 @@ final class CheckProcess {
     if (exit > HIGHEST_VERDICT_EXIT) {
       throw new IOException(command + " failed with exit code " + exit + ":\n" + text);
     }
+    PEAK.matcher(text)
+        .results()
+        .forEach(peak -> peaks.put(peak.group(1), peak.group(2).replace(",", "")));
     String pageLine = Files.exists(page) ? "\npage: " + page.toUri() : "";
     return exit == 0 ? Optional.empty() : Optional.of(text + pageLine + "\nlogs: " + run);
+  }
+
+  /** The values of the peaks that its checks have measured, by name. */
+  Map<String, String> peaks() {
+    return peaks;
   }
 
   private static String findProgram() throws IOException {

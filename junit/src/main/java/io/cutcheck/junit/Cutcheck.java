@@ -30,7 +30,10 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Target({ElementType.TYPE, ElementType.METHOD, ElementType.ANNOTATION_TYPE})
 @ExtendWith(CutcheckExtension.class)
 public @interface Cutcheck {
-  /** Queries. A {@code possibly} is expected never to hold, and a {@code definitely} to hold. */
+  /**
+   * Queries. A {@code possibly} is expected never to hold, and a {@code definitely} to hold. The
+   * value of a {@code highest} or {@code lowest} becomes a report entry of the test.
+   */
   String[] query() default {};
 
   /** Another expectation for the queries: {@code held}, {@code never_held} or {@code avoidable}. */
@@ -38,6 +41,12 @@ public @interface Cutcheck {
 
   /** Suites, each a file or a resource on the class path. */
   String[] suite() default {};
+
+  /** Overrides of the suites' parameters, such as {@code "cap=5"}. */
+  String[] params() default {};
+
+  /** Globs for the names of the suites' questions to ask. By default, all. */
+  String[] only() default {};
 
   /** Whether a warning, such as that of a likely typo, fails the test. */
   boolean strict() default true;

@@ -57,16 +57,34 @@ final class CutcheckExtension implements ParameterResolver, AfterEachCallback {
     List<String> failures = new ArrayList<>();
     int checks = 0;
     for (Cutcheck annotation : annotations(test)) {
-      for (Path suite : suites.of(annotation)) {
-        program.failure(suite, annotation, ++checks).ifPresent(failures::add);
+      if (annotation.query().length > 0) {
+        Path queries = suites.ofQueries(annotation);
+        program.failure(queries, List.of(), annotation, ++checks).ifPresent(failures::add);
+      }
+      List<String> overrides = overrides(annotation);
+      for (String name : annotation.suite()) {
+        program
+            .failure(suites.find(name), overrides, annotation, ++checks)
+            .ifPresent(failures::add);
       }
     }
+    program.peaks().forEach(test::publishReportEntry);
     if (checks == 0) {
       throw new ExtensionConfigurationException("@Cutcheck needs a query or a suite");
     }
     if (!failures.isEmpty()) {
       throw new AssertionFailedError(String.join("\n", failures));
     }
+  }
+
+  private static List<String> overrides(Cutcheck annotation) {
+    List<String> words = new ArrayList<>();
+    Stream.of(annotation.params()).forEach(parameter -> words.add("--param=" + parameter));
+    Stream.of(annotation.only()).forEach(glob -> words.add("--only=" + glob));
+    if (!words.isEmpty() && annotation.suite().length == 0) {
+      throw new ExtensionConfigurationException("params and only of @Cutcheck need a suite");
+    }
+    return words;
   }
 
   /** Those of the method, of its class, and of the classes around that. */

@@ -2,10 +2,15 @@ package io.cutcheck.junit;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.JarURLConnection;
+import java.net.URI;
+import java.net.URL;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Collections;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 import org.junit.jupiter.api.extension.ExtensionConfigurationException;
 
 /** Finds or writes the suite files that an annotation asks for. */
@@ -19,30 +24,43 @@ final class SuiteFiles {
     this.folder = folder;
   }
 
-  List<Path> of(Cutcheck annotation) throws IOException {
-    List<Path> suites = new ArrayList<>();
-    if (annotation.query().length > 0) {
-      suites.add(Files.writeString(newFile(), toml(annotation)));
-    }
-    for (String name : annotation.suite()) {
-      suites.add(Files.isRegularFile(Path.of(name)) ? Path.of(name) : copyResource(name));
-    }
-    return suites;
+  Path ofQueries(Cutcheck annotation) throws IOException {
+    return Files.writeString(folder.resolve("suite-" + ++written + ".toml"), toml(annotation));
   }
 
-  private Path copyResource(String name) throws IOException {
-    String resource = testClass.getResource(name) == null ? "/" + name : name;
-    try (InputStream in = testClass.getResourceAsStream(resource)) {
-      if (in == null) {
-        throw new ExtensionConfigurationException(
-            "the suite " + name + " is neither a file nor on the class path");
+  /** A suite stays among its neighbours, since it may include them. */
+  Path find(String name) throws IOException {
+    if (Files.isRegularFile(Path.of(name))) {
+      return Path.of(name);
+    }
+    URL resource = testClass.getResource(testClass.getResource(name) == null ? "/" + name : name);
+    if (resource == null) {
+      throw new ExtensionConfigurationException(
+          "the suite " + name + " is neither a file nor on the class path");
+    }
+    URLConnection connection = resource.openConnection();
+    return connection instanceof JarURLConnection
+        ? unpackSuites((JarURLConnection) connection)
+        : Path.of(URI.create(resource.toString()));
+  }
+
+  private Path unpackSuites(JarURLConnection suite) throws IOException {
+    Path root = folder.resolve("suites-" + ++written).normalize();
+    suite.setUseCaches(false);
+    try (JarFile jar = suite.getJarFile()) {
+      for (JarEntry entry : Collections.list(jar.entries())) {
+        Path file = root.resolve(entry.getName()).normalize();
+        boolean wanted =
+            entry.getName().endsWith(".toml") || entry.getName().equals(suite.getEntryName());
+        if (wanted && file.startsWith(root)) {
+          Files.createDirectories(file.getParent());
+          try (InputStream in = jar.getInputStream(entry)) {
+            Files.copy(in, file);
+          }
+        }
       }
-      return Files.write(newFile(), in.readAllBytes());
     }
-  }
-
-  private Path newFile() {
-    return folder.resolve("suite-" + ++written + ".toml");
+    return root.resolve(suite.getEntryName());
   }
 
   private static String toml(Cutcheck annotation) {

@@ -5,16 +5,25 @@ import static org.junit.platform.engine.discovery.DiscoverySelectors.selectClass
 
 import io.cutcheck.log.ProcessLog;
 import io.cutcheck.log.RunLog;
+import java.io.InputStream;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.engine.TestExecutionResult;
+import org.junit.platform.engine.reporting.ReportEntry;
 import org.junit.platform.testkit.engine.EngineTestKit;
+import org.junit.platform.testkit.engine.Events;
 
 /** Runs a user's tests in a JUnit engine of their own, against the real program. */
 class CutcheckExtensionTest {
@@ -23,14 +32,15 @@ class CutcheckExtensionTest {
   @Test
   void aTestFailsWithTheReasonAndAPageUnlessItsVerdictsAreAsExpected() {
     Map<String, String> outcomes = new HashMap<>();
-    EngineTestKit.engine("junit-jupiter")
-        .selectors(selectClass(TokenHandover.class))
-        .configurationParameter("cutcheck.folder", folder.toString())
-        .configurationParameter("cutcheck.command", Path.of("../cutcheck").toAbsolutePath() + "")
-        .execute()
-        .testEvents()
-        .finished()
-        .stream()
+    Events events =
+        EngineTestKit.engine("junit-jupiter")
+            .selectors(selectClass(TokenHandover.class))
+            .configurationParameter("cutcheck.folder", folder.toString())
+            .configurationParameter(
+                "cutcheck.command", Path.of("../cutcheck").toAbsolutePath() + "")
+            .execute()
+            .testEvents();
+    events.finished().stream()
         .forEach(
             event ->
                 outcomes.put(
@@ -47,6 +57,29 @@ class CutcheckExtensionTest {
     assertThat(page).content().contains("two_tokens");
     assertThat(outcomes.get("typo()")).contains("warning", "\"kepper\"");
     assertThat(outcomes.get("forgotten()")).contains("never ended with log()");
+    assertThat(outcomes).containsEntry("withParameters()", "passed");
+    assertThat(events.reportingEntryPublished().map(it -> it.getRequiredPayload(ReportEntry.class)))
+        .map(ReportEntry::getKeyValuePairs)
+        .containsExactly(Map.of("most_tokens", "1000"));
+  }
+
+  @Test
+  void aSuiteInAJarCanIncludeItsNeighbours() throws Exception {
+    Path jar = folder.resolve("suites.jar");
+    try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
+      for (String name : List.of("lib/top.toml", "lib/included.toml")) {
+        out.putNextEntry(new JarEntry(name));
+      }
+      out.putNextEntry(new JarEntry("io/cutcheck/junit/Cutcheck.class"));
+      try (InputStream anyClass = Cutcheck.class.getResourceAsStream("Cutcheck.class")) {
+        anyClass.transferTo(out);
+      }
+    }
+    try (var loader = new URLClassLoader(new URL[] {jar.toUri().toURL()}, null)) {
+      Class<?> inJar = loader.loadClass(Cutcheck.class.getName());
+      Path top = new SuiteFiles(inJar, folder).find("lib/top.toml");
+      assertThat(top.resolveSibling("included.toml")).exists();
+    }
   }
 
   @Cutcheck(suite = "tokens.toml")
@@ -72,11 +105,21 @@ class CutcheckExtensionTest {
 
     @Test
     @Cutcheck(query = "possibly\n proc(\"a\").token", expect = "held")
-    void expected() {}
+    void expected() {
+      a.set("token", false);
+    }
 
     @Test
     @Cutcheck(query = "possibly any(p.role == \"kepper\" for p in procs)")
-    void typo() {}
+    void typo() {
+      a.set("token", false);
+    }
+
+    @Test
+    @Cutcheck(suite = "counted.toml", params = "each=1000", only = "most_*")
+    void withParameters() {
+      a.set("token", false);
+    }
 
     @Test
     void forgotten() {
