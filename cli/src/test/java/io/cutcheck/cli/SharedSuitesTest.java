@@ -1,0 +1,56 @@
+package io.cutcheck.cli;
+
+import static io.cutcheck.cli.Ran.cutcheck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The suites in {@code suites/}, which users include. */
+class SharedSuitesTest {
+  private static final Path SUITES = Ran.REPOSITORY.resolve("suites");
+
+  @ParameterizedTest
+  @CsvSource({
+    "raft.toml, examples/raft, 0 questions",
+    "two-phase-commit.toml, examples/bank, 0 questions",
+    "money.toml, suites/fixtures/transfer, 1 question"
+  })
+  void passesOnAHealthyRunAndFailsOnItsFixtures(String name, String healthy, String peaks) {
+    Path suite = SUITES.resolve(name);
+    Ran checked = cutcheck("check", Ran.REPOSITORY.resolve(healthy), "--suite", suite, "--strict");
+    assertThat(checked.exit()).as(checked.out()).isZero();
+    Ran tested = cutcheck("test", suite);
+    assertThat(tested.exit()).as(tested.out()).isZero();
+    assertThat(tested.out()).contains(peaks + " with no run").doesNotContain("warning");
+  }
+
+  @Test
+  void allCanBeIncludedAtOnceUnderOtherNames(@TempDir Path folder) throws IOException {
+    Path run = Files.createDirectory(folder.resolve("run"));
+    try (Stream<Path> logs = Files.list(SUITES.resolve("fixtures/raft-amnesia"))) {
+      for (Path log : logs.toList()) {
+        String renamed = Files.readString(log).replace("\"term\"", "\"epoch\"");
+        Files.writeString(run.resolve(log.getFileName()), renamed.replace("leader", "boss"));
+      }
+    }
+    Path suite =
+        Files.writeString(
+            folder.resolve("suite.toml"),
+            """
+            include = ['%s/raft.toml', '%1$s/two-phase-commit.toml', '%1$s/money.toml']
+            [params]
+            raft_term = "epoch"
+            raft_leader = "boss"
+            """
+                .formatted(SUITES));
+    assertThat(cutcheck("check", run, "--suite", suite, "--only", "raft_*").out())
+        .endsWith("1 as expected, 6 failed\n");
+  }
+}
