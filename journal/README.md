@@ -14,6 +14,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [hostile-input](hostile-input.md) | input that is small on the wire and large on the heap |
 | | [reading-payments](reading-payments.md) | keep only changes, in few bytes; parse groups of logs in parallel, and merge them in order |
 | | [query-front-end](query-front-end.md) | a parser by hand, and how a query is fitted to a run |
+| | [suites-as-code](suites-as-code.md) | definitions are expanded on tokens, with a source map; warnings of empty passes |
 | | [span-order](span-order.md) | ordering OpenTelemetry spans whose clock is coarse |
 | | [logging-libraries](logging-libraries.md) | one write for each event, and tests that run the program |
 | deciding | [planning](planning.md) | go by a query's meaning, not its spelling |
@@ -21,6 +22,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [several-sums](several-sums.md) | cutting planes over flows, and where to split |
 | | [pairs-and-clocks](pairs-and-clocks.md) | two intervals at once: walks first, clocks last |
 | | [sums](sums.md) | bound first, and solve flows only where the bound allows |
+| | [peaks](peaks.md) | `highest` as a few ordinary questions: gallop, bisect, and try the best value early |
 | | [definitely](definitely.md) | conjunctions with no clocks, and a schedule in linear time |
 | | [beyond the classes](beyond-the-classes.md) | bottlenecks that every schedule passes, schedules led by flows, and splits by value |
 | | [joins](joins.md) | invariants about one shard, key or message, decided as a database would |
