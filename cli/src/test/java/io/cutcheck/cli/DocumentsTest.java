@@ -59,6 +59,8 @@ class DocumentsTest {
       strings = {
         "README.md",
         "docs/tutorial.md",
+        "docs/suites.md",
+        "docs/what-a-pass-covers.md",
         "docs/diagnosing.md",
         "docs/cookbook.md",
         "docs/inspecting.md",
