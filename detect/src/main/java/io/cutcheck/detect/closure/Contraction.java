@@ -1,6 +1,7 @@
 package io.cutcheck.detect.closure;
 
 import io.cutcheck.detect.order.Edges;
+import io.cutcheck.detect.order.RankedBitSet;
 import io.cutcheck.trace.Events;
 import java.util.Arrays;
 

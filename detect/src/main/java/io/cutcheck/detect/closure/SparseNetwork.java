@@ -2,6 +2,7 @@ package io.cutcheck.detect.closure;
 
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.RankedBitSet;
 import io.cutcheck.query.proof.Flow;
 import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -1,12 +1,12 @@
 package io.cutcheck.detect.join;
 
-import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StateTerm;
 import io.cutcheck.detect.join.column.ColumnStore;
+import io.cutcheck.detect.join.column.StepColumn;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.MovingCut;
 import io.cutcheck.query.meter.Meter;
@@ -58,13 +58,14 @@ record CutRange(int[] least, int[] greatest) {
             .map(StateTerm::name)
             .filter(it -> names.contains(it) && it.sort() == BoundName.Sort.CURRENT_STATE);
     for (int process : name.map(BoundName::processes).orElse(new int[0])) {
-      StepFunction holds = columns.columnsOf(condition).apply(process).steps();
-      int last = holds.size() - 1;
-      if (holds.value(0) == 0) {
-        least[process] = Math.max(least[process], holds.end(0));
+      StepColumn holds = columns.columnOf(condition);
+      int first = holds.stepAt(process, 0);
+      int last = holds.endStep(process) - 1;
+      if (holds.steps().value(first) == 0) {
+        least[process] = Math.max(least[process], holds.lastState(process, first) + 1);
       }
-      if (holds.value(last) == 0) {
-        greatest[process] = Math.min(greatest[process], holds.start(last) - 1);
+      if (holds.steps().value(last) == 0) {
+        greatest[process] = Math.min(greatest[process], holds.firstState(process, last) - 1);
       }
     }
   }

@@ -1,7 +1,6 @@
 package io.cutcheck.detect.join;
 
-import io.cutcheck.query.Span;
-import java.util.List;
+import io.cutcheck.query.proof.JoinPlan;
 
 /** What a join found. */
 public sealed interface JoinResult {
@@ -12,8 +11,8 @@ public sealed interface JoinResult {
    */
   record Match(int[] cut, int[] leastStates, int[] greatestStates) implements JoinResult {}
 
-  /** The predicate is true at no cut. {@code order} has the domains, as their names were bound. */
-  record NoMatch(List<Span> order) implements JoinResult {}
+  /** The predicate is true at no cut. The plan says how that was found. */
+  record NoMatch(JoinPlan plan) implements JoinResult {}
 
   /** The steps ran out, or a case depended on too many processes at once. */
   record Unfinished() implements JoinResult {}

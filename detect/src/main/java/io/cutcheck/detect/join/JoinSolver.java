@@ -1,22 +1,20 @@
 package io.cutcheck.detect.join;
 
-import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.Stability;
 import io.cutcheck.detect.join.column.ColumnStore;
+import io.cutcheck.detect.join.column.RunIndexes;
+import io.cutcheck.detect.join.interval.CutBounds;
 import io.cutcheck.detect.join.scan.JoinContext;
 import io.cutcheck.detect.join.scan.JoinExecution;
-import io.cutcheck.detect.join.scan.StepAccount;
 import io.cutcheck.detect.order.ClusterClocks;
-import io.cutcheck.detect.order.CutBounds;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.MovingCut;
-import io.cutcheck.detect.order.Reachability;
 import io.cutcheck.query.Modality;
-import io.cutcheck.query.Span;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.proof.JoinPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,10 +25,12 @@ import java.util.Optional;
  * join. Real invariants are about one shard, one key or one message at a time, so their equalities
  * leave few tuples, and each tuple is about few processes.
  *
- * <p>Names are bound one after another, from hash indexes, each narrowing the cuts to those in
- * which its member exists. What is left of a tuple is settled by branch and bound with interval
- * arithmetic. The order that narrows the cuts is a projection, onto each cluster of processes and
- * onto one chain of events, so a refutation is sound; a match is tested on the real order.
+ * <p>It works on batches of cases, a column at a time (Boncz and others 2005). Names are bound one
+ * after another from hashed tables, whose buckets are summarised before they are paired. Each name
+ * narrows the cuts to those in which its member exists. The cases that are left are settled by
+ * branch and bound with interval arithmetic. The order that narrows the cuts is a projection, onto
+ * each cluster of processes and onto one chain of events, so a refutation is sound; a match is
+ * tested on the real order.
  *
  * <p>Cost: the rows of the tables plus the tuples that the equalities leave, for most invariants.
  * One solver serves all questions about an order, on any threads.
@@ -38,6 +38,7 @@ import java.util.Optional;
 public final class JoinSolver {
   private final EventOrder order;
   private final ClusterClocks clusters;
+  private final RunIndexes indexes;
 
   /** The order must be a whole run's, not a slice. */
   public JoinSolver(EventOrder order) {
@@ -48,6 +49,7 @@ public final class JoinSolver {
   public JoinSolver(ClusterClocks clusters) {
     this.order = clusters.order();
     this.clusters = clusters;
+    this.indexes = new RunIndexes(order.trace());
   }
 
   /** Looks at all consistent cuts. */
@@ -57,7 +59,7 @@ public final class JoinSolver {
 
   /** Looks at the consistent cuts between two of them. */
   public JoinResult solve(JoinQuery query, int[] least, int[] greatest, Meter meter) {
-    List<Span> spans = new ArrayList<>();
+    List<List<JoinPlan.Step>> loops = new ArrayList<>();
     JoinResult.Match earliest = null;
     boolean complete = true;
     for (ConjunctiveQuery alternative : query.alternatives()) {
@@ -65,14 +67,14 @@ public final class JoinSolver {
         case JoinResult.Match match ->
             earliest =
                 earliest == null || size(match.cut()) < size(earliest.cut()) ? match : earliest;
-        case JoinResult.NoMatch(List<Span> bound) -> spans.addAll(bound);
+        case JoinResult.NoMatch(JoinPlan plan) -> loops.addAll(plan.loops());
         case JoinResult.Unfinished _ -> complete = false;
       }
     }
     if (earliest != null) {
       return earliest;
     }
-    return complete ? new JoinResult.NoMatch(spans) : new JoinResult.Unfinished();
+    return complete ? noMatch(loops) : new JoinResult.Unfinished();
   }
 
   /** A match through whose cuts every schedule passes. That none is found proves nothing. */
@@ -111,54 +113,44 @@ public final class JoinSolver {
   }
 
   private JoinResult join(
-      JoinQuery query,
-      ConjunctiveQuery alternative,
-      Modality modality,
-      CutRange whole,
-      Meter meter) {
+      JoinQuery query, ConjunctiveQuery alternative, Modality modality, CutRange whole, Meter all) {
+    Meter meter = all.share(Long.MAX_VALUE); // a first match lowers its limit
     try {
-      ColumnStore columns = new ColumnStore(order.trace(), query.codes(), meter);
+      ColumnStore columns = new ColumnStore(indexes, query.codes(), meter);
       Optional<CutRange> range =
           modality == Modality.POSSIBLY
               ? whole.narrowedBy(alternative, order, columns, meter)
               : Optional.of(whole);
       if (range.isEmpty()) {
-        return new JoinResult.NoMatch(List.of());
+        return noMatch(List.of());
       }
 
-      Reachability reachability = new Reachability(order, clusters, meter);
       CutBounds bounds =
-          new CutBounds(order, clusters, reachability, range.get().least(), range.get().greatest());
-      return resultOf(
-          new JoinExecution(
-              alternative,
-              modality,
-              new JoinContext(
-                  order,
-                  query.codes(),
-                  columns,
-                  bounds,
-                  clusters,
-                  reachability,
-                  new StepAccount(meter))));
+          new CutBounds(clusters, range.get().least(), range.get().greatest(), meter);
+      JoinContext context = new JoinContext(clusters, indexes, columns, bounds, meter);
+      return resultOf(new JoinExecution(alternative, modality, context), query);
     } catch (OutOfSteps _) {
       return new JoinResult.Unfinished();
     }
   }
 
-  private JoinResult resultOf(JoinExecution execution) {
+  private JoinResult resultOf(JoinExecution execution, JoinQuery query) {
     if (execution.match().isPresent()) {
-      int[] needed = execution.match().get();
+      int[] needed = execution.match().get().leastStates();
       MovingCut closure = order.rising();
       for (int process = 0; process < needed.length; process++) {
         closure.moveTo(process, needed[process]);
       }
       closure.settle();
-      return new JoinResult.Match(closure.cut(), needed, execution.allowedStates());
+      return new JoinResult.Match(closure.cut(), needed, execution.match().get().greatestStates());
     }
     return execution.isComplete()
-        ? new JoinResult.NoMatch(execution.order().stream().map(BoundName::span).toList())
+        ? noMatch(execution.loops(query.spans()))
         : new JoinResult.Unfinished();
+  }
+
+  private JoinResult noMatch(List<List<JoinPlan.Step>> loops) {
+    return new JoinResult.NoMatch(new JoinPlan(loops, clusters.clusters()));
   }
 
   private static long size(int[] cut) {

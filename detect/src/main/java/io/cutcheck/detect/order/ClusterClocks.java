@@ -46,7 +46,7 @@ public final class ClusterClocks {
   }
 
   /** The clocks of the process's cluster, or null if it is in none. */
-  GroupClocks clocksOf(int process) {
+  public GroupClocks clocksOf(int process) {
     int cluster = clusterOf[process];
     if (cluster == NONE) {
       return null;
@@ -65,7 +65,8 @@ public final class ClusterClocks {
         : new GroupClocks(order, members);
   }
 
-  int positionOf(int process) {
+  /** The process's place in its cluster. */
+  public int positionOf(int process) {
     return positions[process];
   }
 
@@ -83,8 +84,13 @@ public final class ClusterClocks {
         : process == other ? state : Integer.MAX_VALUE;
   }
 
-  private boolean areClustered(int process, int other) {
+  public boolean areClustered(int process, int other) {
     return clusterOf[process] != NONE && clusterOf[process] == clusterOf[other];
+  }
+
+  /** The clusters that have clocks. Only read them. */
+  public List<int[]> clusters() {
+    return clusters;
   }
 
   public EventOrder order() {

@@ -47,10 +47,6 @@ public final class GroupClocks {
     return Arrays.stream(members).mapToLong(it -> events.countOf(it) + 1L).sum() * members.length;
   }
 
-  int[] members() {
-    return members;
-  }
-
   /** No cut has the member in this state or a later one, and the other below the result. */
   public int least(int member, int state, int other) {
     return least[member][state * members.length + other];

@@ -1,7 +1,7 @@
 package io.cutcheck.detect.order;
 
 import io.cutcheck.trace.Events;
-import java.util.function.IntPredicate;
+import java.util.Arrays;
 
 /**
  * A logical clock for the cuts of an order. The <em>tick</em> of a cut is how many events of one
@@ -20,8 +20,8 @@ public final class Timeline {
   private final int lastTick;
   private final int[] since;
 
-  /** Ticks counted back from the last, so that 0 says nothing in either array. */
-  private final int[] untilFromEnd;
+  /** While it is filled, the ticks count back from the last, so that 0 says nothing. */
+  private final int[] until;
 
   private final int[] begunBy;
   private final int[] doneBefore;
@@ -30,15 +30,16 @@ public final class Timeline {
     this.order = order;
     Events events = order.events();
     since = new int[events.count()];
-    untilFromEnd = new int[events.count()];
+    until = new int[events.count()];
     hub = HubChain.of(order);
     lastTick = hub.length;
     for (int done = 0; done < hub.length; done++) {
       since[hub[done]] = done + 1;
-      untilFromEnd[hub[done]] = lastTick - done;
+      until[hub[done]] = lastTick - done;
     }
     sweepForward();
     sweepBackward();
+    Arrays.setAll(until, event -> lastTick - until[event]);
     begunBy = new int[lastTick + 2];
     doneBefore = new int[lastTick + 2];
     countSample();
@@ -65,22 +66,45 @@ public final class Timeline {
 
   /** Every cut of a later tick holds this open event. */
   public int until(int event) {
-    return lastTick - untilFromEnd[event];
+    return until[event];
   }
 
   /** A cut that lies below all of this tick and of later ones. */
   public int[] leastFrom(int tick) {
-    return cutOf(event -> until(event) < tick);
+    return cutUpTo(until, tick - 1);
   }
 
   /** A cut that lies above all of this tick and of earlier ones. */
   public int[] greatestUpTo(int tick) {
-    return cutOf(event -> since(event) <= tick);
+    return cutUpTo(since, tick);
   }
 
   /** About how many events lie between {@link #leastFrom} and {@link #greatestUpTo}. */
   public int eventsOpenDuring(int firstTick, int finalTick) {
     return Math.max(0, begunBy[finalTick] - doneBefore[firstTick]);
+  }
+
+  /** Of some events of one process, the first that a cut of this tick may lack, or their end. */
+  public int firstUndoneAt(int tick, int firstEvent, int endEvent, int guess) {
+    return Galloping.firstAbove(until, tick - 1, firstEvent, endEvent, guess);
+  }
+
+  /** Of some events of one process, the first that no cut of this tick has, or their end. */
+  public int firstBeyond(int tick, int firstEvent, int endEvent, int guess) {
+    return Galloping.firstAbove(since, tick, firstEvent, endEvent, guess);
+  }
+
+  /** The cut of the open events whose label is at most the tick. */
+  private int[] cutUpTo(int[] labels, int tick) {
+    int[] cut = order.least();
+    int[] high = order.greatest();
+    for (int process = 0; process < cut.length; process++) {
+      int first = order.events().first(process);
+      cut[process] =
+          Galloping.firstAbove(labels, tick, first + cut[process], first + high[process], -1)
+              - first;
+    }
+    return cut;
   }
 
   private void sweepForward() {
@@ -116,7 +140,7 @@ public final class Timeline {
     for (int rank = groupEnd; rank >= 0; rank--) {
       int event = order.eventAt(rank);
       int process = events.processOf(event);
-      ticks = Math.max(ticks, Math.max(latest[process], untilFromEnd[event]));
+      ticks = Math.max(ticks, Math.max(latest[process], until[event]));
       if (rank == 0 || order.endsGroup(rank - 1)) {
         latest[process] = ticks;
         passBack(event, ticks);
@@ -133,10 +157,10 @@ public final class Timeline {
 
   private void passBack(int event, int ticks) {
     Edges needs = order.needs();
-    untilFromEnd[event] = ticks;
+    until[event] = ticks;
     for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
       int target = needs.target(edge);
-      untilFromEnd[target] = Math.max(untilFromEnd[target], ticks);
+      until[target] = Math.max(until[target], ticks);
     }
   }
 
@@ -150,22 +174,5 @@ public final class Timeline {
       begunBy[tick + 1] += begunBy[tick];
       doneBefore[tick + 1] += doneBefore[tick];
     }
-  }
-
-  /** The test must hold for the first few open events of each process, and for no others. */
-  private int[] cutOf(IntPredicate done) {
-    int[] cut = order.least();
-    int[] high = order.greatest();
-    for (int process = 0; process < cut.length; process++) {
-      while (cut[process] < high[process]) {
-        int middle = (cut[process] + high[process]) >>> 1;
-        if (done.test(order.events().first(process) + middle)) {
-          cut[process] = middle + 1;
-        } else {
-          high[process] = middle;
-        }
-      }
-    }
-    return cut;
   }
 }

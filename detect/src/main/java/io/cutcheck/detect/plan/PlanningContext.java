@@ -8,6 +8,7 @@ import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.Normaliser;
 import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.join.JoinSolver;
 import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.sum.SumSolver;
@@ -72,6 +73,10 @@ public final class PlanningContext {
 
   public ClusterClocks clusterClocks() {
     return shared(ClusterClocks.class, () -> new ClusterClocks(whole));
+  }
+
+  public JoinSolver joins() {
+    return shared(JoinSolver.class, () -> new JoinSolver(clusterClocks()));
   }
 
   public SumSolver sums() {

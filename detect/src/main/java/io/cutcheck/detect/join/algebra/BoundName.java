@@ -1,7 +1,8 @@
 package io.cutcheck.detect.join.algebra;
 
-import io.cutcheck.query.Span;
+import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.trace.MapVariable;
+import java.util.Optional;
 
 /**
  * A name that an aggregate binds, or a process that the query names. Two names are equal only if
@@ -25,30 +26,46 @@ public final class BoundName {
   private final int[] processes;
   private final int firstState;
   private final MapVariable map;
-  private final Span span;
+  private final JoinPlan.Name written;
 
-  private BoundName(Sort sort, int[] processes, int firstState, MapVariable map, Span span) {
+  private BoundName(
+      Sort sort, int[] processes, int firstState, MapVariable map, JoinPlan.Name written) {
     this.sort = sort;
     this.processes = processes;
     this.firstState = firstState;
     this.map = map;
-    this.span = span;
+    this.written = written;
   }
 
-  static BoundName currentState(int[] processes, Span span) {
-    return new BoundName(Sort.CURRENT_STATE, processes, 0, null, span);
+  static BoundName currentState(int[] processes, JoinPlan.Name written) {
+    return new BoundName(Sort.CURRENT_STATE, processes, 0, null, written);
   }
 
-  static BoundName pastState(int[] processes, int firstState, Span span) {
-    return new BoundName(Sort.PAST_STATE, processes, firstState, null, span);
+  static BoundName pastState(int[] processes, int firstState, JoinPlan.Name written) {
+    return new BoundName(Sort.PAST_STATE, processes, firstState, null, written);
   }
 
-  static BoundName message(Sort sort, int[] allProcesses, Span span) {
-    return new BoundName(sort, allProcesses, 0, null, span);
+  static BoundName message(Sort sort, int[] allProcesses, JoinPlan.Name written) {
+    return new BoundName(sort, allProcesses, 0, null, written);
   }
 
-  static BoundName key(MapVariable map, Span span) {
-    return new BoundName(Sort.KEY, new int[0], 0, map, span);
+  static BoundName key(MapVariable map, JoinPlan.Name written) {
+    return new BoundName(Sort.KEY, new int[0], 0, map, written);
+  }
+
+  /** A new name for any key of the map. */
+  public static BoundName standIn(MapVariable map) {
+    return key(map, null);
+  }
+
+  /** A new name for any state that this one, or its message's sender or receiver, may have. */
+  public BoundName standIn() {
+    return pastState(processes, 0, null);
+  }
+
+  /** Nothing if no aggregate of the query's text binds it. */
+  public Optional<JoinPlan.Name> asWritten() {
+    return Optional.ofNullable(written);
   }
 
   public Sort sort() {
@@ -80,10 +97,5 @@ public final class BoundName {
   /** The map of a key. */
   public MapVariable map() {
     return map;
-  }
-
-  /** Where the query's text has the name's domain. */
-  public Span span() {
-    return span;
   }
 }

@@ -94,6 +94,9 @@ public sealed interface Scalar {
     MAP_SIZE,
     NAME,
     SEQ,
+
+    /** The number of the process's last state. */
+    LAST_SEQ,
     LABEL,
     TS
   }

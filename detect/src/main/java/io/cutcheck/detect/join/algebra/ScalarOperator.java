@@ -18,8 +18,7 @@ public enum ScalarOperator {
   MIN,
   MAX;
 
-  /** The result for the first so many operands. */
-  public long apply(long[] operands, int count) {
+  public long apply(long[] operands) {
     long first = operands[0];
     return switch (this) {
       case NOT -> 1 - first;
@@ -32,13 +31,13 @@ public enum ScalarOperator {
       case MULTIPLY -> first * operands[1];
       case DIVIDE -> Math.floorDiv(first, operands[1]);
       case REMAINDER -> Math.floorMod(first, operands[1]);
-      case AND, MIN, OR, MAX -> extreme(operands, count, this == OR || this == MAX);
+      case AND, MIN, OR, MAX -> extreme(operands, this == OR || this == MAX);
     };
   }
 
-  private static long extreme(long[] operands, int count, boolean greatest) {
+  private static long extreme(long[] operands, boolean greatest) {
     long result = operands[0];
-    for (int i = 1; i < count; i++) {
+    for (int i = 1; i < operands.length; i++) {
       result = greatest ? Math.max(result, operands[i]) : Math.min(result, operands[i]);
     }
     return result;

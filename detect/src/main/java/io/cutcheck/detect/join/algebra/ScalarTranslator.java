@@ -3,6 +3,7 @@ package io.cutcheck.detect.join.algebra;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Glob;
 import io.cutcheck.query.Span;
+import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
@@ -24,20 +25,39 @@ import java.util.stream.Stream;
 public final class ScalarTranslator {
   private final Trace trace;
   private final StringCodes codes;
+  private final Map<Scalar, Span> spans;
   private final Map<String, BoundName> namedProcesses = new HashMap<>();
 
   private Map<String, BoundName> scope = new HashMap<>();
 
-  private ScalarTranslator(Trace trace, StringCodes codes) {
+  private ScalarTranslator(Trace trace, StringCodes codes, Map<Scalar, Span> spans) {
+    this.spans = spans;
     this.trace = trace;
     this.codes = codes;
   }
 
-  public static Scalar translate(Expr predicate, Trace trace, StringCodes codes) {
-    return new ScalarTranslator(trace, codes).scalar(predicate);
+  /** Also notes where the text has each equality and each entry, for a plan to point at. */
+  public static Scalar translate(
+      Expr predicate, Trace trace, StringCodes codes, Map<Scalar, Span> spans) {
+    return new ScalarTranslator(trace, codes, spans).scalar(predicate);
   }
 
   private Scalar scalar(Expr expr) {
+    return noted(translated(expr), expr.span());
+  }
+
+  private Scalar noted(Scalar scalar, Span span) {
+    Scalar positive =
+        scalar instanceof Scalar.Apply apply && apply.operator() == ScalarOperator.NOT
+            ? apply.operands().getFirst()
+            : scalar;
+    if (Scalars.isEquality(positive) || positive instanceof Scalar.OfEntry) {
+      spans.putIfAbsent(positive, span);
+    }
+    return scalar;
+  }
+
+  private Scalar translated(Expr expr) {
     return switch (expr) {
       case Expr.IntegerLiteral it -> new Scalar.Literal(it.value());
       case Expr.BooleanLiteral it -> it.value() ? Scalar.Literal.TRUE : Scalar.Literal.FALSE;
@@ -51,7 +71,7 @@ public final class ScalarTranslator {
               ? new Scalar.OfState(
                   state(it.map().state()), Scalar.StateAttribute.MAP_SIZE, it.map().map())
               : Scalar.Literal.FALSE;
-      case Expr.NameOf it -> nameOf(state(it.state()));
+      case Expr.NameOf it -> Scalars.nameOf(state(it.state()));
       case Expr.StateProperty it ->
           new Scalar.OfState(state(it.state()), attribute(it.property()), null);
       case Expr.FieldOf it ->
@@ -184,46 +204,52 @@ public final class ScalarTranslator {
 
   /** The domain's names, or none if it is a map without keys. Adds the conditions it implies. */
   private List<BoundName> bind(Expr.Domain domain, List<Scalar> conditions) {
-    Span span = domain.span();
+    JoinPlan.Name written = new JoinPlan.Name(domain.names().getFirst(), domain.span());
     return switch (domain) {
-      case Expr.Domain.Processes it -> List.of(BoundName.currentState(matching(it.glob()), span));
-      case Expr.Domain.EventStates it -> List.of(BoundName.pastState(matching(it.glob()), 1, span));
+      case Expr.Domain.Processes it ->
+          List.of(BoundName.currentState(matching(it.glob()), written));
+      case Expr.Domain.EventStates it ->
+          List.of(BoundName.pastState(matching(it.glob()), 1, written));
       case Expr.Domain.MessageSet it ->
-          List.of(BoundName.message(sortOf(it.stage()), matching(Glob.ALL), span));
+          List.of(BoundName.message(sortOf(it.stage()), matching(Glob.ALL), written));
       case Expr.Domain.ProcessPairs it -> {
-        BoundName first = BoundName.currentState(matching(it.glob()), span);
-        BoundName second = BoundName.currentState(first.processes(), span);
+        BoundName first = BoundName.currentState(matching(it.glob()), written);
+        BoundName second =
+            BoundName.currentState(first.processes(), new JoinPlan.Name(it.second(), it.span()));
         conditions.add(Scalars.not(sameProcess(StateTerm.of(first), StateTerm.of(second))));
         yield List.of(first, second);
       }
       case Expr.Domain.StateHistory it -> {
         StateTerm last = state(it.state());
-        StateTerm member = StateTerm.of(BoundName.pastState(last.name().processes(), 0, span));
+        StateTerm member = StateTerm.of(BoundName.pastState(last.name().processes(), 0, written));
         conditions.add(sameProcess(member, last));
         if (last.name().sort() != BoundName.Sort.CURRENT_STATE || last.stepsBack() > 0) {
-          conditions.add(Scalars.not(ScalarComparisons.less(seqOf(last), seqOf(member))));
+          conditions.add(
+              Scalars.not(ScalarComparisons.less(Scalars.seqOf(last), Scalars.seqOf(member))));
         }
         yield List.of(member.name());
       }
-      case Expr.Domain.AllKeys it -> keyName(it.map(), span);
+      case Expr.Domain.AllKeys it -> keyName(it.map(), written);
       case Expr.Domain.PresentKeys it -> {
-        List<BoundName> names = keyName(it.map().map(), span);
+        List<BoundName> names = keyName(it.map().map(), written);
         for (BoundName key : names) {
           conditions.add(
-              new Scalar.OfEntry(
-                  state(it.map().state()),
-                  key.map(),
-                  keyOf(key),
-                  !key.map().hasIntegerKeys(),
-                  true));
+              noted(
+                  new Scalar.OfEntry(
+                      state(it.map().state()),
+                      key.map(),
+                      keyOf(key),
+                      !key.map().hasIntegerKeys(),
+                      true),
+                  it.span()));
         }
         yield names;
       }
     };
   }
 
-  private List<BoundName> keyName(String map, Span span) {
-    return Stream.ofNullable(trace.maps().get(map)).map(it -> BoundName.key(it, span)).toList();
+  private List<BoundName> keyName(String map, JoinPlan.Name written) {
+    return Stream.ofNullable(trace.maps().get(map)).map(it -> BoundName.key(it, written)).toList();
   }
 
   private StateTerm state(Expr.StateRef state) {
@@ -238,7 +264,7 @@ public final class ScalarTranslator {
           StateTerm.of(
               namedProcesses.computeIfAbsent(
                   it.process(),
-                  name -> BoundName.currentState(new int[] {trace.processNamed(name)}, it.span())));
+                  name -> BoundName.currentState(new int[] {trace.processNamed(name)}, null)));
     };
   }
 
@@ -253,8 +279,8 @@ public final class ScalarTranslator {
 
   private static Scalar envelope(BoundName message, Expr.Envelope part) {
     return switch (part) {
-      case SRC -> nameOf(new StateTerm(message, StateTerm.Anchor.SENDER, 0));
-      case DST -> nameOf(new StateTerm(message, StateTerm.Anchor.RECEIVER, 0));
+      case SRC -> Scalars.nameOf(new StateTerm(message, StateTerm.Anchor.SENDER, 0));
+      case DST -> Scalars.nameOf(new StateTerm(message, StateTerm.Anchor.RECEIVER, 0));
       case LOST -> new Scalar.OfMessage(message, Scalar.MessageAttribute.LOST, null);
       case DELIVERIES -> new Scalar.OfMessage(message, Scalar.MessageAttribute.DELIVERIES, null);
     };
@@ -277,23 +303,16 @@ public final class ScalarTranslator {
         && one.stepsBack() == other.stepsBack()) {
       return sameProcess(one, other);
     }
-    return Scalars.and(List.of(sameProcess(one, other), equal(seqOf(one), seqOf(other))));
+    return Scalars.and(
+        List.of(sameProcess(one, other), equal(Scalars.seqOf(one), Scalars.seqOf(other))));
   }
 
   private static Scalar sameProcess(StateTerm one, StateTerm other) {
-    return equal(nameOf(one), nameOf(other));
+    return equal(Scalars.nameOf(one), Scalars.nameOf(other));
   }
 
   private static Scalar keyOf(BoundName key) {
     return new Scalar.OfKey(key, !key.map().hasIntegerKeys());
-  }
-
-  private static Scalar nameOf(StateTerm state) {
-    return new Scalar.OfState(state.base(), Scalar.StateAttribute.NAME, null);
-  }
-
-  private static Scalar seqOf(StateTerm state) {
-    return new Scalar.OfState(state, Scalar.StateAttribute.SEQ, null);
   }
 
   private static Scalar equal(Scalar left, Scalar right) {

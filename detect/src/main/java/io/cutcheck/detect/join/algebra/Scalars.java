@@ -5,6 +5,8 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Builds scalars with constants folded and negations pushed in, and inspects them. */
@@ -21,7 +23,7 @@ public final class Scalars {
     }
     if (operands.stream().allMatch(Scalar.Literal.class::isInstance)) {
       long[] values = operands.stream().mapToLong(it -> ((Scalar.Literal) it).value()).toArray();
-      return new Scalar.Literal(operator.apply(values, values.length));
+      return new Scalar.Literal(operator.apply(values));
     }
     if (operator == ScalarOperator.IF && operands.getFirst() instanceof Scalar.Literal(long test)) {
       return operands.get(test != 0 ? 1 : 2);
@@ -120,9 +122,59 @@ public final class Scalars {
 
   /** Whether the value follows from the member of this name alone, whatever else the cut holds. */
   public static boolean readsOnly(Scalar scalar, BoundName name) {
-    return freeNames(scalar).equals(Set.of(name))
-        && parts(scalar)
-            .noneMatch(part -> part instanceof Scalar.Reduce || part instanceof Scalar.AtFullCut);
+    return freeNames(scalar).equals(Set.of(name)) && ignoresCut(scalar);
+  }
+
+  /** Whether the value follows from the members of its names, whatever else the cut holds. */
+  public static boolean ignoresCut(Scalar scalar) {
+    return parts(scalar)
+        .noneMatch(part -> part instanceof Scalar.Reduce || part instanceof Scalar.AtFullCut);
+  }
+
+  public static boolean isEquality(Scalar scalar) {
+    return scalar instanceof Scalar.Apply apply && apply.operator() == ScalarOperator.EQUAL;
+  }
+
+  public static Scalar nameOf(StateTerm state) {
+    return new Scalar.OfState(state.base(), Scalar.StateAttribute.NAME, null);
+  }
+
+  public static Scalar seqOf(StateTerm state) {
+    return new Scalar.OfState(state, Scalar.StateAttribute.SEQ, null);
+  }
+
+  /** {@link Scalar.AtFullCut} as an aggregate: no process has an event left. */
+  public static Scalar allDone(int processes) {
+    BoundName name = BoundName.currentState(IntStream.range(0, processes).toArray(), null);
+    Scalar last = new Scalar.OfState(StateTerm.of(name), Scalar.StateAttribute.LAST_SEQ, null);
+    return not(
+        exists(
+            List.of(name), List.of(apply(ScalarOperator.LESS, seqOf(StateTerm.of(name)), last))));
+  }
+
+  /**
+   * The scalar with another state and key in place of an entry's, wherever it reads those outside
+   * of aggregates. It keeps its operators.
+   */
+  public static Scalar restated(Scalar scalar, Scalar.OfEntry entry, StateTerm state, Scalar key) {
+    UnaryOperator<StateTerm> replace = it -> it.equals(entry.state()) ? state : it;
+    return switch (scalar) {
+      case Scalar.Apply(ScalarOperator operator, List<Scalar> operands) ->
+          new Scalar.Apply(
+              operator, operands.stream().map(it -> restated(it, entry, state, key)).toList());
+      case Scalar.OfState it ->
+          new Scalar.OfState(replace.apply(it.state()), it.attribute(), it.variable());
+      case Scalar.OfEntry it ->
+          new Scalar.OfEntry(
+              replace.apply(it.state()),
+              it.map(),
+              it.key().equals(entry.key()) && it.keyIsText() == entry.keyIsText()
+                  ? key
+                  : restated(it.key(), entry, state, key),
+              it.keyIsText(),
+              it.presence());
+      default -> scalar;
+    };
   }
 
   /** The map entries without whose key the scalar is 0. */

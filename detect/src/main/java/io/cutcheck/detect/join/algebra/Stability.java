@@ -33,15 +33,10 @@ public final class Stability {
             case LESS -> movesOnly(operands.getFirst(), !up) && movesOnly(operands.getLast(), up);
             case SUBTRACT ->
                 movesOnly(operands.getFirst(), up) && movesOnly(operands.getLast(), !up);
-            default -> ignoresCut(scalar);
+            default -> Scalars.ignoresCut(scalar);
           };
-      default -> ignoresCut(scalar);
+      default -> Scalars.ignoresCut(scalar);
     };
-  }
-
-  private static boolean ignoresCut(Scalar scalar) {
-    return Scalars.parts(scalar)
-        .noneMatch(part -> part instanceof Scalar.Reduce || part instanceof Scalar.AtFullCut);
   }
 
   private static boolean onlyAccumulate(List<BoundName> names) {

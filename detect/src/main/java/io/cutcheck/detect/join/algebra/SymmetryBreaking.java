@@ -32,7 +32,11 @@ public final class SymmetryBreaking {
       for (BoundName other : states.subList(i + 1, states.size())) {
         if (isSymmetric(query, states.get(i), other)) {
           Scalar inOrder =
-              Scalars.not(Scalars.apply(ScalarOperator.LESS, nameOf(other), nameOf(states.get(i))));
+              Scalars.not(
+                  Scalars.apply(
+                      ScalarOperator.LESS,
+                      Scalars.nameOf(StateTerm.of(other)),
+                      Scalars.nameOf(StateTerm.of(states.get(i)))));
           return new ConjunctiveQuery(
               query.names(),
               Stream.concat(Stream.of(inOrder), query.conditions().stream()).toList());
@@ -74,9 +78,5 @@ public final class SymmetryBreaking {
       case Scalar.Literal _, Scalar.OfMessage _, Scalar.OfKey _, Scalar.AtFullCut _ -> scalar;
       case Scalar.Reduce _ -> throw new IllegalArgumentException("an aggregate has no shape");
     };
-  }
-
-  private static Scalar nameOf(BoundName name) {
-    return new Scalar.OfState(StateTerm.of(name), Scalar.StateAttribute.NAME, null);
   }
 }

@@ -1,6 +1,5 @@
 package io.cutcheck.detect.join.column;
 
-import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StateTerm;
@@ -15,26 +14,32 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
 /**
  * Computes, for one question, the expressions that read a single state and those before it. Each
- * becomes a {@link StepColumn} for each process, by merging the changes of what it reads.
+ * becomes a {@link StepColumn}, by merging the changes of what it reads.
  */
 public final class ColumnStore {
   private final Trace trace;
+  private final int[] origins;
+  private final int processes;
   private final StringCodes codes;
   private final Meter meter;
-  private final StepFunction.Builder builder = new StepFunction.Builder();
 
   /** By the expression without its names, so that {@code p.term} and {@code q.term} share. */
-  private final Map<Object, StepColumn[]> columns = new HashMap<>();
+  private final Map<Object, StepColumn> columns = new HashMap<>();
 
-  public ColumnStore(Trace trace, StringCodes codes, Meter meter) {
-    this.trace = trace;
+  public ColumnStore(RunIndexes indexes, StringCodes codes, Meter meter) {
+    this.trace = indexes.trace();
+    this.origins = indexes.origins();
+    this.processes = origins.length - 1;
     this.codes = codes;
     this.meter = meter;
+  }
+
+  public StringCodes codes() {
+    return codes;
   }
 
   /** The one state that the scalar reads, if it is made only of operators and attributes. */
@@ -50,28 +55,18 @@ public final class ColumnStore {
     return states.size() == 1 ? states.stream().findFirst() : Optional.empty();
   }
 
-  /**
-   * The columns of a scalar that has an {@link #onlyState}, by process. Each is made when needed.
-   */
-  public IntFunction<StepColumn> columnsOf(Scalar scalar) {
-    StepColumn[] made =
-        columns.computeIfAbsent(shapeOf(scalar), _ -> new StepColumn[trace.processNames().size()]);
-    return process -> {
-      if (made[process] == null) {
-        made[process] = new StepColumn(stepsOf(scalar, process));
-      }
-      return made[process];
-    };
+  /** The column of a literal, or of a scalar that has an {@link #onlyState}. */
+  public StepColumn columnOf(Scalar scalar) {
+    Object shape = shapeOf(scalar);
+    StepColumn column = columns.get(shape);
+    if (column == null) {
+      column = compute(scalar);
+      columns.put(shape, column);
+    }
+    return column;
   }
 
-  /** Whether the scalar has one value for each of these processes, in all its states. */
-  public boolean isConstant(Scalar scalar, int[] processes) {
-    IntFunction<StepColumn> byProcess = columnsOf(scalar);
-    return Arrays.stream(processes).allMatch(it -> byProcess.apply(it).steps().size() == 1);
-  }
-
-  /** An object that is equal for two scalars just if they read the same of their state. */
-  public static Object shapeOf(Scalar scalar) {
+  private static Object shapeOf(Scalar scalar) {
     return switch (scalar) {
       case Scalar.OfState read ->
           Arrays.asList(read.attribute(), read.variable(), read.state().stepsBack());
@@ -81,84 +76,106 @@ public final class ColumnStore {
     };
   }
 
-  private StepFunction stepsOf(Scalar scalar, int process) {
-    StepFunction steps =
+  private StepColumn compute(Scalar scalar) {
+    StepColumn column =
         switch (scalar) {
-          case Scalar.Literal literal -> constant(process, literal.value());
-          case Scalar.OfState read -> delayed(attribute(read, process), read.state().stepsBack());
-          case Scalar.Apply apply -> merged(apply, process);
+          case Scalar.Literal(long value) -> perProcess(_ -> value);
+          case Scalar.OfState(StateTerm state, var attribute, String variable)
+              when state.stepsBack() > 0 ->
+              delayed(
+                  columnOf(new Scalar.OfState(state.base(), attribute, variable)),
+                  state.stepsBack());
+          case Scalar.OfState read -> attribute(read);
+          case Scalar.Apply apply -> merged(apply);
           default -> throw new IllegalArgumentException("not a function of one state: " + scalar);
         };
-    meter.charge(steps.size());
-    return steps;
+    meter.charge(column.steps().size() + (origins[processes] >> 6));
+    return column;
   }
 
-  private StepFunction attribute(Scalar.OfState read, int process) {
+  private StepColumn attribute(Scalar.OfState read) {
     return switch (read.attribute()) {
-      case VARIABLE -> assignments(trace.variables().get(read.variable()), process);
-      case MAP_SIZE -> assignments(trace.maps().get(read.variable()).sizes(), process);
-      case NAME -> constant(process, codes.nameOf(process));
-      case SEQ -> everyState(process, state -> state);
-      case LABEL -> everyState(process, state -> trace.labels().codeAt(process, state));
-      case TS -> everyState(process, state -> trace.timestamps().floorAt(process, state));
+      case VARIABLE -> assignments(trace.variables().get(read.variable()));
+      case MAP_SIZE -> assignments(trace.maps().get(read.variable()).sizes());
+      case NAME -> perProcess(codes::nameOf);
+      case LAST_SEQ -> perProcess(trace.events()::countOf);
+      case SEQ -> everyState((_, state) -> state);
+      case LABEL -> everyState(trace.labels()::codeAt);
+      case TS -> everyState(trace.timestamps()::floorAt);
     };
   }
 
-  private static StepFunction constant(int process, long value) {
-    return new StepFunction(process, new int[1], new long[] {value});
-  }
-
-  private StepFunction assignments(Variable variable, int process) {
-    int end = variable.first(process + 1);
-    builder.start(process, end - variable.first(process));
-    for (int assignment = variable.first(process); assignment < end; assignment++) {
-      builder.set(variable.state(assignment), variable.value(assignment));
+  private StepColumn perProcess(IntToLongFunction value) {
+    StepColumn.Builder builder = new StepColumn.Builder(origins, 0);
+    for (int process = 0; process < processes; process++) {
+      builder.set(origins[process], value.applyAsLong(process));
     }
     return builder.build();
   }
 
-  private StepFunction everyState(int process, IntToLongFunction value) {
-    int last = trace.events().countOf(process);
-    builder.start(process, last);
-    for (int state = 0; state <= last; state++) {
-      builder.set(state, value.applyAsLong(state));
-    }
-    return builder.build();
-  }
-
-  /** State 0 is its own predecessor, so the first step only grows longer. */
-  private StepFunction delayed(StepFunction steps, int delay) {
-    if (delay == 0) {
-      return steps;
-    }
-    int last = trace.events().countOf(steps.process());
-    builder.start(steps.process(), steps.size()).set(0, steps.value(0));
-    for (int step = 1; step < steps.size() && steps.start(step) + delay <= last; step++) {
-      builder.set(steps.start(step) + delay, steps.value(step));
-    }
-    return builder.build();
-  }
-
-  private StepFunction merged(Scalar.Apply apply, int process) {
-    StepFunction[] inputs = new StepFunction[apply.operands().size()];
-    int changes = 0;
-    for (int i = 0; i < inputs.length; i++) {
-      inputs[i] = stepsOf(apply.operands().get(i), process);
-      changes = Math.min(changes + inputs[i].size(), trace.events().countOf(process) + 1);
-    }
-    meter.charge((long) changes * inputs.length);
-    int[] at = new int[inputs.length];
-    long[] values = new long[inputs.length];
-    builder.start(process, changes);
-    for (int state = 0; state != Integer.MAX_VALUE; ) {
-      int next = Integer.MAX_VALUE;
-      for (int i = 0; i < inputs.length; i++) {
-        at[i] += inputs[i].end(at[i]) == state ? 1 : 0;
-        values[i] = inputs[i].value(at[i]);
-        next = Math.min(next, inputs[i].end(at[i]));
+  private StepColumn assignments(Variable variable) {
+    StepColumn.Builder builder = new StepColumn.Builder(origins, variable.first(processes));
+    for (int process = 0; process < processes; process++) {
+      int first = variable.first(process);
+      int end = variable.first(process + 1);
+      if (first == end || variable.state(first) > 0) {
+        builder.set(origins[process], 0);
       }
-      builder.set(state, apply.operator().apply(values, values.length));
-      state = next;
+      for (int assignment = first; assignment < end; assignment++) {
+        builder.set(origins[process] + variable.state(assignment), variable.value(assignment));
+      }
+    }
+    return builder.build();
+  }
+
+  private StepColumn everyState(StateFunction function) {
+    meter.charge(origins[processes]);
+    StepColumn.Builder builder = new StepColumn.Builder(origins, origins[processes]);
+    for (int process = 0; process < processes; process++) {
+      for (int state = 0; state <= trace.events().countOf(process); state++) {
+        builder.set(origins[process] + state, function.valueAt(process, state));
+      }
+    }
+    return builder.build();
+  }
+
+  /** State 0 is its own predecessor, so a process's first step only grows longer. */
+  private StepColumn delayed(StepColumn column, int delay) {
+    Steps steps = column.steps();
+    StepColumn.Builder builder = new StepColumn.Builder(origins, steps.size());
+    for (int process = 0; process < processes; process++) {
+      int step = column.stepAt(process, 0);
+      builder.set(origins[process], steps.value(step));
+      while (steps.start(++step) + delay < origins[process + 1]) {
+        builder.set(steps.start(step) + delay, steps.value(step));
+      }
+    }
+    return builder.build();
+  }
+
+  /**
+   * Only what is read is kept for later: a long expression would fill the memory with its parts.
+   */
+  private StepColumn merged(Scalar.Apply apply) {
+    Steps[] inputs =
+        apply.operands().stream()
+            .map(it -> (it instanceof Scalar.OfState ? columnOf(it) : compute(it)).steps())
+            .toArray(Steps[]::new);
+    long changes = Arrays.stream(inputs).mapToLong(Steps::size).sum();
+    meter.charge(Math.min(changes, origins[processes]) * inputs.length);
+    StepColumn.Builder builder = new StepColumn.Builder(origins, 0);
+    int[] next = new int[inputs.length];
+    long[] values = new long[inputs.length];
+    for (int position = 0; position < origins[processes]; ) {
+      int nextPosition = Integer.MAX_VALUE;
+      for (int i = 0; i < inputs.length; i++) {
+        if (inputs[i].start(next[i]) == position) {
+          values[i] = inputs[i].value(next[i]++);
+        }
+        nextPosition = Math.min(nextPosition, inputs[i].start(next[i]));
+      }
+      builder.set(position, apply.operator().apply(values));
+      position = nextPosition;
     }
     return builder.build();
   }

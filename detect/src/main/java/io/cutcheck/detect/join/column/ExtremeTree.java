@@ -1,20 +1,17 @@
 package io.cutcheck.detect.join.column;
 
 import java.util.Arrays;
-import java.util.function.IntToLongFunction;
 
-/**
- * The least and greatest of a sequence of values over any range: a segment tree over short blocks.
- */
-public final class ExtremeTree {
+/** The least and greatest of some values over any range: a segment tree over short blocks. */
+final class ExtremeTree {
   private static final int BLOCK_BITS = 3;
 
-  private final IntToLongFunction values;
+  private final long[] values;
   private final int blocks;
   private final long[] least;
   private final long[] greatest;
 
-  public ExtremeTree(int size, IntToLongFunction values) {
+  ExtremeTree(long[] values, int size) {
     this.values = values;
     this.blocks = (size >> BLOCK_BITS) + 1;
     this.least = new long[2 * blocks];
@@ -23,8 +20,8 @@ public final class ExtremeTree {
     Arrays.fill(greatest, Long.MIN_VALUE);
     for (int index = 0; index < size; index++) {
       int leaf = blocks + (index >> BLOCK_BITS);
-      least[leaf] = Math.min(least[leaf], values.applyAsLong(index));
-      greatest[leaf] = Math.max(greatest[leaf], values.applyAsLong(index));
+      least[leaf] = Math.min(least[leaf], values[index]);
+      greatest[leaf] = Math.max(greatest[leaf], values[index]);
     }
     for (int node = blocks - 1; node > 0; node--) {
       least[node] = Math.min(least[2 * node], least[2 * node + 1]);
@@ -32,27 +29,28 @@ public final class ExtremeTree {
     }
   }
 
-  /** Widens the interval to hold the values from the first to the last. */
-  public void include(int first, int last, ValueInterval interval) {
+  /** Writes the extremes of the values from the first to the last into a row. */
+  void bound(int first, int last, long[] low, long[] high, int row) {
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
     int firstBlock = (first >> BLOCK_BITS) + 1;
     int lastBlock = last >> BLOCK_BITS;
     for (int index = Math.min(last, (firstBlock << BLOCK_BITS) - 1); index >= first; index--) {
-      interval.include(values.applyAsLong(index), values.applyAsLong(index));
+      min = Math.min(min, values[index]);
+      max = Math.max(max, values[index]);
     }
     for (int index = Math.max(first, lastBlock << BLOCK_BITS); index <= last; index++) {
-      interval.include(values.applyAsLong(index), values.applyAsLong(index));
+      min = Math.min(min, values[index]);
+      max = Math.max(max, values[index]);
     }
-    for (int low = blocks + firstBlock, high = blocks + lastBlock;
-        low < high;
-        low >>= 1, high >>= 1) {
-      if ((low & 1) != 0) {
-        interval.include(least[low], greatest[low]);
-        low++;
-      }
-      if ((high & 1) != 0) {
-        high--;
-        interval.include(least[high], greatest[high]);
-      }
+    // Both ends of each level are taken whether or not their parents cover them, which is harmless.
+    for (int left = blocks + firstBlock, right = blocks + lastBlock - 1;
+        left <= right;
+        left = (left + 1) >> 1, right = (right - 1) >> 1) {
+      min = Math.min(min, Math.min(least[left], least[right]));
+      max = Math.max(max, Math.max(greatest[left], greatest[right]));
     }
+    low[row] = min;
+    high[row] = max;
   }
 }

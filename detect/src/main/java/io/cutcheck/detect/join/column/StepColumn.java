@@ -1,69 +1,89 @@
 package io.cutcheck.detect.join.column;
 
-import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.order.RankedBitSet;
+import java.util.Arrays;
 
-/** One value through the states of one process, with its extremes over any range of them. */
+/**
+ * One value through all states of all processes. The states are laid end to end, so that each has a
+ * <em>position</em>, and a bit marks those at which the value changes or a process begins. Counting
+ * bits then finds a state's step in constant time.
+ */
 public final class StepColumn {
-  private static final int LONGEST_SCAN = 8;
+  private final int[] origins;
+  private final Steps steps;
+  private final RankedBitSet.Numbering changes;
 
-  private final StepFunction steps;
-  private final boolean monotone;
-  private ExtremeTree extremes;
-
-  /** A join moves through time, so the next range is mostly near the last. */
-  private int lastFirst;
-
-  private int lastLast;
-
-  StepColumn(StepFunction steps) {
+  private StepColumn(int[] origins, Steps steps, RankedBitSet.Numbering changes) {
+    this.origins = origins;
     this.steps = steps;
-    this.monotone = steps.neverFalls() || steps.neverRises();
+    this.changes = changes;
   }
 
-  public StepFunction steps() {
+  public Steps steps() {
     return steps;
   }
 
-  /** The step that holds the first state of a range. */
-  public int firstStepAt(int state) {
-    lastFirst = stepNear(state, lastFirst);
-    return lastFirst;
+  public boolean isConstantInEachProcess() {
+    return steps.size() == origins.length - 1;
   }
 
-  /** The step that holds the last state of a range. */
-  public int lastStepAt(int state) {
-    lastLast = stepNear(state, lastLast);
-    return lastLast;
+  /** The position of the process's state 0. */
+  public int origin(int process) {
+    return origins[process];
   }
 
-  private int stepNear(int state, int guess) {
-    int step = guess;
-    for (int tries = 0; tries < LONGEST_SCAN; tries++) {
-      if (state < steps.start(step)) {
-        step--;
-      } else if (state >= steps.end(step)) {
-        step++;
-      } else {
-        return step;
-      }
+  public int stepAt(int process, int state) {
+    return changes.floor(origins[process] + state);
+  }
+
+  /** The first step of the next process. */
+  public int endStep(int process) {
+    return changes.floor(origins[process + 1] - 1) + 1;
+  }
+
+  /** The first state of a step of this process. */
+  public int firstState(int process, int step) {
+    return steps.start(step) - origins[process];
+  }
+
+  public int lastState(int process, int step) {
+    return steps.start(step + 1) - origins[process] - 1;
+  }
+
+  /** Takes each process's values in order, starting with that of its state 0. */
+  static final class Builder {
+    private final int[] origins;
+    private final RankedBitSet changes;
+    private int[] starts;
+    private long[] values;
+    private int size;
+    private int nextProcess;
+
+    Builder(int[] origins, int expectedSteps) {
+      this.origins = origins;
+      this.changes = new RankedBitSet(origins[origins.length - 1]);
+      this.starts = new int[expectedSteps + origins.length];
+      this.values = new long[starts.length];
     }
-    return steps.stepAt(state);
-  }
 
-  /** Sets the interval to the extremes of the steps from the first to the last. */
-  public void bound(int first, int last, ValueInterval interval) {
-    interval.set(steps.value(first));
-    if (monotone) {
-      interval.include(steps.value(last), steps.value(last));
-    } else if (last - first <= LONGEST_SCAN) {
-      for (int step = first + 1; step <= last; step++) {
-        interval.include(steps.value(step), steps.value(step));
+    void set(int position, long value) {
+      if (position == origins[nextProcess]) {
+        nextProcess++;
+      } else if (value == values[size - 1]) {
+        return;
       }
-    } else {
-      if (extremes == null) {
-        extremes = new ExtremeTree(steps.size(), steps::value);
+      if (size + 1 == starts.length) {
+        starts = Arrays.copyOf(starts, 2 * starts.length);
+        values = Arrays.copyOf(values, starts.length);
       }
-      extremes.include(first, last, interval);
+      changes.add(position);
+      starts[size] = position;
+      values[size++] = value;
+    }
+
+    StepColumn build() {
+      starts[size] = origins[origins.length - 1];
+      return new StepColumn(origins, new Steps(starts, values, size), changes.numbering());
     }
   }
 }

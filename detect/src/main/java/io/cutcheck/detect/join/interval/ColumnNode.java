@@ -1,41 +1,58 @@
 package io.cutcheck.detect.join.interval;
 
 import io.cutcheck.detect.join.column.StepColumn;
-import java.util.function.IntFunction;
+import io.cutcheck.detect.join.column.Steps;
 
-/** Reads a {@link StepColumn} over a range of states. */
-public final class ColumnNode extends ScalarNode {
+/** Reads a {@link StepColumn} over ranges of states. */
+public final class ColumnNode extends Node {
   private final StateRange state;
-  private final IntFunction<StepColumn> columns;
-  private int process = -1;
-  private StepColumn column;
-  private int firstStep;
-  private int lastStep;
+  private final StepColumn column;
+  private final Steps steps;
 
-  public ColumnNode(StateRange state, IntFunction<StepColumn> columns) {
+  public ColumnNode(StateRange state, StepColumn column) {
+    super(state.isSingle() || column.isConstantInEachProcess());
     this.state = state;
-    this.columns = columns;
+    this.column = column;
+    this.steps = column.steps();
   }
 
   @Override
-  public void evaluate() {
-    state.load();
-    if (state.process() != process) {
-      process = state.process();
-      column = columns.apply(process);
-    }
-    firstStep = column.firstStepAt(state.from());
-    if (state.to() < column.steps().end(firstStep)) {
-      set(column.steps().value(firstStep));
+  public void evaluate(Batch batch) {
+    state.load(batch);
+    if (isExact()) {
+      readStates(state.process, state.from, batch.size());
     } else {
-      lastStep = column.lastStepAt(state.to());
-      column.bound(firstStep, lastStep, this);
+      readRanges(state.process, state.from, state.to, batch.size());
+    }
+  }
+
+  private void readStates(int[] process, int[] at, int size) {
+    for (int row = 0; row < size; row++) {
+      low[row] = steps.value(column.stepAt(process[row], at[row]));
+    }
+  }
+
+  private void readRanges(int[] process, int[] from, int[] to, int size) {
+    for (int row = 0; row < size; row++) {
+      int first = column.stepAt(process[row], from[row]);
+      int last = column.stepAt(process[row], to[row]);
+      if (first == last) {
+        low[row] = steps.value(first);
+        high[row] = low[row];
+      } else {
+        steps.bound(first, last, low, high, row);
+      }
     }
   }
 
   @Override
-  protected void propose(SplitCandidates candidates) {
-    int middle = (firstStep + lastStep + 1) >>> 1;
-    state.proposeSplit(column.steps().start(middle), lastStep - firstStep, candidates);
+  public void propose(Batch batch, int[] rows, int count, Splits splits) {
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      int process = state.process[row];
+      int first = column.stepAt(process, state.from[row]);
+      int last = column.stepAt(process, state.to[row]);
+      state.proposeSteps(row, steps, first, last, column.origin(process), splits);
+    }
   }
 }

@@ -1,70 +1,104 @@
 package io.cutcheck.detect.join.interval;
 
-import io.cutcheck.detect.join.column.ExtremeTree;
-import io.cutcheck.trace.MapVariable;
+import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.column.EntryIndex;
+import io.cutcheck.detect.join.column.RunIndexes;
+import io.cutcheck.detect.join.column.Steps;
 import io.cutcheck.trace.ValueType;
 
-/** Reads a map's value at a key, or whether it has the key, over a range of states. */
-public final class EntryNode extends ScalarNode {
-  private static final int LONGEST_SCAN = 32;
-
+/** Reads a map's value at a key, or whether it has the key, over ranges of states. */
+public final class EntryNode extends Node {
+  private final Scalar.OfEntry entry;
   private final StateRange state;
-  private final ScalarNode key;
-  private final KeyHistory history;
-  private final MapVariable map;
-  private final boolean presence;
-  private ExtremeTree extremes;
-  private int firstSlot;
-  private int lastSlot;
+  private final Node key;
+  private final EntryIndex index;
+  private final Steps steps;
+  private final int[] origins;
 
-  public EntryNode(StateRange state, ScalarNode key, KeyHistory history, boolean presence) {
+  /** By row: the slots in force at both ends of the range. Before any, the slot before them. */
+  private final int[] firstSlots = new int[Batch.CAPACITY];
+
+  private final int[] lastSlots = new int[Batch.CAPACITY];
+
+  /** The last key that was looked up, with its slots. The next row often has the same. */
+  private long keyValue;
+
+  private int keyStart;
+  private int keyEnd;
+  private int lastOffset;
+
+  public EntryNode(Scalar.OfEntry entry, StateRange state, Node key, RunIndexes indexes) {
+    super(state.isSingle() && key.isExact());
+    this.entry = entry;
     this.state = state;
     this.key = key;
-    this.history = history;
-    this.map = history.map();
-    this.presence = presence;
+    this.index = indexes.entriesOf(entry.map());
+    this.steps = index.steps();
+    this.origins = indexes.origins();
+    seek(0);
   }
 
   @Override
-  public void evaluate() {
-    key.evaluate();
-    if (!key.isPoint()) {
-      boolean isCondition = presence || map.type() == ValueType.BOOLEAN;
-      set(isCondition ? 0 : Long.MIN_VALUE, isCondition ? 1 : Long.MAX_VALUE);
-      return;
-    }
-    state.load();
-    history.seek(state.process(), key.min());
-    firstSlot = history.slotAt(state.from());
-    set(firstSlot < history.firstSlot() ? 0 : valueOf(firstSlot));
-    if (firstSlot + 1 == history.endSlot() || history.stateOf(firstSlot + 1) > state.to()) {
-      return;
-    }
-    lastSlot = history.slotAt(state.to());
-    if (lastSlot - firstSlot <= LONGEST_SCAN) {
-      for (int slot = firstSlot + 1; slot <= lastSlot; slot++) {
-        include(valueOf(slot), valueOf(slot));
+  public void evaluate(Batch batch) {
+    key.evaluate(batch);
+    state.load(batch);
+    boolean isCondition = entry.presence() || entry.map().type() == ValueType.BOOLEAN;
+    for (int row = 0; row < batch.size(); row++) {
+      if (key.low[row] != key.high[row]) {
+        low[row] = isCondition ? 0 : Long.MIN_VALUE;
+        high[row] = isCondition ? 1 : Long.MAX_VALUE;
+        continue;
       }
-    } else {
-      if (extremes == null) {
-        extremes = new ExtremeTree(map.changeCount(), this::valueOf);
+      if (key.low[row] != keyValue) {
+        seek(key.low[row]);
       }
-      extremes.include(firstSlot + 1, lastSlot, this);
+      read(row, origins[state.process[row]]);
     }
   }
 
-  private long valueOf(int slot) {
-    int change = map.changeAt(slot);
-    return map.isRemoval(change) ? 0 : presence ? 1 : map.value(change);
+  private void seek(long value) {
+    int number = entry.keyIsText() ? entry.map().keyOfCode(value) : entry.map().keyOfInteger(value);
+    keyValue = value;
+    keyStart = number < 0 ? 0 : index.firstOfKey(number);
+    keyEnd = number < 0 ? 0 : index.firstOfKey(number + 1);
+  }
+
+  private void read(int row, int origin) {
+    int first = index.slotAt(origin + state.from[row], keyStart, keyEnd, keyStart + lastOffset);
+    int end = origin + state.to[row];
+    int last =
+        first + 1 < keyEnd && steps.start(first + 1) <= end
+            ? index.slotAt(end, first + 2, keyEnd, first + 2)
+            : first;
+    lastOffset = first + 1 - keyStart;
+    firstSlots[row] = first;
+    lastSlots[row] = last;
+    boolean startsUnset = first < keyStart || steps.start(first) < origin;
+    if (startsUnset && first == last) {
+      low[row] = 0;
+      high[row] = 0;
+    } else if (entry.presence()) {
+      // Two removals never follow each other, so of several slots one has the key.
+      low[row] = startsUnset || index.hasRemoval(first, last) ? 0 : 1;
+      high[row] = first < last ? 1 : low[row];
+    } else if (startsUnset) {
+      steps.bound(first + 1, last, low, high, row);
+      low[row] = Math.min(low[row], 0);
+      high[row] = Math.max(high[row], 0);
+    } else {
+      steps.bound(first, last, low, high, row);
+    }
   }
 
   @Override
-  protected void propose(SplitCandidates candidates) {
-    if (key.isPoint()) {
-      int middle = (firstSlot + lastSlot + 1) >>> 1;
-      state.proposeSplit(history.stateOf(middle), lastSlot - firstSlot, candidates);
-    } else {
-      key.proposeSplits(candidates);
+  public void propose(Batch batch, int[] rows, int count, Splits splits) {
+    key.proposeSplits(batch, rows, count, splits);
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      if (key.low[row] == key.high[row]) {
+        int origin = origins[state.process[row]];
+        state.proposeSteps(row, steps, firstSlots[row], lastSlots[row], origin, splits);
+      }
     }
   }
 }

@@ -3,17 +3,21 @@ package io.cutcheck.detect.join.interval;
 import java.util.function.IntToLongFunction;
 
 /** Reads something of the message, key or process that a name is bound to. */
-public final class MemberNode extends ScalarNode {
-  private final NameCursor cursor;
+public final class MemberNode extends Node {
+  private final int slot;
   private final IntToLongFunction value;
 
-  public MemberNode(NameCursor cursor, IntToLongFunction value) {
-    this.cursor = cursor;
+  public MemberNode(NameSlot name, IntToLongFunction value) {
+    super(true);
+    this.slot = name.slot();
     this.value = value;
   }
 
   @Override
-  public void evaluate() {
-    set(value.applyAsLong(cursor.member()));
+  public void evaluate(Batch batch) {
+    int[] member = batch.column(slot);
+    for (int row = 0; row < batch.size(); row++) {
+      low[row] = value.applyAsLong(member[row]);
+    }
   }
 }

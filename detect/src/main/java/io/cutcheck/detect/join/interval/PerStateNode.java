@@ -1,45 +1,35 @@
 package io.cutcheck.detect.join.interval;
 
-/** Reads something that the run keeps for every state, such as a timestamp, with no search. */
-public final class PerStateNode extends ScalarNode {
-  /** A value of each state of each process. */
-  @FunctionalInterface
-  public interface StateFunction {
-    long valueAt(int process, int state);
-  }
+import io.cutcheck.detect.join.column.StateFunction;
 
+/** Reads what the run keeps for every state. Over a range of states, it must never fall. */
+public final class PerStateNode extends Node {
   private final StateRange state;
   private final StateFunction function;
-  private final ScalarNode overRanges;
 
-  /** {@code overRanges} bounds the same values; it is null if they never fall along a process. */
-  public PerStateNode(StateRange state, StateFunction function, ScalarNode overRanges) {
+  public PerStateNode(StateRange state, StateFunction function) {
+    super(state.isSingle());
     this.state = state;
     this.function = function;
-    this.overRanges = overRanges;
   }
 
   @Override
-  public void evaluate() {
-    state.load();
-    if (state.from() == state.to()) {
-      set(function.valueAt(state.process(), state.from()));
-    } else if (overRanges == null) {
-      set(
-          function.valueAt(state.process(), state.from()),
-          function.valueAt(state.process(), state.to()));
-    } else {
-      overRanges.evaluate();
-      set(overRanges.min(), overRanges.max());
+  public void evaluate(Batch batch) {
+    state.load(batch);
+    read(state.process, state.from, low, batch.size());
+    if (!isExact()) {
+      read(state.process, state.to, high, batch.size());
+    }
+  }
+
+  private void read(int[] process, int[] at, long[] values, int size) {
+    for (int row = 0; row < size; row++) {
+      values[row] = function.valueAt(process[row], at[row]);
     }
   }
 
   @Override
-  protected void propose(SplitCandidates candidates) {
-    if (overRanges == null) {
-      state.proposeHalving(candidates);
-    } else {
-      overRanges.proposeSplits(candidates);
-    }
+  public void propose(Batch batch, int[] rows, int count, Splits splits) {
+    state.proposeEveryState(rows, count, splits);
   }
 }

@@ -1,41 +1,50 @@
 package io.cutcheck.detect.join.interval;
 
-import io.cutcheck.detect.order.CutBounds;
-
 /** Whether the cut has reached a state: what makes an event or a message a member of its domain. */
-public final class ReachedStateNode extends ScalarNode {
+public final class ReachedStateNode extends Node {
+  private final NameSlot name;
   private final StateRange state;
   private final CutBounds bounds;
-  private int low;
-  private int high;
 
-  public ReachedStateNode(StateRange state, CutBounds bounds) {
+  /** By row, the states that the state's process may be in. */
+  private final int[] least = new int[Batch.CAPACITY];
+
+  private final int[] greatest = new int[Batch.CAPACITY];
+
+  public ReachedStateNode(NameSlot name, StateRange state, CutBounds bounds) {
+    super(false);
+    this.name = name;
     this.state = state;
     this.bounds = bounds;
   }
 
   @Override
-  public void evaluate() {
-    state.load();
-    int process = state.process();
-    if (state.to() > bounds.low(process) && state.from() <= bounds.high(process)) {
-      bounds.narrowByTicks(process);
+  public void evaluate(Batch batch) {
+    state.load(batch);
+    bounds.statesAtCut(batch, state.process, least, greatest);
+    for (int row = 0; row < batch.size(); row++) {
+      low[row] = state.to[row] <= least[row] ? 1 : 0;
+      high[row] = state.from[row] <= greatest[row] ? 1 : 0;
     }
-    low = bounds.low(process);
-    high = bounds.high(process);
-    setTruth(state.to() <= low, state.from() <= high);
   }
 
   @Override
-  protected void propose(SplitCandidates candidates) {
-    if (state.from() <= low) {
-      state.proposeSplit(low + 1, 1, candidates);
-    } else if (state.to() > high) {
-      state.proposeSplit(high + 1, 1, candidates);
-    } else {
-      // Of several events of one process, that nearest the middle of its bounds weighs most.
-      int middle = (state.from() + state.to() + 1) >>> 1;
-      candidates.propose(null, state.process(), middle, Math.min(middle - low, high - middle + 1));
+  public void propose(Batch batch, int[] rows, int count, Splits splits) {
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      int process = state.process[row];
+      boolean partlySure = state.from[row] <= least[row];
+      if (partlySure || state.to[row] > greatest[row]) {
+        if (splits.level() == name.level()) {
+          int boundary = partlySure ? least[row] : greatest[row];
+          splits.proposeOne(row, name.slot(), process, boundary + 1, 1);
+        }
+      } else if (splits.level() == 0) {
+        // Of several events of one process, that nearest the middle of its bounds weighs most.
+        int middle = (state.from[row] + state.to[row] + 1) >>> 1;
+        int weight = Math.min(middle - least[row], greatest[row] - middle + 1);
+        splits.proposeOne(row, Splits.OF_CUT, process, middle, weight);
+      }
     }
   }
 }

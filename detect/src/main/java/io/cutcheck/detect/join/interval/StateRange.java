@@ -1,76 +1,93 @@
 package io.cutcheck.detect.join.interval;
 
 import io.cutcheck.detect.join.algebra.StateTerm;
-import io.cutcheck.detect.order.CutBounds;
+import io.cutcheck.detect.join.column.Steps;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 
-/** The process and the range of states that a {@link StateTerm} stands for at present. */
+/** The process and the range of states that a {@link StateTerm} stands for in each row. */
 public final class StateRange {
-  private final NameCursor cursor;
+  private final NameSlot name;
   private final StateTerm.Anchor anchor;
   private final int stepsBack;
-  private final CutBounds bounds;
   private final Events events;
   private final Messages messages;
-  private int process;
-  private int from;
-  private int to;
 
-  public StateRange(StateTerm term, NameCursor cursor, CutBounds bounds, Trace trace) {
-    this.cursor = cursor;
+  /** Valid after {@link #load}. Where they can, they are the batch's own columns. */
+  int[] process;
+
+  int[] from;
+  int[] to;
+
+  public StateRange(StateTerm term, NameSlot name, Trace trace) {
+    this.name = name;
     this.anchor = term.anchor();
     this.stepsBack = term.stepsBack();
-    this.bounds = bounds;
     this.events = trace.events();
     this.messages = trace.messages();
+    if (anchor != StateTerm.Anchor.ITSELF || stepsBack > 0) {
+      process = new int[Batch.CAPACITY];
+      from = new int[Batch.CAPACITY];
+      to = isSingle() ? from : new int[Batch.CAPACITY];
+    }
   }
 
-  /** Reads the cursor. A lost message counts as received in state 0; no query can see that. */
-  public void load() {
-    int member = cursor.member();
-    if (anchor == StateTerm.Anchor.ITSELF) {
+  public boolean isSingle() {
+    return anchor != StateTerm.Anchor.ITSELF || name.single();
+  }
+
+  void load(Batch batch) {
+    int[] member = batch.column(name.slot());
+    if (anchor == StateTerm.Anchor.SENDER) {
+      loadSenders(member, batch.size());
+    } else if (anchor == StateTerm.Anchor.RECEIVER) {
+      loadReceivers(member, batch.size());
+    } else if (stepsBack == 0) {
       process = member;
-      from = cursor.followsCut() ? bounds.low(member) : cursor.from();
-      to = cursor.followsCut() ? bounds.high(member) : cursor.to();
+      from = batch.column(name.slot() + 1);
+      to = batch.column(name.slot() + 2);
     } else {
-      boolean sender = anchor == StateTerm.Anchor.SENDER;
-      int event = sender ? messages.sendEvent(member) : messages.receiveEvent(member);
-      process = sender ? events.processOf(event) : messages.destination(member);
-      from = event == Messages.LOST ? 0 : event - events.first(process) + 1;
-      to = from;
-    }
-    if (stepsBack > 0) {
-      from = Math.max(0, from - stepsBack);
-      to = Math.max(0, to - stepsBack);
+      process = member;
+      stepBack(batch.column(name.slot() + 1), from, batch.size());
+      stepBack(batch.column(name.slot() + 2), to, batch.size());
     }
   }
 
-  public int process() {
-    return process;
+  private void loadSenders(int[] message, int size) {
+    for (int row = 0; row < size; row++) {
+      int event = messages.sendEvent(message[row]);
+      process[row] = events.processOf(event);
+      from[row] = Math.max(0, event - events.first(process[row]) + 1 - stepsBack);
+    }
   }
 
-  public int from() {
-    return from;
+  /** A lost message counts as received in state 0; no query can see that. */
+  private void loadReceivers(int[] message, int size) {
+    for (int row = 0; row < size; row++) {
+      int event = messages.receiveEvent(message[row]);
+      process[row] = messages.destination(message[row]);
+      from[row] = Math.max(0, event - events.first(process[row]) + 1 - stepsBack);
+    }
   }
 
-  public int to() {
-    return to;
+  private void stepBack(int[] states, int[] earlier, int size) {
+    for (int row = 0; row < size; row++) {
+      earlier[row] = Math.max(0, states[row] - stepsBack);
+    }
   }
 
-  /** The state of the name itself at which this term first reaches the given state. */
-  public int nameStateAt(int state) {
-    return state == 0 ? 0 : state + stepsBack;
+  /** Proposes to split a row at the steps after the first, up to the last. */
+  void proposeSteps(int row, Steps steps, int first, int last, int origin, Splits splits) {
+    if (splits.level() == name.level()) {
+      int slot = name.followsCut() ? Splits.OF_CUT : name.slot();
+      splits.propose(row, slot, process[row], steps, first + 1, last - first, stepsBack - origin);
+    }
   }
 
-  void proposeSplit(int state, int weight, SplitCandidates candidates) {
-    candidates.propose(cursor.followsCut() ? null : cursor, process, nameStateAt(state), weight);
-  }
-
-  void proposeHalving(SplitCandidates candidates) {
-    if (from < to) {
-      proposeSplit((from + to + 1) >>> 1, to - from, candidates);
+  void proposeEveryState(int[] rows, int count, Splits splits) {
+    for (int i = 0; i < count; i++) {
+      proposeSteps(rows[i], null, from[rows[i]], to[rows[i]], 0, splits);
     }
   }
 }

@@ -2,47 +2,48 @@ package io.cutcheck.detect.join.scan;
 
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
-import io.cutcheck.detect.join.algebra.StateTerm;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
-/** How a join finds the members of one name, given the names that are bound before it. */
-sealed interface AccessPath {
-  BoundName name();
+/**
+ * How a join finds the members of one name or two, given the names that are bound before.
+ *
+ * @param entry the one whose holders the table has; empty for the members of a domain
+ * @param zoneTests conditions on the table's names and on known ones, which a row must meet
+ * @param guaranteed the conditions that every row which is found this way meets
+ */
+record AccessPath(
+    Table table,
+    List<BoundName> binds,
+    Optional<Scalar.OfEntry> entry,
+    List<Link> links,
+    List<Scalar> zoneTests,
+    Set<Scalar> guaranteed,
+    Optional<Fallback> fallback) {
 
-  /** An equality between a value of the name's rows and a value of names bound earlier. */
-  record Link(Scalar condition, Scalar own, Scalar probe) {}
+  /** An equality between a value of the table's rows and a value of names bound earlier. */
+  record Link(Optional<Scalar> condition, Scalar own, Scalar probe) {}
 
-  /**
-   * An entry of the name's map whose key is known, and without which a member does not match.
-   *
-   * @param unless what a match without the key would need of the names bound earlier; mostly false
-   */
-  record NeededEntry(Scalar.OfEntry entry, Scalar unless) {}
+  /** For the cases in which even a process that lacks the entry's key could match. */
+  record Fallback(Scalar when, AccessPath path) {}
 
-  /** From a table, by its links or by a needed entry. */
-  record Rows(RowTable table, List<Link> links, Optional<NeededEntry> neededEntry)
-      implements AccessPath {
-    @Override
-    public BoundName name() {
-      return table.name;
-    }
-
-    /** Whether every row that is found this way meets the condition. */
-    boolean guarantees(Scalar condition) {
-      return table.guarantees(condition)
-          || links.stream().anyMatch(link -> link.condition().equals(condition));
-    }
+  List<Scalar> hashedSides() {
+    return links.stream().map(Link::own).toList();
   }
 
-  /** The one key that equals a known value. */
-  record EqualKey(BoundName name, Scalar value, boolean isText) implements AccessPath {}
+  /** About how many rows each case is paired with. */
+  double fanOut() {
+    return table.expectedBucket(hashedSides());
+  }
 
-  /** The keys at which the process of a known state ever has a known value. */
-  record KeysWithValue(BoundName name, StateTerm state, Scalar value) implements AccessPath {}
+  boolean guarantees(Scalar condition) {
+    return guaranteed.contains(condition)
+        && fallback.map(it -> it.path().guarantees(condition)).orElse(true);
+  }
 
-  /** The keys that the process of a known state ever has. */
-  record KeysOfState(BoundName name, StateTerm state) implements AccessPath {}
-
-  record EveryKey(BoundName name) implements AccessPath {}
+  AccessPath unless(Scalar when, AccessPath other) {
+    return new AccessPath(
+        table, binds, entry, links, zoneTests, guaranteed, Optional.of(new Fallback(when, other)));
+  }
 }

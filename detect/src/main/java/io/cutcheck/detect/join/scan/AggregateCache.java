@@ -4,44 +4,45 @@ import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StateTerm;
-import io.cutcheck.detect.join.interval.ScalarNode;
-import io.cutcheck.detect.join.interval.SplitCandidates;
+import io.cutcheck.detect.join.interval.Batch;
+import io.cutcheck.detect.join.interval.Node;
+import io.cutcheck.detect.join.interval.Splits;
+import io.cutcheck.query.meter.Meter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
  * Remembers an inner aggregate by the values that it reads of outer names, so that all the rows of
  * a hot key don't each go through the same members. That is right only where there is a single cut.
  */
-final class AggregateCache extends ScalarNode {
-  private static final long WORTH_KEEPING = 400;
-  private static final int MOST_RESULTS = 1 << 18;
+final class AggregateCache extends Node {
+  private static final int MOST_RESULTS = 1 << 20;
+  private static final int NOT_KEPT = -1;
 
-  private final ScalarNode aggregate;
-  private final List<ScalarNode> arguments;
-  private final StepAccount steps;
-  private final Map<LongArrayList, Long> results = new HashMap<>();
-  private final LongArrayList key = new LongArrayList();
+  private final Node aggregate;
+  private final List<Node> arguments;
+  private final Meter meter;
+  private TupleIndex tuples;
 
-  private AggregateCache(ScalarNode aggregate, List<ScalarNode> arguments, StepAccount steps) {
+  /** The low and the high end for each tuple. */
+  private final LongArrayList results = new LongArrayList();
+
+  private final Batch fresh = new Batch();
+  private final int[] selected = new int[Batch.CAPACITY];
+  private final int[] numbers = new int[Batch.CAPACITY];
+  private final int[] numberOfRow = new int[Batch.CAPACITY];
+
+  AggregateCache(Node aggregate, Scalar.Reduce reduce, Scope outer) {
+    super(false);
+    Set<Scalar> read = new LinkedHashSet<>();
+    collectArguments(reduce, Scalars.freeNames(reduce), read);
     this.aggregate = aggregate;
-    this.arguments = arguments;
-    this.steps = steps;
-  }
-
-  static ScalarNode around(ScalarNode aggregate, Scalar.Reduce reduce, ScalarCompiler outer) {
-    if (!outer.context().bounds().isSingleCut()) {
-      return aggregate;
-    }
-    Set<Scalar> arguments = new LinkedHashSet<>();
-    collectArguments(reduce, Scalars.freeNames(reduce), arguments);
-    return new AggregateCache(
-        aggregate, outer.compile(List.copyOf(arguments)), outer.context().steps());
+    this.arguments = outer.compile(List.copyOf(read));
+    this.meter = outer.context.meter;
   }
 
   /** The largest parts that read only outer names, and each outer state that the rest reads. */
@@ -56,45 +57,75 @@ final class AggregateCache extends ScalarNode {
     }
     for (StateTerm state : scalar.states()) {
       if (outer.contains(state.name())) {
-        found.add(new Scalar.OfState(state, Scalar.StateAttribute.NAME, null));
-        found.add(new Scalar.OfState(state, Scalar.StateAttribute.SEQ, null));
+        found.add(Scalars.nameOf(state));
+        found.add(Scalars.seqOf(state));
       }
     }
     scalar.operands().forEach(operand -> collectArguments(operand, outer, found));
   }
 
   @Override
-  public void evaluate() {
-    Long known = !results.isEmpty() && loadKey() ? results.get(key) : null;
-    if (known != null) {
-      set(known);
-      return;
+  public void evaluate(Batch batch) {
+    numberTuples(batch);
+    int count = 0;
+    int known = results.size() / 2;
+    for (int row = 0; row < batch.size(); row++) {
+      if (numberOfRow[row] == NOT_KEPT || numberOfRow[row] == known) {
+        known += numberOfRow[row] == known ? 1 : 0;
+        selected[count++] = row;
+      }
     }
-    long before = steps.used();
-    aggregate.evaluate();
-    set(aggregate.min(), aggregate.max());
-    if (isPoint()
-        && steps.used() - before > WORTH_KEEPING
-        && results.size() < MOST_RESULTS
-        && loadKey()) {
-      results.put(key.clone(), min());
+    compute(batch, count);
+    for (int row = 0; row < batch.size(); row++) {
+      if (numberOfRow[row] != NOT_KEPT) {
+        low[row] = results.getLong(2 * numberOfRow[row]);
+        high[row] = results.getLong(2 * numberOfRow[row] + 1);
+      }
     }
   }
 
-  private boolean loadKey() {
-    key.clear();
-    for (ScalarNode argument : arguments) {
-      argument.evaluate();
-      if (!argument.isPoint()) {
-        return false;
-      }
-      key.add(argument.min());
+  /** A row whose arguments are not single is not kept. */
+  private void numberTuples(Batch batch) {
+    if (tuples == null || tuples.size() > MOST_RESULTS) {
+      tuples = new TupleIndex(arguments, 0);
+      results.clear();
     }
-    return true;
+    meter.charge((4L + arguments.size()) * batch.size());
+    Arrays.fill(numberOfRow, 0);
+    for (Node argument : arguments) {
+      argument.evaluate(batch);
+      for (int row = 0; row < batch.size(); row++) {
+        numberOfRow[row] = argument.low[row] == argument.high[row] ? numberOfRow[row] : NOT_KEPT;
+      }
+    }
+    int count = 0;
+    for (int row = 0; row < batch.size(); row++) {
+      selected[count] = row;
+      count += numberOfRow[row] == NOT_KEPT ? 0 : 1;
+    }
+    tuples.add(selected, count, numbers);
+    for (int i = 0; i < count; i++) {
+      numberOfRow[selected[i]] = numbers[i];
+    }
+  }
+
+  private void compute(Batch batch, int count) {
+    if (count > 0) {
+      fresh.copy(batch, selected, count);
+      aggregate.evaluate(fresh);
+    }
+    for (int i = 0; i < count; i++) {
+      low[selected[i]] = aggregate.low[i];
+      high[selected[i]] = aggregate.high[i];
+      if (numberOfRow[selected[i]] != NOT_KEPT) {
+        results.add(aggregate.low[i]);
+        results.add(aggregate.high[i]);
+      }
+    }
   }
 
   @Override
-  protected void propose(SplitCandidates candidates) {
-    aggregate.proposeSplits(candidates);
+  public void propose(Batch batch, int[] rows, int count, Splits splits) {
+    aggregate.propose(batch, rows, count, splits);
   }
 }

@@ -1,10 +1,8 @@
 package io.cutcheck.detect.join.scan;
 
 import io.cutcheck.detect.join.algebra.Scalar;
-import io.cutcheck.detect.join.interval.NameCursor;
-import io.cutcheck.detect.join.interval.ScalarNode;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.cutcheck.detect.join.interval.Batch;
+import io.cutcheck.detect.join.interval.Node;
 import java.util.List;
 
 /**
@@ -12,122 +10,66 @@ import java.util.List;
  * some equalities. With no equalities, there is one bucket.
  */
 final class HashIndex {
-  static final int NO_BUCKET = -1;
+  private static final int STEPS_PER_ROW = 6;
 
-  private final int width;
-
-  /** The values of each bucket, one after another. */
-  private final LongArrayList values = new LongArrayList();
-
-  /** Open addressing: a bucket's number plus one, or 0 for a free place. Never half full. */
-  private int[] places = new int[16];
-
-  private int bucketCount;
+  private final TupleIndex tuples;
   private final int[] bucketOfRow;
   private final int[] starts;
-  private final int[] rows;
-  private final StepAccount steps;
-  private final long[] key;
 
-  HashIndex(RowTable table, List<Scalar> sides) {
-    this.width = sides.size();
-    this.key = new long[width];
-    this.steps = table.context.steps();
-    this.bucketOfRow = new int[table.size()];
-    if (width > 0) {
-      assignBuckets(table, sides);
-    } else {
-      bucketCount = 1;
-      places[0] = 1;
+  /** The rows, bucket by bucket. A {@link ZoneMap} may reorder those of one bucket. */
+  final int[] rows;
+
+  HashIndex(Table table, List<Scalar> sides) {
+    List<Node> nodes = sides.stream().map(table::compile).toList();
+    tuples = new TupleIndex(nodes, (int) (table.size() / Math.max(1, table.expectedBucket(sides))));
+    bucketOfRow = new int[table.size()];
+    int[] found = new int[Batch.CAPACITY];
+    for (int start = 0; start < table.size(); start += Batch.CAPACITY) {
+      Batch batch = table.rowsFrom(start);
+      nodes.forEach(node -> node.evaluate(batch));
+      tuples.add(Batch.ALL_ROWS, batch.size(), found);
+      System.arraycopy(found, 0, bucketOfRow, start, batch.size());
+      table.scope.context.meter.charge((long) STEPS_PER_ROW * nodes.size() * batch.size());
     }
-    starts = new int[bucketCount + 1];
+    starts = new int[tuples.size() + 2];
     for (int bucket : bucketOfRow) {
-      starts[bucket]++;
+      starts[bucket + 2]++;
     }
-    for (int bucket = 1; bucket < starts.length; bucket++) {
+    for (int bucket = 2; bucket < starts.length; bucket++) {
       starts[bucket] += starts[bucket - 1];
     }
     rows = new int[bucketOfRow.length];
-    for (int row = rows.length - 1; row >= 0; row--) {
-      rows[--starts[bucketOfRow[row]]] = row;
+    for (int row = 0; row < rows.length; row++) {
+      rows[starts[bucketOfRow[row] + 1]++] = row;
     }
   }
 
-  /** The bucket for the values that the nodes have just been evaluated to. */
-  int bucketOf(ScalarNode[] nodes) {
-    for (int i = 0; i < width; i++) {
-      key[i] = nodes[i].min();
-    }
-    return places[placeOfKey()] - 1;
+  /** The bucket for each of some rows, by what the nodes have just been evaluated to. */
+  void find(List<Node> keys, int[] selected, int count, int[] buckets) {
+    tuples.find(keys, selected, count, buckets);
   }
 
-  int bucketOfRow(int row) {
-    return bucketOfRow[row];
+  /** Gives a new filter a zone for each bucket, with the bucket's number. */
+  void summarise(Table table, ZoneFilter filter) {
+    filter.addZones(bucketCount());
+    int[] zones = new int[Batch.CAPACITY];
+    for (int start = 0; start < table.size(); start += Batch.CAPACITY) {
+      Batch batch = table.rowsFrom(start);
+      System.arraycopy(bucketOfRow, start, zones, 0, batch.size());
+      filter.summarise(batch, zones);
+    }
   }
 
   int bucketCount() {
-    return bucketCount;
+    return tuples.size();
   }
 
-  /** The bucket's first slot; the bucket count gives the total. */
+  /** The bucket's first place in {@link #rows}; the bucket count gives the total. */
   int start(int bucket) {
     return starts[bucket];
   }
 
-  int rowAt(int slot) {
-    return rows[slot];
-  }
-
-  private void assignBuckets(RowTable table, List<Scalar> sides) {
-    ScalarCompiler compiler = ScalarCompiler.forRows(table.context, table.name);
-    NameCursor cursor = compiler.cursorOf(table.name);
-    ScalarNode[] nodes = compiler.compile(sides).toArray(ScalarNode[]::new);
-    int cost = 8 + ScalarCompiler.costOf(sides);
-    for (int row = 0; row < bucketOfRow.length; row++) {
-      table.moveTo(row, cursor);
-      // Over a range, interval arithmetic might not see that the value is constant.
-      cursor.setRange(cursor.from(), cursor.from());
-      for (ScalarNode node : nodes) {
-        node.evaluate();
-      }
-      int bucket = bucketOf(nodes);
-      bucketOfRow[row] = bucket == NO_BUCKET ? addBucket() : bucket;
-      steps.charge(cost);
-    }
-  }
-
-  private int addBucket() {
-    values.addElements(values.size(), key);
-    places[placeOfKey()] = ++bucketCount;
-    if (2 * bucketCount > places.length) {
-      places = new int[4 * places.length];
-      for (int bucket = 0; bucket < bucketCount; bucket++) {
-        values.getElements(bucket * width, key, 0, width);
-        places[placeOfKey()] = bucket + 1;
-      }
-    }
-    return bucketCount - 1;
-  }
-
-  private int placeOfKey() {
-    long hash = 0;
-    for (long value : key) {
-      hash = HashCommon.mix(hash + value);
-    }
-    int place = (int) hash & places.length - 1;
-    while (places[place] != 0 && !hasKey(places[place] - 1)) {
-      place = place + 1 & places.length - 1;
-      steps.charge(1);
-    }
-    return place;
-  }
-
-  private boolean hasKey(int bucket) {
-    for (int i = 0; i < width; i++) {
-      if (values.getLong(bucket * width + i) != key[i]) {
-        return false;
-      }
-    }
-    return true;
+  int sizeOf(int bucket) {
+    return starts[bucket + 1] - starts[bucket];
   }
 }

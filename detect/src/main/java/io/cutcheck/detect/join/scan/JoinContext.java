@@ -1,23 +1,87 @@
 package io.cutcheck.detect.join.scan;
 
+import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.column.ColumnStore;
+import io.cutcheck.detect.join.column.RunIndexes;
+import io.cutcheck.detect.join.interval.CutBounds;
 import io.cutcheck.detect.order.ClusterClocks;
-import io.cutcheck.detect.order.CutBounds;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Reachability;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Trace;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** What all the stages and nodes of one join share. */
-public record JoinContext(
-    EventOrder order,
-    StringCodes codes,
-    ColumnStore columns,
-    CutBounds bounds,
-    ClusterClocks clusters,
-    Reachability reachability,
-    StepAccount steps) {
-  Trace trace() {
-    return order.trace();
+public final class JoinContext {
+  /** What a window of a batch stands for. */
+  enum Window {
+    /** The state of a process that a name is bound to. */
+    CURRENT_STATE,
+
+    /** That the cut has a past state, whose own range is in the three slots before. */
+    PAST_STATE,
+
+    /** That the cut has a send or a receive, or lacks it. No expression reads such a window. */
+    MESSAGE,
+
+    /** A split by the state of any process. */
+    SPLIT
+  }
+
+  final Trace trace;
+  final EventOrder order;
+  final ClusterClocks clusters;
+  final RunIndexes indexes;
+  final StringCodes codes;
+  final ColumnStore columns;
+  final CutBounds bounds;
+  final Reachability reachability;
+  final Meter meter;
+
+  /** The probes of each nest of loops, for the plan. */
+  final List<List<Probe>> loops = new ArrayList<>();
+
+  /** The aggregates that have turned out to be the same at all cuts. */
+  final Map<Scalar, Long> constants = new HashMap<>();
+
+  /** By slot; null where no window starts. */
+  private final List<Window> windows = new ArrayList<>();
+
+  public JoinContext(
+      ClusterClocks clusters,
+      RunIndexes indexes,
+      ColumnStore columns,
+      CutBounds bounds,
+      Meter meter) {
+    this.order = clusters.order();
+    this.trace = order.trace();
+    this.clusters = clusters;
+    this.indexes = indexes;
+    this.codes = columns.codes();
+    this.columns = columns;
+    this.bounds = bounds;
+    this.reachability = new Reachability(order, clusters, meter);
+    this.meter = meter;
+  }
+
+  /** The first of so many slots that nothing else in this join uses. */
+  int newSlots(int count) {
+    windows.addAll(Collections.nCopies(count, null));
+    return windows.size() - count;
+  }
+
+  int newWindow(Window kind) {
+    int slot = newSlots(3);
+    windows.set(slot, kind);
+    return slot;
+  }
+
+  Window windowAt(int slot) {
+    return windows.get(slot);
   }
 }

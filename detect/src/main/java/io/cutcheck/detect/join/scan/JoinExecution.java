@@ -4,35 +4,34 @@ import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
-import io.cutcheck.detect.join.interval.ScalarNode;
-import io.cutcheck.detect.order.CutBounds;
+import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Modality;
+import io.cutcheck.query.Span;
 import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.proof.JoinPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** One run of a {@link ConjunctiveQuery} over the cuts of a context. */
 public final class JoinExecution {
-  private static final int STEPS_AN_EVENT_FOR_EARLIER = 12;
+  /** The query is true at every consistent cut between these states, and there is such a cut. */
+  public record Match(int[] leastStates, int[] greatestStates) {}
 
-  private static final int LEAST_STEPS_FOR_EARLIER = 1 << 20;
-
-  private final Modality modality;
   private final JoinContext context;
-  private List<BoundName> order = List.of();
-  private int[] neededStates;
-  private int[] allowedStates;
+  private final Matches matches;
   private boolean complete;
 
+  /** For {@code definitely}, every schedule must also pass through a match. */
   public JoinExecution(ConjunctiveQuery query, Modality modality, JoinContext context) {
-    this.modality = modality;
     this.context = context;
+    this.matches = new Matches(context);
     try {
-      pipelineOf(query).run();
+      run(query, modality);
       complete = true;
     } catch (JoinAbandoned | OutOfSteps _) {
       complete = false;
@@ -41,7 +40,7 @@ public final class JoinExecution {
 
   /** How long the search for an earlier match may go on after the first. */
   public static long stepsForEarlierMatch(EventOrder order) {
-    return LEAST_STEPS_FOR_EARLIER + (long) STEPS_AN_EVENT_FOR_EARLIER * order.events().count();
+    return Matches.stepsForEarlierMatch(order);
   }
 
   /** Whether every case was covered, so that finding no match refutes the query. */
@@ -49,61 +48,78 @@ public final class JoinExecution {
     return complete;
   }
 
-  /** For the earliest match found, states whose closure is the least cut that shows it. */
-  public Optional<int[]> match() {
-    return Optional.ofNullable(neededStates);
+  /** The earliest match that was found. */
+  public Optional<Match> match() {
+    return matches.earliest();
   }
 
-  /** The greatest states that the match allows. */
-  public int[] allowedStates() {
-    return allowedStates;
+  /** What each nest of loops did, as steps that point at the query's text. */
+  public List<List<JoinPlan.Step>> loops(Map<Scalar, Span> spans) {
+    return context.loops.reversed().stream()
+        .map(probes -> probes.stream().flatMap(probe -> probe.asStep(spans).stream()).toList())
+        .filter(steps -> !steps.isEmpty())
+        .toList();
   }
 
-  /** The names in the order in which they were bound. */
-  public List<BoundName> order() {
-    return order;
-  }
-
-  private Stage pipelineOf(ConjunctiveQuery query) {
+  private void run(ConjunctiveQuery query, Modality modality) {
     Set<BoundName> named = query.namedProcesses();
-    ScalarCompiler scope =
-        new ScalarCompiler(context, Map.of(), 0).with(named, 0).with(query.names(), 0);
-    named.forEach(name -> scope.cursorOf(name).moveTo(name.processes()[0]));
+    Scope scope = Scope.of(context, Stream.concat(named.stream(), query.names().stream()).toList());
+    Batch start = firstCase(scope, named);
     List<Scalar> conditions = new ArrayList<>();
     for (Scalar condition : query.conditions()) {
-      ScalarNode closed = ScalarNode.fixed(0, 1);
-      if (named.containsAll(Scalars.freeNames(condition))) {
-        closed = scope.compile(condition);
-        closed.evaluate();
+      boolean closed = named.containsAll(Scalars.freeNames(condition));
+      Filter test = new Filter(scope, closed ? List.of(condition) : List.of());
+      if (!test.apply(start)) {
+        return;
       }
-      if (closed.isFalse()) {
-        return () -> false;
-      }
-      if (!closed.isTrue()) {
+      if (!closed || test.sure[0] == 0) {
         conditions.add(condition);
       }
     }
-    PipelineBuilder builder =
-        new PipelineBuilder(
-            scope,
-            query.names(),
-            conditions,
-            conditions,
-            _ -> {
-              throw new JoinAbandoned();
-            });
-    order = builder.order();
-    return builder.endingIn(
-        new BranchAndBound(scope, builder.remainingConditions(), modality, this::keepMatch));
+    Pipeline pipeline = new Pipeline(scope, query.names(), conditions, conditions);
+    pipeline
+        .asJoin(matches, lastStage(scope, pipeline.remainingConditions(), modality))
+        .push(start);
   }
 
-  private boolean keepMatch() {
-    CutBounds bounds = context.bounds();
-    neededStates = bounds.neededStates();
-    allowedStates = bounds.allowedStates();
-    bounds.allowOnlyEarlierCases();
-    context.steps().charge(neededStates.length);
-    context.steps().stopWithin(stepsForEarlierMatch(context.order()));
-    return !bounds.allowsAnyCase();
+  /** One row, in which each process that the query names may be in any of its states. */
+  private Batch firstCase(Scope scope, Set<BoundName> named) {
+    Batch batch = new Batch();
+    batch.setSize(1);
+    for (BoundName name : named) {
+      int slot = scope.slotOf(name);
+      int process = name.processes()[0];
+      batch.column(slot)[0] = process;
+      batch.column(slot + 1)[0] = context.bounds.least(process);
+      batch.column(slot + 2)[0] = context.bounds.greatest(process);
+      batch.addWindow(slot);
+    }
+    return batch;
+  }
+
+  /** Splitting a range more finely than need be could make an unavoidable case avoidable. */
+  private Stage lastStage(Scope scope, List<Scalar> conditions, Modality modality) {
+    List<Scalar> cheap = conditions.stream().filter(it -> !Scalars.hasAggregate(it)).toList();
+    Narrowing narrowing = new Narrowing(scope, cheap, matches);
+    Stage onlyUnavoidable =
+        batch -> {
+          narrowing.push(batch);
+          matches.dropAvoidableCases(batch);
+        };
+    boolean possibly = modality == Modality.POSSIBLY;
+    Filter filter = new Filter(scope, conditions);
+    return new Halving(
+        scope,
+        new Halving.Goal(
+            possibly ? narrowing : onlyUnavoidable,
+            filter,
+            true,
+            List.of(),
+            possibly ? Halving.PARTS : 2),
+        (batch, rows, count) -> {
+          for (int i = 0; i < count; i++) {
+            matches.offer(batch, rows[i]);
+          }
+        });
   }
 }

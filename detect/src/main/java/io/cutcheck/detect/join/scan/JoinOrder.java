@@ -3,224 +3,147 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalar;
-import io.cutcheck.detect.join.algebra.ScalarOperator;
 import io.cutcheck.detect.join.algebra.Scalars;
-import io.cutcheck.trace.MapVariable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Chooses the order in which to bind names, and each one's {@link AccessPath}. From each possible
- * first name it goes on greedily to the name that is best reached from those bound. It keeps the
- * order with the fewest cross products, and of those the one that is expected to make the fewest
- * tuples.
+ * Chooses the {@link AccessPath}s of one nest of loops, and their order. From each possible first
+ * one it goes on greedily to the path that pairs a case with the fewest rows. It keeps the order
+ * that is expected to make the fewest tuples.
  */
 final class JoinOrder {
-  private static final int UNCONNECTED = 3;
   private static final int MOST_STARTS = 8;
 
-  private final ScalarCompiler scope;
+  /** Hashing a row costs as much as making so many tuples. */
+  private static final int COST_OF_HASHING = 2;
+
   private final List<BoundName> names;
   private final List<Scalar> conditions;
-  private final List<Scalar> links;
-  private final List<Scalar.OfEntry> entries;
-  private final List<Scalar.OfEntry> neededEntries;
-  private final Map<BoundName, RowTable> tables = new HashMap<>();
+  private final AccessPaths paths;
+  private final int costOfHashing;
 
-  /** {@code neededEntries} are those whose key a match must have. */
-  JoinOrder(
-      ScalarCompiler scope,
-      List<BoundName> names,
-      List<Scalar> conditions,
-      List<Scalar.OfEntry> neededEntries) {
-    this.scope = scope;
+  /** The entries without whose key no member counts. */
+  private final List<Scalar.OfEntry> neededEntries;
+
+  private final List<Scalar.OfEntry> otherEntries;
+
+  JoinOrder(Scope scope, List<BoundName> names, List<Scalar> conditions, List<Scalar> needed) {
+    // An aggregate hashes a table once, but makes its tuples for many rows.
+    this.costOfHashing = scope.isOutermost() ? COST_OF_HASHING : 0;
     this.names = names;
-    this.links = conditions.stream().filter(ConjunctiveQuery::isLink).toList();
-    this.neededEntries = neededEntries;
     this.conditions = conditions;
-    this.entries =
-        Stream.concat(
-                neededEntries.stream(),
-                conditions.stream()
-                    .flatMap(Scalars::parts)
-                    .filter(Scalar.OfEntry.class::isInstance)
-                    .map(Scalar.OfEntry.class::cast))
-            .distinct()
-            .toList();
-    for (BoundName name : names) {
-      if (name.isMessage()) {
-        tables.put(name, new MessageTable(scope.context(), name, conditions));
-      } else if (name.isState()) {
-        boolean counted = !scope.isOutermost() && name.sort() == BoundName.Sort.CURRENT_STATE;
-        boolean keyed = entries.stream().anyMatch(entry -> isKeyedBy(entry, name));
-        tables.put(name, new StateTable(scope.context(), name, conditions, counted || keyed));
-      }
-    }
+    this.paths = new AccessPaths(scope, conditions, needed.size() > conditions.size());
+    this.neededEntries =
+        distinct(needed.stream().flatMap(it -> Scalars.requiredEntries(it).stream()));
+    this.otherEntries =
+        distinct(
+            conditions.stream()
+                .filter(it -> !Scalars.hasAggregate(it))
+                .flatMap(Scalars::parts)
+                .filter(Scalar.OfEntry.class::isInstance)
+                .map(Scalar.OfEntry.class::cast));
   }
 
-  /** Whether the entry is of this name's map, at a key that comes from other names. */
-  private static boolean isKeyedBy(Scalar.OfEntry entry, BoundName name) {
-    Set<BoundName> keyNames = Scalars.freeNames(entry.key());
-    return entry.state().name() == name && !keyNames.isEmpty() && !keyNames.contains(name);
+  private static List<Scalar.OfEntry> distinct(Stream<Scalar.OfEntry> entries) {
+    List<Scalar.OfEntry> found = new ArrayList<>();
+    for (Scalar.OfEntry entry : entries.toList()) {
+      if (found.stream().noneMatch(entry::isSameEntry) && AccessPaths.canLookUp(entry)) {
+        found.add(entry);
+      }
+    }
+    return found;
   }
 
   List<AccessPath> choose() {
-    return names.stream()
+    return candidates(names).stream()
         .limit(MOST_STARTS)
         .map(this::startingWith)
-        .min(
-            Comparator.<List<AccessPath>>comparingLong(
-                    paths -> paths.stream().filter(path -> difficulty(path) >= UNCONNECTED).count())
-                .thenComparingDouble(this::expectedTuples))
+        .min(Comparator.comparingDouble(this::cost))
         .orElse(List.of());
   }
 
-  private List<AccessPath> startingWith(BoundName first) {
+  private List<AccessPath> startingWith(AccessPath first) {
     List<BoundName> unbound = new ArrayList<>(names);
-    List<AccessPath> paths = new ArrayList<>(List.of(pathTo(first, unbound)));
-    unbound.remove(first);
+    List<AccessPath> chosen = new ArrayList<>(List.of(first));
+    unbound.removeAll(first.binds());
     while (!unbound.isEmpty()) {
-      AccessPath best =
-          unbound.stream()
-              .map(name -> pathTo(name, unbound))
-              .min(Comparator.comparingInt(JoinOrder::difficulty).thenComparingDouble(this::fanOut))
-              .orElseThrow();
-      paths.add(best);
-      unbound.remove(best.name());
+      chosen.add(
+          Collections.min(candidates(unbound), Comparator.comparingDouble(AccessPath::fanOut)));
+      unbound.removeAll(chosen.getLast().binds());
     }
-    return paths;
+    return chosen;
   }
 
-  /** A process's keys come straight after it, before other names multiply the times it is met. */
-  private static int difficulty(AccessPath path) {
-    return switch (path) {
-      case AccessPath.EqualKey _, AccessPath.KeysWithValue _ -> 0;
-      case AccessPath.KeysOfState _ -> 1;
-      case AccessPath.Rows rows ->
-          rows.links().isEmpty() && rows.neededEntry().isEmpty() ? UNCONNECTED : 2;
-      case AccessPath.EveryKey _ -> UNCONNECTED + 1;
-    };
-  }
-
-  private double expectedTuples(List<AccessPath> paths) {
+  private double cost(List<AccessPath> order) {
     double tuples = 1;
     double total = 0;
-    for (AccessPath path : paths) {
-      tuples *= fanOut(path);
-      total += tuples;
+    for (AccessPath path : order) {
+      tuples *= path.fanOut();
+      total += tuples + (path.links().isEmpty() ? 0 : costOfHashing * path.table().size());
     }
     return total;
   }
 
-  /** About how many members the path gives each time. */
-  private double fanOut(AccessPath path) {
-    MapVariable map = path.name().map();
-    return switch (path) {
-      case AccessPath.EqualKey _, AccessPath.KeysWithValue _ -> 1;
-      case AccessPath.EveryKey _ -> map.keyCount();
-      case AccessPath.KeysOfState it ->
-          (double) map.changeCount() / it.state().name().processes().length;
-      case AccessPath.Rows rows ->
-          Math.min(
-              rows.table().expectedBucket(rows.links().stream().map(AccessPath.Link::own).toList()),
-              rows.neededEntry()
-                  .map(it -> (double) it.entry().map().changeCount() / it.entry().map().keyCount())
-                  .orElse(Double.MAX_VALUE));
-    };
-  }
-
-  private AccessPath pathTo(BoundName name, List<BoundName> unbound) {
-    Predicate<BoundName> isBound = it -> !unbound.contains(it) && scope.cursorOf(it) != null;
-    Predicate<Scalar> isKnown = scalar -> Scalars.freeNames(scalar).stream().allMatch(isBound);
-    List<AccessPath.Link> usable = new ArrayList<>();
-    for (Scalar link : links) {
-      for (int side = 0; side < 2; side++) {
-        Scalar own = link.operands().get(side);
-        Scalar probe = link.operands().get(1 - side);
-        if (isKnown.test(probe)
-            && (name.isKey() ? isKey(own, name) : tables.get(name).canIndex(own))) {
-          usable.add(new AccessPath.Link(link, own, probe));
-        }
+  /** A name's whole domain is considered only if its equalities may do better than a map's keys. */
+  private List<AccessPath> candidates(List<BoundName> unbound) {
+    List<AccessPath> found = new ArrayList<>();
+    for (Scalar.OfEntry entry : neededEntries) {
+      paths.toHolders(entry, unbound).ifPresent(found::add);
+    }
+    List<AccessPath> byKeys = List.copyOf(found);
+    for (BoundName name : unbound) {
+      List<Scalar> equalities = equalitiesOf(name, unbound);
+      if (byKeys.stream()
+          .noneMatch(path -> path.binds().contains(name) && hashes(path, equalities))) {
+        AccessPath members = paths.toMembers(name, unbound);
+        found.add(members);
+        otherEntries.stream()
+            .filter(entry -> entry.state().name() == name && isKnown(entry.key(), unbound))
+            .filter(entry -> neededEntries.stream().noneMatch(entry::isSameEntry))
+            .flatMap(entry -> mostlyByHolders(entry, members, unbound).stream())
+            .findFirst()
+            .ifPresent(found::add);
       }
     }
-    if (!name.isKey()) {
-      Optional<AccessPath.NeededEntry> needed =
-          entries.stream()
-              .filter(
-                  entry -> name.isState() && isKeyedBy(entry, name) && isKnown.test(entry.key()))
-              .map(
-                  entry ->
-                      new AccessPath.NeededEntry(
-                          entry,
-                          neededEntries.contains(entry)
-                              ? Scalar.Literal.FALSE
-                              : Scalars.and(
-                                  conditions.stream()
-                                      .filter(
-                                          condition ->
-                                              Scalars.freeNames(condition).contains(name)
-                                                  && !Scalars.hasAggregate(condition))
-                                      .map(condition -> Scalars.withoutEntry(condition, entry))
-                                      .filter(isKnown)
-                                      .toList())))
-              .filter(
-                  entry ->
-                      !entry.unless().equals(Scalar.Literal.TRUE)
-                          && !Scalars.hasAggregate(entry.entry()))
-              .findFirst();
-      return new AccessPath.Rows(tables.get(name), usable, needed);
-    }
-    if (!usable.isEmpty()) {
-      AccessPath.Link link = usable.getFirst();
-      return new AccessPath.EqualKey(name, link.probe(), ((Scalar.OfKey) link.own()).asText());
-    }
-    List<Scalar.OfEntry> present =
-        neededEntries.stream()
-            .filter(
-                entry ->
-                    entry.map() == name.map()
-                        && isKey(entry.key(), name)
-                        && isBound.test(entry.state().name()))
-            .toList();
-    return present.stream()
-        .flatMap(
-            entry ->
-                knownValues(entry, isKnown)
-                    .<AccessPath>map(
-                        value -> new AccessPath.KeysWithValue(name, entry.state(), value)))
-        .findFirst()
-        .or(
-            () ->
-                present.stream()
-                    .findFirst()
-                    .map(entry -> new AccessPath.KeysOfState(name, entry.state())))
-        .orElse(new AccessPath.EveryKey(name));
+    return found;
   }
 
-  /** What the conditions equate the entry's value with, among the values of other names. */
-  private Stream<Scalar> knownValues(Scalar.OfEntry entry, Predicate<Scalar> isKnown) {
+  private List<Scalar> equalitiesOf(BoundName name, List<BoundName> unbound) {
     return conditions.stream()
-        .filter(it -> it instanceof Scalar.Apply apply && apply.operator() == ScalarOperator.EQUAL)
-        .filter(
-            it ->
-                it.operands().stream()
-                    .anyMatch(
-                        side ->
-                            side instanceof Scalar.OfEntry read
-                                && !read.presence()
-                                && read.isSameEntry(entry)))
-        .flatMap(it -> it.operands().stream())
-        .filter(side -> isKnown.test(side) && !Scalars.freeNames(side).isEmpty());
+        .filter(ConjunctiveQuery::isLink)
+        .filter(link -> link.operands().stream().anyMatch(side -> Scalars.readsOnly(side, name)))
+        .filter(link -> link.operands().stream().anyMatch(side -> isKnown(side, unbound)))
+        .toList();
   }
 
-  private static boolean isKey(Scalar scalar, BoundName name) {
-    return scalar instanceof Scalar.OfKey read && read.key() == name;
+  private static boolean hashes(AccessPath path, List<Scalar> equalities) {
+    return path.links().stream()
+        .flatMap(link -> link.condition().stream())
+        .toList()
+        .containsAll(equalities);
+  }
+
+  /** The key's holders are enough for a case in which a process without the key can't match. */
+  private Optional<AccessPath> mostlyByHolders(
+      Scalar.OfEntry entry, AccessPath members, List<BoundName> unbound) {
+    Scalar matchesWithout =
+        Scalars.and(
+            conditions.stream()
+                .filter(it -> !isKnown(it, unbound) && !Scalars.hasAggregate(it))
+                .map(it -> Scalars.withoutEntry(it, entry))
+                .filter(it -> isKnown(it, unbound))
+                .toList());
+    return matchesWithout.equals(Scalar.Literal.TRUE)
+        ? Optional.empty()
+        : paths.toHolders(entry, unbound).map(path -> path.unless(matchesWithout, members));
+  }
+
+  static boolean isKnown(Scalar scalar, List<BoundName> unbound) {
+    return Collections.disjoint(Scalars.freeNames(scalar), unbound);
   }
 }

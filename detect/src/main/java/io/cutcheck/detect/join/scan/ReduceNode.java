@@ -2,115 +2,174 @@ package io.cutcheck.detect.join.scan;
 
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
-import io.cutcheck.detect.join.algebra.ScalarOperator;
 import io.cutcheck.detect.join.algebra.Scalars;
-import io.cutcheck.detect.join.interval.NameCursor;
-import io.cutcheck.detect.join.interval.OperatorNodes;
-import io.cutcheck.detect.join.interval.ScalarNode;
-import io.cutcheck.detect.join.interval.SplitCandidates;
-import java.util.ArrayList;
+import io.cutcheck.detect.join.interval.Batch;
+import io.cutcheck.detect.join.interval.Node;
+import io.cutcheck.detect.join.interval.Saturating;
+import io.cutcheck.detect.join.interval.Splits;
 import java.util.List;
+import java.util.Map;
 
 /**
- * An aggregate inside a condition. Its members come from a pipeline with the same indexes as the
- * join's, but assume nothing about the cut: each counts surely, perhaps or not at all.
+ * An aggregate inside a condition. Its members come from a pipeline like the join's own, in which
+ * each remembers the row that it belongs to. They assume nothing about the cut: each counts surely,
+ * perhaps or not at all.
  */
-final class ReduceNode extends ScalarNode {
-  private final Scalar.Reduction reduction;
-  private final int level;
-  private final StepAccount steps;
-  private final ScalarNode condition;
-  private final ScalarNode body;
-  private final int memberCost;
-  private final NameCursor[] ownRanges;
-  private final CaseSplitter splitter;
-  private final SplitCandidates ofMember;
-  private final SplitCandidates ofAll;
-  private final Stage addMember = this::addMember;
-  private final Stage pipeline;
-  private final ReductionBounds total;
+final class ReduceNode extends Node implements Nest {
+  /** With more members than this to a row, it pays to look for rows that have the same. */
+  private static final int MANY_MEMBERS = 16;
 
-  private ReduceNode(Scalar.Reduce reduce, ScalarCompiler scope) {
+  private final Scalar.Reduction reduction;
+  private final int parentSlot;
+  private final int[] ownRanges;
+  private final Filter conditions;
+  private final Node body;
+  private final Halving halving;
+  private final Stage pipeline;
+  private final boolean hasManyMembers;
+  private final ReductionBounds totals;
+
+  /** To propose splits, it goes through the members of the undecided rows again. */
+  private boolean proposing;
+
+  private final Batch undecided = new Batch();
+  private final Batch openMembers = new Batch();
+  private final int[] openRows = new int[Batch.CAPACITY];
+  private final Splits ofMembers = new Splits();
+  private final Splits ofRows = new Splits();
+
+  private ReduceNode(Scalar.Reduce reduce, Scope scope) {
+    super(false);
     this.reduction = reduce.reduction();
-    this.level = scope.level();
-    this.steps = scope.context().steps();
-    this.total = new ReductionBounds(reduction);
-    this.splitter = new CaseSplitter(scope);
-    this.ofMember = new SplitCandidates(level);
-    this.ofAll = new SplitCandidates(level);
-    List<Scalar> needed =
-        reduction == Scalar.Reduction.SUM ? reduce.operands() : reduce.conditions();
-    PipelineBuilder builder =
-        new PipelineBuilder(
-            scope, reduce.names(), reduce.conditions(), needed, this::giveUpOnMembers);
-    List<ScalarNode> tests = new ArrayList<>();
-    reduce.names().forEach(name -> tests.addAll(scope.membership(name)));
-    tests.addAll(scope.compile(builder.remainingConditions()));
-    this.condition =
-        tests.isEmpty() ? ScalarNode.fixed(1, 1) : OperatorNodes.of(ScalarOperator.AND, tests);
-    this.body = scope.compile(reduce.body());
-    this.memberCost = ScalarCompiler.costOf(reduce.operands());
+    this.parentSlot = scope.context.newSlots(1);
+    this.totals = new ReductionBounds(reduction);
     this.ownRanges =
         reduce.names().stream()
             .filter(name -> name.sort() == BoundName.Sort.PAST_STATE)
-            .map(scope::cursorOf)
-            .toArray(NameCursor[]::new);
-    this.pipeline = builder.endingIn(addMember);
+            .mapToInt(scope::slotOf)
+            .toArray();
+    List<Scalar> needed =
+        reduction == Scalar.Reduction.SUM ? reduce.operands() : reduce.conditions();
+    Pipeline loops = new Pipeline(scope, reduce.names(), reduce.conditions(), needed);
+    List<Node> membership =
+        reduce.names().stream().flatMap(name -> scope.membership(name).stream()).toList();
+    this.conditions = new Filter(scope, loops.remainingConditions(), membership);
+    this.body = scope.compile(reduce.body());
+    this.halving =
+        new Halving(
+            scope,
+            new Halving.Goal(_ -> {}, conditions, true, List.of(body), Halving.PARTS),
+            this::fold);
+    this.pipeline = loops.asAggregate(this, ownRanges.length == 0 ? halving::pushWhole : halving);
+    this.hasManyMembers = loops.expectedTuples() > MANY_MEMBERS;
   }
 
   /**
    * An aggregate that reads no outer name is evaluated here, in case it is the same at all cuts.
    */
-  static ScalarNode of(Scalar.Reduce reduce, ScalarCompiler outer) {
-    ScalarNode node = new ReduceNode(reduce, outer.with(reduce.names(), outer.level() + 1));
-    if (!Scalars.freeNames(reduce).isEmpty()) {
-      return AggregateCache.around(node, reduce, outer);
-    }
-    node.evaluate();
-    return node.isPoint() ? ScalarNode.fixed(node.min(), node.max()) : node;
-  }
-
-  @Override
-  public void evaluate() {
-    total.clear();
-    ofAll.clear();
-    pipeline.run();
-    total.writeTo(this);
-  }
-
-  @Override
-  protected void propose(SplitCandidates candidates) {
-    candidates.proposeAll(ofAll, level);
-  }
-
-  private boolean addMember() {
-    steps.charge(memberCost);
-    condition.evaluate();
-    if (condition.isFalse()) {
-      return false;
-    }
-    body.evaluate();
-    if (!condition.isPoint() || !body.isPoint()) {
-      ofMember.clear();
-      condition.proposeSplits(ofMember);
-      body.proposeSplits(ofMember);
-      if (ofMember.weight(level) > 0) {
-        return splitter.inHalves(ofMember, addMember);
+  static Node of(Scalar.Reduce reduce, Scope outer) {
+    Map<Scalar, Long> constants = outer.context.constants;
+    if (!constants.containsKey(reduce)) {
+      ReduceNode node = new ReduceNode(reduce, outer.inner(reduce.names()));
+      if (!Scalars.freeNames(reduce).isEmpty()) {
+        return node.hasManyMembers && outer.context.bounds.isSingleCut()
+            ? new AggregateCache(node, reduce, outer)
+            : node;
       }
-      ofAll.proposeAll(ofMember, level);
+      Batch anyCut = new Batch();
+      anyCut.setSize(1);
+      node.evaluate(anyCut);
+      if (node.low[0] != node.high[0]) {
+        return node;
+      }
+      constants.put(reduce, node.low[0]);
     }
-    long copies = 1;
-    for (NameCursor range : ownRanges) {
-      copies = saturatedProduct(copies, range.to() - range.from() + 1L);
-    }
-    total.add(condition.isTrue(), body, copies);
-    return reduction == Scalar.Reduction.EXISTS && condition.isTrue();
+    return Node.fixed(constants.get(reduce), constants.get(reduce));
   }
 
-  /** The members can't be looked up until an outer level has split the case. */
-  private boolean giveUpOnMembers(SplitCandidates candidates) {
-    ofAll.proposeAll(candidates, level);
-    total.addUnknown();
-    return true;
+  @Override
+  public void evaluate(Batch batch) {
+    run(batch);
+    for (int row = 0; row < batch.size(); row++) {
+      totals.writeTo(row, this);
+    }
+  }
+
+  @Override
+  public void propose(Batch batch, int[] rows, int count, Splits splits) {
+    undecided.copy(batch, rows, count);
+    ofRows.reset(splits.level());
+    proposing = true;
+    run(undecided);
+    proposing = false;
+    for (int i = 0; i < count; i++) {
+      splits.proposeSame(rows[i], ofRows, i);
+    }
+  }
+
+  private void run(Batch batch) {
+    System.arraycopy(Batch.ALL_ROWS, 0, batch.column(parentSlot), 0, batch.size());
+    totals.clear(batch.size());
+    pipeline.push(batch);
+  }
+
+  private void fold(Batch members, int[] rows, int count) {
+    if (proposing) {
+      proposeFor(members, rows, count);
+      return;
+    }
+    int[] parents = members.column(parentSlot);
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      long copies = 1;
+      for (int range : ownRanges) {
+        int states = members.column(range + 2)[row] - members.column(range + 1)[row] + 1;
+        copies = Saturating.product(copies, states);
+      }
+      totals.add(parents[row], conditions.sure[row] != 0, body.low[row], body.high[row], copies);
+    }
+  }
+
+  private void proposeFor(Batch members, int[] rows, int count) {
+    int open = 0;
+    for (int i = 0; i < count; i++) {
+      openRows[open] = rows[i];
+      open += halving.isDecided(rows[i]) ? 0 : 1;
+    }
+    if (open > 0) {
+      openMembers.copy(members, openRows, open);
+      ofMembers.reset(ofRows.level());
+      halving.proposeSplits(openMembers, ofMembers);
+      passProposalsUp(openMembers, Batch.ALL_ROWS, open);
+    }
+  }
+
+  private void passProposalsUp(Batch members, int[] rows, int count) {
+    int[] parents = members.column(parentSlot);
+    for (int i = 0; i < count; i++) {
+      ofRows.proposeSame(parents[rows[i]], ofMembers, rows[i]);
+    }
+  }
+
+  @Override
+  public void giveUp(Batch batch, int[] rows, int count, List<Node> keys) {
+    for (int i = 0; i < count; i++) {
+      totals.addUnknown(batch.column(parentSlot)[rows[i]]);
+    }
+    if (proposing) {
+      ofMembers.reset(ofRows.level());
+      keys.forEach(key -> key.proposeSplits(batch, rows, count, ofMembers));
+      passProposalsUp(batch, rows, count);
+    }
+  }
+
+  @Override
+  public boolean stopsEarly() {
+    return reduction == Scalar.Reduction.EXISTS;
+  }
+
+  @Override
+  public boolean isSettled(Batch batch, int row) {
+    return stopsEarly() && totals.hasSureMember(batch.column(parentSlot)[row]);
   }
 }

@@ -1,64 +1,71 @@
 package io.cutcheck.detect.join.scan;
 
 import io.cutcheck.detect.join.algebra.Scalar;
-import io.cutcheck.detect.join.column.ValueInterval;
+import io.cutcheck.detect.join.interval.Batch;
+import io.cutcheck.detect.join.interval.Node;
+import io.cutcheck.detect.join.interval.Saturating;
+import java.util.Arrays;
 
-/** Bounds on an aggregate, from bounds on its members, of which some may not count. */
+/**
+ * For each row of a batch, bounds on an aggregate, from bounds on its members, of which some may
+ * not count.
+ */
 final class ReductionBounds {
   private final Scalar.Reduction reduction;
 
   /** For a sum, its bounds; otherwise the extremes of all members. */
-  private long low;
+  private final long[] low = new long[Batch.CAPACITY];
 
-  private long high;
+  private final long[] high = new long[Batch.CAPACITY];
 
   /** For a minimum or a maximum: the value that a sure member guarantees. */
-  private long guaranteed;
+  private final long[] guaranteed = new long[Batch.CAPACITY];
 
-  private boolean hasSureMember;
-  private boolean unknown;
+  private final boolean[] hasSureMember = new boolean[Batch.CAPACITY];
+  private final boolean[] unknown = new boolean[Batch.CAPACITY];
 
   ReductionBounds(Scalar.Reduction reduction) {
     this.reduction = reduction;
   }
 
-  void clear() {
+  void clear(int rows) {
     boolean sum = reduction == Scalar.Reduction.SUM;
-    low = sum ? 0 : Long.MAX_VALUE;
-    high = sum ? 0 : Long.MIN_VALUE;
-    guaranteed = reduction == Scalar.Reduction.MIN ? Long.MAX_VALUE : Long.MIN_VALUE;
-    hasSureMember = false;
-    unknown = false;
+    Arrays.fill(low, 0, rows, sum ? 0 : Long.MAX_VALUE);
+    Arrays.fill(high, 0, rows, sum ? 0 : Long.MIN_VALUE);
+    Arrays.fill(
+        guaranteed, 0, rows, reduction == Scalar.Reduction.MIN ? Long.MAX_VALUE : Long.MIN_VALUE);
+    Arrays.fill(hasSureMember, 0, rows, false);
+    Arrays.fill(unknown, 0, rows, false);
   }
 
-  void add(boolean sure, ValueInterval value, long copies) {
+  void add(int row, boolean sure, long min, long max, long copies) {
     if (reduction == Scalar.Reduction.SUM) {
-      addToSum(
-          sure ? value.min() : Math.min(0, value.min()),
-          sure ? value.max() : Math.max(0, value.max()),
-          copies);
+      addToSum(row, sure ? min : Math.min(0, min), sure ? max : Math.max(0, max), copies);
       return;
     }
-    low = Math.min(low, value.min());
-    high = Math.max(high, value.max());
+    low[row] = Math.min(low[row], min);
+    high[row] = Math.max(high[row], max);
     if (sure) {
-      hasSureMember = true;
-      guaranteed =
+      hasSureMember[row] = true;
+      guaranteed[row] =
           reduction == Scalar.Reduction.MIN
-              ? Math.min(guaranteed, value.max())
-              : Math.max(guaranteed, value.min());
+              ? Math.min(guaranteed[row], max)
+              : Math.max(guaranteed[row], min);
     }
   }
 
   /** A running total that has once stopped at 64 bits is no bound any more. */
-  private void addToSum(long min, long max, long copies) {
-    long least = ValueInterval.saturatedProduct(min, copies);
-    long greatest = ValueInterval.saturatedProduct(max, copies);
-    low = ValueInterval.saturatedSum(low, least);
-    high = ValueInterval.saturatedSum(high, greatest);
-    unknown |=
-        min != max && (isSaturated(least) || isSaturated(greatest))
-            || low != high && (isSaturated(low) || isSaturated(high));
+  private void addToSum(int row, long min, long max, long copies) {
+    long least = copies == 1 ? min : Saturating.product(min, copies);
+    long greatest = copies == 1 ? max : Saturating.product(max, copies);
+    low[row] = Saturating.sum(low[row], least);
+    high[row] = Saturating.sum(high[row], greatest);
+    if (isSaturated(least)
+        || isSaturated(greatest)
+        || isSaturated(low[row])
+        || isSaturated(high[row])) {
+      unknown[row] |= min != max || low[row] != high[row];
+    }
   }
 
   private static boolean isSaturated(long value) {
@@ -66,23 +73,32 @@ final class ReductionBounds {
   }
 
   /** There are further members, of which nothing is known. */
-  void addUnknown() {
-    unknown = true;
+  void addUnknown(int row) {
+    unknown[row] = true;
   }
 
-  void writeTo(ValueInterval result) {
-    if (unknown && reduction == Scalar.Reduction.EXISTS) {
-      result.set(0, 1);
-    } else if (unknown) {
-      result.set(Long.MIN_VALUE, Long.MAX_VALUE);
+  boolean hasSureMember(int row) {
+    return hasSureMember[row];
+  }
+
+  void writeTo(int row, Node result) {
+    if (reduction == Scalar.Reduction.EXISTS) {
+      set(result, row, hasSureMember[row] ? 1 : 0, unknown[row] || high[row] == 1 ? 1 : 0);
+    } else if (unknown[row]) {
+      set(result, row, Long.MIN_VALUE, Long.MAX_VALUE);
     } else if (reduction == Scalar.Reduction.SUM) {
-      result.set(low, high);
-    } else if (!hasSureMember) {
-      result.set(Math.min(0, low), Math.max(0, high));
+      set(result, row, low[row], high[row]);
+    } else if (!hasSureMember[row]) {
+      set(result, row, Math.min(0, low[row]), Math.max(0, high[row]));
     } else if (reduction == Scalar.Reduction.MIN) {
-      result.set(low, guaranteed);
+      set(result, row, low[row], guaranteed[row]);
     } else {
-      result.set(guaranteed, high);
+      set(result, row, guaranteed[row], high[row]);
     }
+  }
+
+  private static void set(Node result, int row, long least, long greatest) {
+    result.low[row] = least;
+    result.high[row] = greatest;
   }
 }

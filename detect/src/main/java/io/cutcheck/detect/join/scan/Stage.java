@@ -1,10 +1,10 @@
 package io.cutcheck.detect.join.scan;
 
-/** One stage of a join's pipeline. It runs the next stage once for each case that it lets pass. */
+import io.cutcheck.detect.join.interval.Batch;
+
+/** One stage of a join's pipeline. It pushes what it makes of a batch to the next. */
 @FunctionalInterface
 interface Stage {
-  /**
-   * Returns true to stop the whole pipeline. Leaves the bounds and the outer names as they were.
-   */
-  boolean run();
+  /** May drop or narrow rows of the batch, unless it is the first stage of an aggregate. */
+  void push(Batch batch);
 }

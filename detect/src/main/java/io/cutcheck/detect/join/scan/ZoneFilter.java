@@ -1,107 +1,136 @@
 package io.cutcheck.detect.join.scan;
 
-import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.ScalarOperator;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StateTerm;
-import io.cutcheck.detect.join.interval.NameCursor;
-import io.cutcheck.detect.join.interval.OperatorNodes;
-import io.cutcheck.detect.join.interval.ScalarNode;
+import io.cutcheck.detect.join.interval.Batch;
+import io.cutcheck.detect.join.interval.Node;
+import io.cutcheck.detect.join.interval.OperatorNode;
 import io.cutcheck.trace.ValueType;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
- * A join's conditions, restated for many rows at once: each part that reads only the row is
- * replaced by its least and greatest value among those rows. {@link ZoneMap} supplies them.
+ * A join's conditions, restated for many rows of a table at once: each part that reads only the row
+ * is replaced by its least and greatest value in a <em>zone</em>, a set of those rows. No operator
+ * has code of its own for this, since they all work on intervals anyway.
  */
 final class ZoneFilter {
-  private final ScalarCompiler outer;
-  private final BoundName name;
-  private final ScalarCompiler ofRow;
-  private final List<ScalarNode> rowValues = new ArrayList<>();
-  private final List<ScalarNode> zoneValues = new ArrayList<>();
-  private final ScalarNode[] conditions;
-  private final int cost;
+  /** The bounds of one part, by zone. */
+  private final class Summary extends Node {
+    private final Node ofRow;
+    private long[] least = new long[0];
+    private long[] greatest = new long[0];
 
-  ZoneFilter(ScalarCompiler outer, BoundName name, List<Scalar> conditions) {
-    this.outer = outer;
-    this.name = name;
-    this.ofRow = ScalarCompiler.forRows(outer.context(), name);
-    this.conditions = conditions.stream().map(this::compile).toArray(ScalarNode[]::new);
-    this.cost = ScalarCompiler.costOf(conditions);
-  }
+    Summary(Node ofRow) {
+      super(false);
+      this.ofRow = ofRow;
+    }
 
-  int valueCount() {
-    return rowValues.size();
-  }
-
-  int cost() {
-    return cost;
-  }
-
-  NameCursor rowCursor() {
-    return ofRow.cursorOf(name);
-  }
-
-  /** One of the parts, as it is for the row at the {@link #rowCursor}. */
-  ScalarNode rowValue(int index) {
-    return rowValues.get(index);
-  }
-
-  void setZoneValue(int index, long min, long max) {
-    zoneValues.get(index).set(min, max);
-  }
-
-  /** Whether no row with such values can meet the conditions. */
-  boolean excludesZone() {
-    for (ScalarNode condition : conditions) {
-      condition.evaluate();
-      if (condition.isFalse()) {
-        return true;
+    @Override
+    public void evaluate(Batch batch) {
+      for (int row = 0; row < batch.size(); row++) {
+        low[row] = least[zones[row]];
+        high[row] = greatest[zones[row]];
       }
     }
-    return false;
+
+    void include(int zone, long min, long max) {
+      least[zone] = Math.min(least[zone], min);
+      greatest[zone] = Math.max(greatest[zone], max);
+    }
+
+    void addEmptyZones(int first, int end) {
+      least = LongArrays.grow(least, end);
+      greatest = LongArrays.grow(greatest, end);
+      Arrays.fill(least, first, end, Long.MAX_VALUE);
+      Arrays.fill(greatest, first, end, Long.MIN_VALUE);
+    }
   }
 
-  private ScalarNode compile(Scalar scalar) {
-    if (!Scalars.freeNames(scalar).contains(name) && !Scalars.hasAggregate(scalar)) {
+  private final Scope outer;
+  private final Table table;
+  private final Map<Scalar, Summary> summaries = new LinkedHashMap<>();
+  private final Node test;
+  private final int cost;
+  private int[] zones;
+  private int zoneCount;
+
+  ZoneFilter(Scope outer, Table table, List<Scalar> conditions) {
+    this.outer = outer;
+    this.table = table;
+    this.test = compile(Scalars.and(conditions));
+    this.cost = Scope.costOf(Scalars.and(conditions));
+  }
+
+  /** Adds so many zones with no rows, and returns the number of the first. */
+  int addZones(int count) {
+    zoneCount += count;
+    summaries.values().forEach(summary -> summary.addEmptyZones(zoneCount - count, zoneCount));
+    return zoneCount - count;
+  }
+
+  /** Adds each of a batch of the table's rows to its zone. */
+  void summarise(Batch rows, int[] zoneOfRow) {
+    for (Summary summary : summaries.values()) {
+      summary.ofRow.evaluate(rows);
+      for (int row = 0; row < rows.size(); row++) {
+        summary.include(zoneOfRow[row], summary.ofRow.low[row], summary.ofRow.high[row]);
+      }
+    }
+    outer.context.meter.charge(3L * summaries.size() * rows.size());
+  }
+
+  void merge(int zone, int into) {
+    for (Summary summary : summaries.values()) {
+      summary.include(into, summary.least[zone], summary.greatest[zone]);
+    }
+  }
+
+  /** For each case: 0 if no row of its zone can meet the conditions, and otherwise 1. */
+  long[] admits(Batch cases, int[] zoneOfCase) {
+    outer.context.meter.charge(Filter.STEPS_PER_BATCH + (long) cost * cases.size());
+    zones = zoneOfCase;
+    test.evaluate(cases);
+    return test.high;
+  }
+
+  private Node compile(Scalar scalar) {
+    if (!table.isAbout(scalar)) {
       return outer.compile(scalar);
     }
-    if (Scalars.readsOnly(scalar, name)) {
-      rowValues.add(ofRow.compile(scalar));
-      zoneValues.add(ScalarNode.fixed(0, 0));
-      return zoneValues.getLast();
+    if (table.determines(scalar)) {
+      return summaries.computeIfAbsent(scalar, _ -> new Summary(table.scope.compile(scalar)));
     }
     return switch (scalar) {
       case Scalar.Apply apply ->
-          OperatorNodes.of(apply.operator(), apply.operands().stream().map(this::compile).toList());
+          new OperatorNode(apply.operator(), apply.operands().stream().map(this::compile).toList());
       case Scalar.HappensBefore(StateTerm earlier, StateTerm later) -> before(earlier, later);
       case Scalar.OfEntry entry when entry.presence() || entry.map().type() == ValueType.BOOLEAN ->
-          ScalarNode.fixed(0, 1);
-      case Scalar.Reduce reduce when reduce.reduction() == Scalar.Reduction.EXISTS ->
-          ScalarNode.fixed(0, 1);
-      default -> ScalarNode.fixed(Long.MIN_VALUE, Long.MAX_VALUE);
+          Node.fixed(0, 1);
+      default -> Node.fixed(Long.MIN_VALUE, Long.MAX_VALUE);
     };
   }
 
   /** False unless their ranks are in order, and then true if the timeline parts the two. */
-  private ScalarNode before(StateTerm earlier, StateTerm later) {
-    ScalarNode apart =
+  private Node before(StateTerm earlier, StateTerm later) {
+    Node apart =
         less(
             new Scalar.OfPosition(earlier, Scalar.Position.LAST_TICK),
             new Scalar.OfPosition(later, Scalar.Position.FIRST_TICK));
-    ScalarNode inOrder =
+    Node inOrder =
         less(
             new Scalar.OfPosition(earlier, Scalar.Position.RANK),
             new Scalar.OfPosition(later, Scalar.Position.RANK));
-    ScalarNode ifInOrder =
-        OperatorNodes.of(ScalarOperator.OR, List.of(apart, ScalarNode.fixed(0, 1)));
-    return OperatorNodes.of(ScalarOperator.AND, List.of(inOrder, ifInOrder));
+    Node ifInOrder = new OperatorNode(ScalarOperator.OR, List.of(apart, Node.fixed(0, 1)));
+    return new OperatorNode(ScalarOperator.AND, List.of(inOrder, ifInOrder));
   }
 
-  private ScalarNode less(Scalar left, Scalar right) {
+  private Node less(Scalar left, Scalar right) {
     return compile(Scalars.apply(ScalarOperator.LESS, left, right));
   }
 }

@@ -1,144 +1,145 @@
 package io.cutcheck.detect.join.scan;
 
-import io.cutcheck.detect.join.interval.ScalarNode;
+import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.order.ClusterClocks;
-import io.cutcheck.detect.order.CutBounds;
 import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.trace.Events;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 
 /**
- * The rows of a large bucket in order of time, under a binary tree of zones. Each zone knows the
- * extremes of what the conditions read of its rows, and the time in which any of them is in its
- * domain: in ticks of the run's timeline, and in states of the process that the rows have most to
- * do with. A scan skips the zones that these rule out, so that an inequality, a {@code before} or
- * mere distance in time keeps a hot key from costing all pairs of its rows.
+ * The rows of a large bucket in order of time, under a binary tree of zones. Beside its summary in
+ * a {@link ZoneFilter}, each zone knows the time in which any of its rows is in its domain: in
+ * ticks of the run's timeline, and in states of the process that the rows have most to do with. A
+ * probe skips the zones that these rule out, so that an inequality, a {@code before} or mere
+ * distance in time keeps a hot key from costing all pairs of its rows.
+ *
+ * <p>The root is node 1, and node n has the children 2n and 2n + 1.
  */
 final class ZoneMap {
+  static final int ROOT = 1;
+
+  /** After the last node. */
+  static final int END = 0;
+
   private static final int LEAF_ROWS = 4;
+  private static final int STEPS_PER_ROW = 24;
+  private static final int NO_EVENT = -1;
 
   private final JoinContext context;
-  private final ZoneFilter filter;
-  private final int[] rows;
+  private final Events events;
+  private final int start;
+  private final int end;
   private final int leaves;
+  private final int firstZone;
   private final int busiestProcess;
 
-  /**
-   * Values for each zone: the filter's, then the states, and last the ticks. Zone z has children 2z
-   * and 2z + 1.
-   */
-  private final int width;
+  /** Four for each node: the first tick and the last, then the first state and the last. */
+  private final int[] times;
 
-  private final long[] least;
-  private final long[] greatest;
-
-  ZoneMap(RowTable table, int[] bucket, ZoneFilter filter) {
-    this.context = table.context;
-    this.filter = filter;
-    this.rows = inOrderOfTime(table, bucket);
-    this.busiestProcess = busiestProcess(table, bucket);
-    this.leaves = Integer.highestOneBit(2 * Math.ceilDiv(rows.length, LEAF_ROWS) - 1);
-    this.width = filter.valueCount() + 2;
-    this.least = new long[2 * leaves * width];
-    this.greatest = new long[least.length];
-    Arrays.fill(least, Long.MAX_VALUE);
-    Arrays.fill(greatest, Long.MIN_VALUE);
-    for (int place = 0; place < rows.length; place++) {
-      summarise(table, rows[place], (leaves + place / LEAF_ROWS) * width);
-    }
-    for (int zone = 2 * leaves - 1; zone > 1; zone--) {
-      for (int value = 0; value < width; value++) {
-        include(
-            zone / 2 * width + value, least[zone * width + value], greatest[zone * width + value]);
+  /** Sorts the bucket's rows in the index. */
+  ZoneMap(Table table, HashIndex index, int bucket, ZoneFilter filter) {
+    this.context = table.scope.context;
+    this.events = context.order.events();
+    this.start = index.start(bucket);
+    this.end = index.start(bucket + 1);
+    this.leaves = Integer.highestOneBit(2 * Math.ceilDiv(end - start, LEAF_ROWS) - 1);
+    this.firstZone = filter.addZones(2 * leaves);
+    this.times = new int[8 * leaves];
+    context.meter.charge((long) STEPS_PER_ROW * (end - start));
+    Arrays.setAll(times, i -> i % 2 == 0 ? Integer.MAX_VALUE : -1);
+    sortByTime(table, index.rows);
+    this.busiestProcess = busiestProcess(table, index.rows);
+    int[] zoneOfRow = new int[Batch.CAPACITY];
+    for (int first = start; first < end; first += Batch.CAPACITY) {
+      int last = Math.min(end, first + Batch.CAPACITY);
+      for (int place = first; place < last; place++) {
+        int leaf = leaves + (place - start) / LEAF_ROWS;
+        zoneOfRow[place - first] = zoneOf(leaf);
+        addTimes(
+            leaf, table.openingEvent(index.rows[place]), table.closingEvent(index.rows[place]));
       }
+      filter.summarise(table.rows(index.rows, first, last), zoneOfRow);
+    }
+    for (int node = 2 * leaves - 1; node > ROOT; node--) {
+      filter.merge(zoneOf(node), zoneOf(node / 2));
+      include(4 * (node / 2), times[4 * node], times[4 * node + 1]);
+      include(4 * (node / 2) + 2, times[4 * node + 2], times[4 * node + 3]);
     }
   }
 
-  /** Whether the values alone rule out every row, whatever the ticks. */
-  boolean excludesAll() {
-    return excludesByValue(1);
+  int busiestProcess() {
+    return busiestProcess;
   }
 
-  /** Visits the rows that are not ruled out, until the visitor returns true. */
-  boolean scan(IntPredicate visitor) {
-    return scan(1, visitor);
+  int zoneOf(int node) {
+    return firstZone + node;
   }
 
-  private boolean scan(int zone, IntPredicate visitor) {
-    int ticks = (zone + 1) * width - 1;
-    CutBounds bounds = context.bounds();
-    if (least[ticks] > bounds.lastTick()
-        || greatest[ticks] < bounds.firstTick()
-        || least[ticks - 1] > bounds.high(busiestProcess)
-        || greatest[ticks - 1] < bounds.low(busiestProcess)
-        || excludesByValue(zone)) {
-      return false;
-    }
-    if (zone < leaves) {
-      return scan(2 * zone, visitor) || scan(2 * zone + 1, visitor);
-    }
-    int first = (zone - leaves) * LEAF_ROWS;
-    for (int place = first; place < Math.min(rows.length, first + LEAF_ROWS); place++) {
-      if (visitor.test(rows[place])) {
-        return true;
-      }
-    }
-    return false;
+  boolean isLeaf(int node) {
+    return node >= leaves;
   }
 
-  private boolean excludesByValue(int zone) {
-    context.steps().charge(filter.cost());
-    for (int value = 0; value < filter.valueCount(); value++) {
-      filter.setZoneValue(value, least[zone * width + value], greatest[zone * width + value]);
-    }
-    return filter.excludesZone();
+  /** A leaf's first place in the index. The next leaf's gives the end. */
+  int firstPlace(int leaf) {
+    return Math.min(end, start + (leaf - leaves) * LEAF_ROWS);
   }
 
-  private void summarise(RowTable table, int row, int zoneStart) {
-    context.steps().charge(20 + filter.cost());
-    table.moveTo(row, filter.rowCursor());
-    for (int index = 0; index < filter.valueCount(); index++) {
-      ScalarNode value = filter.rowValue(index);
-      value.evaluate();
-      include(zoneStart + index, value.min(), value.max());
+  /** The next node that is not below this one. */
+  static int skip(int node) {
+    int above = node >>> Integer.numberOfTrailingZeros(~node);
+    return above == 0 ? END : above + 1;
+  }
+
+  /** From this node on, the first with a row at these ticks and states of the busiest process. */
+  int firstDuring(int from, int firstTick, int lastTick, int firstState, int lastState) {
+    int node = from;
+    while (node != END
+        && (times[4 * node] > lastTick
+            || times[4 * node + 1] < firstTick
+            || times[4 * node + 2] > lastState
+            || times[4 * node + 3] < firstState)) {
+      node = skip(node);
     }
-    Timeline timeline = context.order().timeline();
-    int opening = table.openingEvent(row);
-    int closing = table.closingEvent(row);
-    Events events = context.order().events();
-    ClusterClocks clusters = context.clusters();
+    return node;
+  }
+
+  private void addTimes(int leaf, int opening, int closing) {
+    if (context.bounds.isSingleCut()) {
+      include(4 * leaf, 0, Integer.MAX_VALUE);
+      include(4 * leaf + 2, 0, Integer.MAX_VALUE);
+      return;
+    }
+    Timeline timeline = context.order.timeline();
+    ClusterClocks clusters = context.clusters;
     include(
-        zoneStart + width - 2,
-        opening < 0
+        4 * leaf,
+        opening == NO_EVENT ? 0 : timeline.since(opening),
+        closing == NO_EVENT ? Integer.MAX_VALUE : timeline.until(closing));
+    include(
+        4 * leaf + 2,
+        opening == NO_EVENT
             ? 0
             : clusters.leastBeside(
                 events.processOf(opening), events.numberOf(opening), busiestProcess),
-        closing < 0
+        closing == NO_EVENT
             ? Integer.MAX_VALUE
             : clusters.greatestBeside(
                 events.processOf(closing), events.numberOf(closing) - 1, busiestProcess));
-    include(
-        zoneStart + width - 1,
-        opening < 0 ? 0 : timeline.since(opening),
-        closing < 0 ? Integer.MAX_VALUE : timeline.until(closing));
   }
 
-  private void include(int place, long min, long max) {
-    least[place] = Math.min(least[place], min);
-    greatest[place] = Math.max(greatest[place], max);
+  private void include(int place, int first, int last) {
+    times[place] = Math.min(times[place], first);
+    times[place + 1] = Math.max(times[place + 1], last);
   }
 
-  private static int busiestProcess(RowTable table, int[] bucket) {
-    Events events = table.context.order().events();
-    Int2IntMap counts = new Int2IntOpenHashMap();
+  private int busiestProcess(Table table, int[] rows) {
+    Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
     int busiest = 0;
-    for (int row : bucket) {
-      for (int event : new int[] {table.openingEvent(row), table.closingEvent(row)}) {
-        if (event >= 0
-            && counts.mergeInt(events.processOf(event), 1, Integer::sum) > counts.get(busiest)) {
+    for (int place = start; place < end; place++) {
+      for (int event :
+          new int[] {table.openingEvent(rows[place]), table.closingEvent(rows[place])}) {
+        if (event != NO_EVENT && counts.addTo(events.processOf(event), 1) >= counts.get(busiest)) {
           busiest = events.processOf(event);
         }
       }
@@ -146,15 +147,17 @@ final class ZoneMap {
     return busiest;
   }
 
-  private static int[] inOrderOfTime(RowTable table, int[] bucket) {
-    int[] ranks = table.context.order().ranks();
-    long[] keyed = new long[bucket.length];
-    for (int i = 0; i < bucket.length; i++) {
-      int opening = table.openingEvent(bucket[i]);
-      keyed[i] = (opening < 0 ? 0 : ranks[opening] + 1L) << Integer.SIZE | bucket[i];
+  private void sortByTime(Table table, int[] rows) {
+    int[] ranks = context.order.ranks();
+    long[] keyed = new long[end - start];
+    for (int place = start; place < end; place++) {
+      int opening = table.openingEvent(rows[place]);
+      long time = opening == NO_EVENT ? 0 : ranks[opening] + 1L;
+      keyed[place - start] = time << Integer.SIZE | rows[place];
     }
     Arrays.sort(keyed);
-    Arrays.setAll(bucket, i -> (int) keyed[i]);
-    return bucket;
+    for (int place = start; place < end; place++) {
+      rows[place] = (int) keyed[place - start];
+    }
   }
 }

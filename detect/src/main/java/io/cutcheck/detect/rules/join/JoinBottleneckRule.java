@@ -21,7 +21,8 @@ public final class JoinBottleneckRule implements Rule<JoinGoal> {
     if (goal.modality() != Modality.DEFINITELY) {
       return Optional.empty();
     }
-    return goal.solver(context)
+    return context
+        .joins()
         .unavoidableMatch(goal.query(), context.meter())
         .map(
             match ->

@@ -23,7 +23,7 @@ public final class JoinEndsRule implements Rule<JoinGoal> {
     return Stream.of(goal.order().least(), goal.order().greatest())
         .filter(
             end ->
-                goal.solver(context).solve(goal.query(), end, end, context.meter())
+                context.joins().solve(goal.query(), end, end, context.meter())
                     instanceof JoinResult.Match)
         .<Conclusion>map(end -> new Conclusion.Unavoidable(end, Derivation.END_OF_RUN))
         .findFirst();

@@ -1,18 +1,13 @@
 package io.cutcheck.detect.rules.join;
 
 import io.cutcheck.detect.join.JoinQuery;
-import io.cutcheck.detect.join.JoinSolver;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Goal;
-import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.query.Modality;
 
 /** A predicate in the form that a join works on, on all cuts of the run. */
 public record JoinGoal(Modality modality, JoinQuery query, EventOrder order) implements Goal {
-  JoinSolver solver(PlanningContext context) {
-    return context.shared(JoinSolver.class, () -> new JoinSolver(context.clusterClocks()));
-  }
 
   @Override
   public Conclusion undecided() {

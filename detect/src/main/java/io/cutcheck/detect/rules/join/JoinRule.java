@@ -1,15 +1,16 @@
 package io.cutcheck.detect.rules.join;
 
 import io.cutcheck.detect.join.JoinResult;
+import io.cutcheck.detect.join.JoinSolver;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.Modality;
-import io.cutcheck.query.Span;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.JoinPlan;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Looks for members of the outer domains, and a cut, that make the predicate true. If there are
@@ -20,11 +21,22 @@ public final class JoinRule implements Rule<JoinGoal> {
   @Override
   public Optional<Conclusion> apply(JoinGoal goal, PlanningContext context) {
     boolean possibly = goal.modality() == Modality.POSSIBLY;
-    return switch (goal.solver(context).solve(goal.query(), context.meter())) {
+    return switch (context.joins().solve(goal.query(), context.meter())) {
       case JoinResult.Match match ->
           Optional.of(Conclusion.witness(match.cut())).filter(_ -> possibly);
-      case JoinResult.NoMatch(List<Span> order) -> {
-        Derivation empty = new Derivation.Join(order, JoinPlan.AS_WRITTEN);
+      case JoinResult.NoMatch(JoinPlan plan) -> {
+        Derivation empty =
+            new Derivation.Join(
+                plan.loops().stream()
+                    .flatMap(List::stream)
+                    .flatMap(
+                        it ->
+                            it instanceof JoinPlan.Members m
+                                ? Stream.of(m.name())
+                                : ((JoinPlan.Holders) it).names().stream())
+                    .map(JoinPlan.Name::domain)
+                    .toList(),
+                plan);
         yield Optional.of(
             possibly ? Conclusion.refuted(empty) : Conclusion.neverTrue(goal.order(), empty));
       }

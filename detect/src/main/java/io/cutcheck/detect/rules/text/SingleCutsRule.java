@@ -33,7 +33,7 @@ public final class SingleCutsRule implements Rule<LastResortGoal> {
     }
     boolean possibly = goal.question().modality() == Modality.POSSIBLY;
     EventOrder order = goal.order();
-    JoinSolver solver = new JoinSolver(context.clusterClocks());
+    JoinSolver solver = context.joins();
     for (int place : possibly ? PLACES : PLACES.subList(0, ENDS)) {
       int[] cut = order.cutAt((int) ((long) order.openCount() * place / WHOLE));
       // Half of what is left, so that one costly cut leaves steps for the next.

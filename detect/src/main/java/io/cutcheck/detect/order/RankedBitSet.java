@@ -1,27 +1,27 @@
-package io.cutcheck.detect.closure;
+package io.cutcheck.detect.order;
 
 /**
  * A fixed-size bit set whose members can be numbered in ascending order. Unlike {@link
  * java.util.BitSet} it never grows, so needs no branch.
  */
-final class RankedBitSet {
+public final class RankedBitSet {
   private final long[] words;
 
-  RankedBitSet(int limit) {
+  public RankedBitSet(int limit) {
     words = new long[(limit >> 6) + 1];
   }
 
-  void add(int number) {
+  public void add(int number) {
     words[number >> 6] |= 1L << number;
   }
 
   /** 1 for a member, otherwise 0. */
-  int bit(int number) {
+  public int bit(int number) {
     return (int) (words[number >> 6] >>> number) & 1;
   }
 
   /** The least member from this number on, or {@link Integer#MAX_VALUE}. */
-  int next(int from) {
+  public int next(int from) {
     int word = from >> 6;
     long bits = words[word] & -1L << from;
     while (bits == 0 && ++word < words.length) {
@@ -31,7 +31,7 @@ final class RankedBitSet {
   }
 
   /** The members, counted from 0 in ascending order. Add no more after this. */
-  Numbering numbering() {
+  public Numbering numbering() {
     int[] before = new int[words.length + 1];
     for (int word = 0; word < words.length; word++) {
       before[word + 1] = before[word] + Long.bitCount(words[word]);
@@ -40,7 +40,7 @@ final class RankedBitSet {
   }
 
   /** Small enough to stay in the cache, which a table of an int for each number would not. */
-  static final class Numbering {
+  public static final class Numbering {
     private final long[] words;
     private final int[] before;
 
@@ -49,12 +49,12 @@ final class RankedBitSet {
       this.before = before;
     }
 
-    int count() {
+    public int count() {
       return before[words.length];
     }
 
     /** The place of the last member that is not greater than the number. */
-    int floor(int number) {
+    public int floor(int number) {
       return before[number >> 6] + Long.bitCount(words[number >> 6] << ~number) - 1;
     }
   }

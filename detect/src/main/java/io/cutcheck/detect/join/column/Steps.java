@@ -1,0 +1,85 @@
+package io.cutcheck.detect.join.column;
+
+import io.cutcheck.detect.order.RankedBitSet;
+
+/**
+ * A sequence of values, each with the position at which it starts, and its extremes over ranges.
+ */
+public final class Steps {
+  private static final int LONGEST_SCAN = 4;
+
+  private final int[] starts;
+  private final long[] values;
+  private final int size;
+
+  /** Made when first needed. Threads may race to make them, which does no harm. */
+  private RankedBitSet.Numbering falls;
+
+  private ExtremeTree extremes;
+
+  /** Takes the arrays over. They may be longer than the size. */
+  Steps(int[] starts, long[] values, int size) {
+    this.starts = starts;
+    this.values = values;
+    this.size = size;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public int start(int step) {
+    return starts[step];
+  }
+
+  public long value(int step) {
+    return values[step];
+  }
+
+  /** Writes the least and the greatest value from the first step to the last into a row. */
+  public void bound(int first, int last, long[] low, long[] high, int row) {
+    long least = values[first];
+    long greatest = least;
+    if (last - first <= LONGEST_SCAN) {
+      for (int step = first + 1; step <= last; step++) {
+        least = Math.min(least, values[step]);
+        greatest = Math.max(greatest, values[step]);
+      }
+    } else if (neverFalls(first, last)) {
+      greatest = values[last];
+    } else {
+      extremes().bound(first, last, low, high, row);
+      return;
+    }
+    low[row] = least;
+    high[row] = greatest;
+  }
+
+  private boolean neverFalls(int first, int last) {
+    RankedBitSet.Numbering known = falls;
+    if (known == null) {
+      known = findFalls();
+      falls = known;
+    }
+    return known.floor(first) == known.floor(last);
+  }
+
+  private RankedBitSet.Numbering findFalls() {
+    RankedBitSet found = new RankedBitSet(size);
+    for (int step = 1; step < size; step++) {
+      if (values[step] < values[step - 1]) {
+        found.add(step);
+      }
+    }
+    return found.numbering();
+  }
+
+  private ExtremeTree extremes() {
+    ExtremeTree known = extremes;
+    if (known == null) {
+      known = new ExtremeTree(values, size);
+      extremes = known;
+    }
+    return known;
+  }
+}

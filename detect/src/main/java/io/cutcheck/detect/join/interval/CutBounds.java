@@ -1,0 +1,179 @@
+package io.cutcheck.detect.join.interval;
+
+import io.cutcheck.detect.order.ClusterClocks;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.GroupClocks;
+import io.cutcheck.detect.order.Timeline;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.trace.Events;
+import java.util.Arrays;
+
+/**
+ * What the windows of a case imply for the state of any process. All cuts lie between a least and a
+ * greatest one. Within those, a window bounds its own process; those of its cluster, by their
+ * clocks; and all others, by the ticks of the {@link Timeline}. That is a part of the real order,
+ * so the bounds hold every consistent cut of the case, and may hold more.
+ */
+public final class CutBounds {
+  /** Clocks cost a pass over their cluster, which a few cases do not repay. */
+  private static final int EVENTS_PER_REQUEST = 128;
+
+  private static final int STEPS_PER_SEARCH = 12;
+
+  private final EventOrder order;
+  private final Events events;
+  private final ClusterClocks clusters;
+  private final Meter meter;
+  private final int[] least;
+  private final int[] greatest;
+  private final boolean singleCut;
+
+  /** By process: its cluster's clocks, or null until they have been asked for often enough. */
+  private final GroupClocks[] clocks;
+
+  private final int[] requests;
+
+  /** By row, after {@link #findTicks}: every cut of the case has a tick in this range. */
+  public final int[] firstTick = new int[Batch.CAPACITY];
+
+  public final int[] lastTick = new int[Batch.CAPACITY];
+
+  /** By process, where the last search of the timeline ended. The next is mostly near there. */
+  private final int[] lastFrom;
+
+  private final int[] lastTo;
+
+  /** Both bounds must be consistent cuts of the order. */
+  public CutBounds(ClusterClocks clusters, int[] least, int[] greatest, Meter meter) {
+    this.order = clusters.order();
+    this.events = order.events();
+    this.clusters = clusters;
+    this.meter = meter;
+    this.least = least;
+    this.greatest = greatest;
+    this.singleCut = Arrays.equals(least, greatest);
+    this.clocks = new GroupClocks[least.length];
+    this.requests = new int[least.length];
+    this.lastFrom = new int[least.length];
+    this.lastTo = new int[least.length];
+  }
+
+  /** The process's least state in any case. */
+  public int least(int process) {
+    return least[process];
+  }
+
+  public int greatest(int process) {
+    return greatest[process];
+  }
+
+  public boolean isSingleCut() {
+    return singleCut;
+  }
+
+  /** Gives each row's process all the states that it has in any case. */
+  public void allStates(int[] process, int[] from, int[] to, int size) {
+    Batch.gather(least, process, size, from);
+    Batch.gather(greatest, process, size, to);
+  }
+
+  /** Finds the states that each row's process may be in. If a case has no cut, any will do. */
+  public void statesAtCut(Batch batch, int[] process, int[] from, int[] to) {
+    int size = batch.size();
+    allStates(process, from, to, size);
+    if (!singleCut) {
+      narrowByClocks(batch, process, from, to);
+      if (findTicks(batch)) {
+        narrowByTicks(process, from, to, size);
+      }
+      for (int row = 0; row < size; row++) {
+        to[row] = Math.max(from[row], to[row]);
+      }
+    }
+  }
+
+  /** Narrows ranges by each window on the same process or cluster. They may end up empty. */
+  public void narrowByClocks(Batch batch, int[] process, int[] from, int[] to) {
+    for (int window : batch.windows()) {
+      if (batch.column(window) != process) {
+        narrowByWindow(batch, window, process, from, to);
+        meter.charge(batch.size());
+      }
+    }
+  }
+
+  private void narrowByWindow(Batch batch, int window, int[] process, int[] from, int[] to) {
+    int[] other = batch.column(window);
+    int[] otherFrom = batch.column(window + 1);
+    int[] otherTo = batch.column(window + 2);
+    for (int row = 0; row < batch.size(); row++) {
+      if (other[row] == process[row]) {
+        from[row] = Math.max(from[row], otherFrom[row]);
+        to[row] = Math.min(to[row], otherTo[row]);
+      } else if (clusters.areClustered(other[row], process[row]) && hasClocks(other[row])) {
+        GroupClocks group = clocks[other[row]];
+        int member = clusters.positionOf(other[row]);
+        int place = clusters.positionOf(process[row]);
+        from[row] = Math.max(from[row], group.least(member, otherFrom[row], place));
+        to[row] = Math.min(to[row], group.greatest(member, otherTo[row], place));
+      }
+    }
+  }
+
+  private boolean hasClocks(int process) {
+    if (clocks[process] == null
+        && requests[process]++ >= events.countOf(process) / EVENTS_PER_REQUEST) {
+      clocks[process] = clusters.clocksOf(process);
+    }
+    return clocks[process] != null;
+  }
+
+  /** Fills {@link #firstTick} and {@link #lastTick}. False if no window says anything. */
+  public boolean findTicks(Batch batch) {
+    Arrays.fill(firstTick, 0, batch.size(), 0);
+    Arrays.fill(lastTick, 0, batch.size(), Integer.MAX_VALUE);
+    Timeline timeline = null;
+    for (int window : batch.windows()) {
+      int[] process = batch.column(window);
+      int[] from = batch.column(window + 1);
+      int[] to = batch.column(window + 2);
+      for (int row = 0; row < batch.size(); row++) {
+        int first = events.first(process[row]);
+        if (from[row] > least[process[row]]) {
+          timeline = timeline == null ? order.timeline() : timeline;
+          firstTick[row] = Math.max(firstTick[row], timeline.since(first + from[row] - 1));
+        }
+        if (to[row] < greatest[process[row]]) {
+          timeline = timeline == null ? order.timeline() : timeline;
+          lastTick[row] = Math.min(lastTick[row], timeline.until(first + to[row]));
+        }
+      }
+      meter.charge(batch.size());
+    }
+    return timeline != null;
+  }
+
+  /** Narrows ranges to the states that the ticks last found allow. None ends up empty. */
+  public void narrowByTicks(int[] process, int[] from, int[] to, int size) {
+    Timeline timeline = order.timeline();
+    int searches = 0;
+    for (int row = 0; row < size; row++) {
+      int own = process[row];
+      int first = events.first(own);
+      if (from[row] < to[row] && timeline.until(first + from[row]) < firstTick[row]) {
+        lastFrom[own] =
+            timeline.firstUndoneAt(
+                firstTick[row], first + from[row], first + to[row], lastFrom[own]);
+        from[row] = lastFrom[own] - first;
+        searches++;
+      }
+      if (from[row] < to[row] && timeline.since(first + to[row] - 1) > lastTick[row]) {
+        lastTo[own] =
+            timeline.firstBeyond(lastTick[row], first + from[row], first + to[row], lastTo[own]);
+        to[row] = lastTo[own] - first;
+        searches++;
+      }
+    }
+    meter.charge(size + (long) STEPS_PER_SEARCH * searches);
+  }
+}

@@ -1,0 +1,268 @@
+package io.cutcheck.detect.join.scan;
+
+import io.cutcheck.detect.join.interval.Batch;
+import io.cutcheck.detect.join.interval.Node;
+import io.cutcheck.detect.join.interval.Splits;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Splits cases until their conditions are decided and some values are single: branch and bound, a
+ * batch at a time. A case that is neither dropped nor decided is cut into a few parts, at changes
+ * of one thing that it reads. That ends, since a case of single states has single values. An
+ * aggregate splits only the ranges of its own names, and passes on what those can't decide.
+ */
+final class Halving implements Stage {
+  /** Takes the rows that are split no further. The values have just been evaluated for them. */
+  @FunctionalInterface
+  interface Sink {
+    void accept(Batch batch, int[] rows, int count);
+  }
+
+  /**
+   * @param narrowing comes before each test
+   * @param decidesConditions whether to go on until the conditions are true throughout; otherwise
+   *     they only drop parts
+   * @param mostParts into how many a name's range is cut at once
+   */
+  record Goal(
+      Stage narrowing,
+      Filter conditions,
+      boolean decidesConditions,
+      List<Node> values,
+      int mostParts) {}
+
+  /** More parts than two spend less on the way down, and most ways go nearly all the way. */
+  static final int PARTS = 12;
+
+  /** Beyond these, a case depends on too much of the cut for splitting to end soon. */
+  private static final int MOST_DEPTH = 300;
+
+  private static final int MOST_SPLIT_WINDOWS = 20;
+
+  /** A first batch is small, so that one deep case is followed to its end before many others. */
+  private static final int FIRST_BATCH = 8;
+
+  /** The parts that are made at one depth. */
+  private static final class Round {
+    final Splits splits = new Splits();
+    final Batch parts = new Batch();
+    final int[] parents = new int[Batch.CAPACITY];
+    final int[] slots = new int[Batch.CAPACITY];
+    final int[] from = new int[Batch.CAPACITY];
+    final int[] to = new int[Batch.CAPACITY];
+    final int[] slotOfRow = new int[Batch.CAPACITY];
+    int size;
+    int limit = FIRST_BATCH;
+  }
+
+  private final JoinContext context;
+  private final int level;
+  private final Goal goal;
+  private final Sink sink;
+  private final List<Round> rounds = new ArrayList<>();
+  private final IntArrayList splitWindows = new IntArrayList();
+  private final Splits scratch = new Splits();
+  private final int[] open = new int[Batch.CAPACITY];
+  private final int[] closed = new int[Batch.CAPACITY];
+
+  Halving(Scope scope, Goal goal, Sink sink) {
+    this.context = scope.context;
+    this.level = scope.level;
+    this.goal = goal;
+    this.sink = sink;
+  }
+
+  @Override
+  public void push(Batch batch) {
+    settle(batch, 0);
+  }
+
+  /** Tests the batch and passes on all rows that are left, for an aggregate that can't split. */
+  void pushWhole(Batch batch) {
+    if (test(batch)) {
+      sink.accept(batch, Batch.ALL_ROWS, batch.size());
+    }
+  }
+
+  /** Evaluates the batch again, and adds the splits that would sharpen its rows. */
+  void proposeSplits(Batch batch, Splits splits) {
+    if (goal.decidesConditions()) {
+      goal.conditions().proposeSplits(batch, splits, scratch);
+    }
+    for (Node value : goal.values()) {
+      value.evaluate(batch);
+      value.proposeSplits(batch, Batch.ALL_ROWS, batch.size(), splits);
+    }
+  }
+
+  /** Whether a row that has just been tested needs no more splitting. */
+  boolean isDecided(int row) {
+    boolean decided = !goal.decidesConditions() || goal.conditions().sure[row] != 0;
+    for (int i = 0; i < goal.values().size(); i++) {
+      decided &= goal.values().get(i).low[row] == goal.values().get(i).high[row];
+    }
+    return decided;
+  }
+
+  private boolean test(Batch batch) {
+    goal.narrowing().push(batch);
+    if (!goal.conditions().apply(batch)) {
+      return false;
+    }
+    goal.values().forEach(value -> value.evaluate(batch));
+    return true;
+  }
+
+  private void settle(Batch batch, int depth) {
+    if (!test(batch) || !keepOpenRows(batch)) {
+      return;
+    }
+    if (depth > MOST_DEPTH) {
+      throw new JoinAbandoned();
+    }
+    if (depth == rounds.size()) {
+      rounds.add(new Round());
+    }
+    Round round = rounds.get(depth);
+    round.splits.reset(level);
+    proposeSplits(batch, round.splits);
+    int stuck = 0;
+    for (int row = 0; row < batch.size(); row++) {
+      closed[stuck] = row;
+      stuck += round.splits.has(row) ? 0 : 1;
+    }
+    if (stuck > 0 && level > 0) {
+      sink.accept(batch, closed, stuck);
+    } else if (stuck > 0) {
+      // Clocks are made when they have been missed often, which may have decided these meanwhile.
+      round.parts.copy(batch, closed, stuck);
+      settle(round.parts, depth + 1);
+    }
+    split(batch, round, depth);
+  }
+
+  /** Passes the decided rows on. False if there are no others. */
+  private boolean keepOpenRows(Batch batch) {
+    int openCount = 0;
+    int closedCount = 0;
+    for (int row = 0; row < batch.size(); row++) {
+      if (isDecided(row)) {
+        closed[closedCount++] = row;
+      } else {
+        open[openCount++] = row;
+      }
+    }
+    if (closedCount > 0) {
+      sink.accept(batch, closed, closedCount);
+    }
+    goal.conditions().keep(batch, open, openCount);
+    return openCount > 0;
+  }
+
+  private void split(Batch batch, Round round, int depth) {
+    Splits splits = round.splits;
+    for (int row = 0; row < batch.size(); row++) {
+      if (splits.has(row)) {
+        boolean ofCut = splits.slot(row) == Splits.OF_CUT;
+        round.slotOfRow[row] = ofCut ? windowOf(batch, row, splits.process(row)) : splits.slot(row);
+      }
+    }
+    for (int row = 0; row < batch.size(); row++) {
+      if (splits.has(row)) {
+        splitRow(batch, row, round, depth);
+      }
+    }
+    flush(batch, round, depth);
+  }
+
+  /** Splits of the cut are in two, since those of several processes multiply. */
+  private void splitRow(Batch batch, int row, Round round, int depth) {
+    int slot = round.slotOfRow[row];
+    long stretches = round.splits.changeCount(row) + 1L;
+    int parts =
+        (int) Math.min(stretches, round.splits.slot(row) == Splits.OF_CUT ? 2 : goal.mostParts());
+    int from = batch.column(slot + 1)[row];
+    int last = batch.column(slot + 2)[row];
+    for (int part = 1; part <= parts; part++) {
+      int next =
+          part == parts
+              ? last + 1
+              : round.splits.stateAfter(row, (int) (stretches * part / parts) - 1);
+      round.parents[round.size] = row;
+      round.slots[round.size] = slot;
+      round.from[round.size] = from;
+      round.to[round.size] = next - 1;
+      from = next;
+      if (++round.size == round.limit) {
+        round.limit = Math.min(2 * round.limit, Batch.CAPACITY);
+        flush(batch, round, depth);
+      }
+    }
+  }
+
+  private void flush(Batch batch, Round round, int depth) {
+    int size = round.size;
+    if (size > 0) {
+      round.size = 0;
+      round.parts.copy(batch, round.parents, size);
+      for (int part = 0; part < size; part++) {
+        round.parts.column(round.slots[part] + 1)[part] = round.from[part];
+        round.parts.column(round.slots[part] + 2)[part] = round.to[part];
+      }
+      context.meter.charge(Filter.STEPS_PER_BATCH + (3L + batch.windows().length) * size);
+      settle(round.parts, depth + 1);
+    }
+  }
+
+  /**
+   * The row's first window on this process. If it has none, one is added to the whole batch. The
+   * other rows put it on the process of their first window, where it adds nothing, until they need
+   * it.
+   */
+  private int windowOf(Batch batch, int row, int process) {
+    int free = -1;
+    int splitCount = 0;
+    for (int window : batch.windows()) {
+      if (batch.column(window)[row] == process) {
+        return window;
+      }
+      if (context.windowAt(window) == JoinContext.Window.SPLIT) {
+        splitCount++;
+        int first = batch.windows()[0];
+        if (window != first && batch.column(window)[row] == batch.column(first)[row]) {
+          free = window;
+        }
+      }
+    }
+    free = free < 0 ? addWindow(batch, splitCount) : free;
+    openWindow(batch, free, row, process);
+    return free;
+  }
+
+  private int addWindow(Batch batch, int splitCount) {
+    if (splitCount == MOST_SPLIT_WINDOWS) {
+      throw new JoinAbandoned();
+    }
+    while (splitWindows.size() <= splitCount) {
+      splitWindows.add(context.newWindow(JoinContext.Window.SPLIT));
+    }
+    int window = splitWindows.getInt(splitCount);
+    batch.addWindow(window);
+    for (int row = 0; row < batch.size(); row++) {
+      openWindow(
+          batch,
+          window,
+          row,
+          batch.windows().length == 1 ? 0 : batch.column(batch.windows()[0])[row]);
+    }
+    return window;
+  }
+
+  private void openWindow(Batch batch, int window, int row, int process) {
+    batch.column(window)[row] = process;
+    batch.column(window + 1)[row] = context.bounds.least(process);
+    batch.column(window + 2)[row] = context.bounds.greatest(process);
+  }
+}

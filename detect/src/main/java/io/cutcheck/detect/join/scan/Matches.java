@@ -1,0 +1,134 @@
+package io.cutcheck.detect.join.scan;
+
+import io.cutcheck.detect.join.interval.Batch;
+import io.cutcheck.detect.join.interval.CutBounds;
+import io.cutcheck.detect.order.EventOrder;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Takes the cases in which all conditions are true throughout, tests them on the real order, and
+ * keeps the earliest that passes. A case is as late as the highest rank of an event that it needs.
+ */
+final class Matches {
+  private static final int STEPS_AN_EVENT_FOR_EARLIER = 6;
+  private static final int LEAST_STEPS_FOR_EARLIER = 1 << 20;
+  private static final int STEPS_PER_PAIR = 4;
+
+  private final JoinContext context;
+  private final CutBounds bounds;
+  private final int[] ranks;
+  private final int[] kept = new int[Batch.CAPACITY];
+  private int earliestRank = Integer.MAX_VALUE;
+  private JoinExecution.Match earliest;
+
+  Matches(JoinContext context) {
+    this.context = context;
+    this.bounds = context.bounds;
+    this.ranks = context.order.ranks();
+  }
+
+  static long stepsForEarlierMatch(EventOrder order) {
+    return LEAST_STEPS_FOR_EARLIER + (long) STEPS_AN_EVENT_FOR_EARLIER * order.events().count();
+  }
+
+  Optional<JoinExecution.Match> earliest() {
+    return Optional.ofNullable(earliest);
+  }
+
+  void offer(Batch batch, int row) {
+    int rank = rankOf(batch, row);
+    if (rank < earliestRank && hasConsistentCut(batch, row)) {
+      earliest = statesOf(batch, row);
+      earliestRank = rank;
+      if (rank < 0) {
+        throw new JoinAbandoned();
+      }
+      context.meter.allowOnly(stepsForEarlierMatch(context.order));
+    }
+  }
+
+  void dropLaterCases(Batch batch) {
+    if (earliest != null) {
+      keepWhere(batch, row -> rankOf(batch, row) < earliestRank);
+    }
+  }
+
+  /** Keeps the cases that every schedule passes: each needed event precedes each excluded one. */
+  void dropAvoidableCases(Batch batch) {
+    keepWhere(batch, row -> allPairs(batch, row, this::isNeededFirst));
+  }
+
+  private void keepWhere(Batch batch, IntPredicate test) {
+    int count = 0;
+    for (int row = 0; row < batch.size(); row++) {
+      kept[count] = row;
+      count += test.test(row) ? 1 : 0;
+    }
+    context.meter.charge((long) batch.size() * batch.windows().length);
+    batch.keep(kept, count);
+  }
+
+  /** A test of a state that a case needs against one that it excludes. */
+  private interface PairTest {
+    boolean test(int process, int needed, int otherProcess, int excluded);
+  }
+
+  private boolean hasConsistentCut(Batch batch, int row) {
+    return allPairs(batch, row, this::canLack);
+  }
+
+  private boolean canLack(int process, int needed, int otherProcess, int excluded) {
+    return process == otherProcess
+        ? needed < excluded
+        : !context.reachability.isBefore(otherProcess, excluded, process, needed);
+  }
+
+  private boolean isNeededFirst(int process, int needed, int otherProcess, int excluded) {
+    return context.reachability.isBefore(process, needed, otherProcess, excluded);
+  }
+
+  private boolean allPairs(Batch batch, int row, PairTest pair) {
+    for (int needs : batch.windows()) {
+      int process = batch.column(needs)[row];
+      int from = batch.column(needs + 1)[row];
+      for (int excludes : batch.windows()) {
+        int other = batch.column(excludes)[row];
+        int to = batch.column(excludes + 2)[row];
+        if (from > bounds.least(process) && to < bounds.greatest(other)) {
+          context.meter.charge(STEPS_PER_PAIR);
+          if (!pair.test(process, from, other, to + 1)) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  private int rankOf(Batch batch, int row) {
+    int rank = -1;
+    for (int window : batch.windows()) {
+      int process = batch.column(window)[row];
+      int from = batch.column(window + 1)[row];
+      if (from > bounds.least(process)) {
+        rank = Math.max(rank, ranks[context.order.events().event(process, from)]);
+      }
+    }
+    return rank;
+  }
+
+  private JoinExecution.Match statesOf(Batch batch, int row) {
+    int processes = context.order.events().processCount();
+    int[] least = IntStream.range(0, processes).map(bounds::least).toArray();
+    int[] greatest = IntStream.range(0, processes).map(bounds::greatest).toArray();
+    for (int window : batch.windows()) {
+      int process = batch.column(window)[row];
+      least[process] = Math.max(least[process], batch.column(window + 1)[row]);
+      greatest[process] = Math.min(greatest[process], batch.column(window + 2)[row]);
+    }
+    context.meter.poll(processes);
+    return new JoinExecution.Match(least, greatest);
+  }
+}

@@ -1,0 +1,98 @@
+package io.cutcheck.detect.join.scan;
+
+import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.interval.Batch;
+import io.cutcheck.detect.join.interval.CutBounds;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Narrows each window of a case by what its others imply, and drops the cases that have no cut
+ * left. The clocks are cheap and often enough, so the conditions are tested before the timeline is
+ * searched.
+ */
+final class Narrowing implements Stage {
+  private final JoinContext context;
+  private final CutBounds bounds;
+  private final Filter filter;
+  private final Matches matches;
+  private final int[] empty = new int[Batch.CAPACITY];
+  private final int[] kept = new int[Batch.CAPACITY];
+
+  Narrowing(Scope scope, List<Scalar> conditions, Matches matches) {
+    this.context = scope.context;
+    this.bounds = context.bounds;
+    this.filter = new Filter(scope, conditions);
+    this.matches = matches;
+  }
+
+  /** Only changes the batch. */
+  @Override
+  public void push(Batch batch) {
+    for (int window : batch.windows()) {
+      if (context.windowAt(window) == JoinContext.Window.PAST_STATE) {
+        requireFirstState(batch.column(window - 2), batch.column(window + 1), batch.size());
+      }
+    }
+    matches.dropLaterCases(batch);
+    if (batch.windows().length > 1) {
+      byClocks(batch);
+      if (filter.apply(batch) && bounds.findTicks(batch)) {
+        byTicks(batch);
+      }
+    }
+  }
+
+  /** The cut needs only some state of a past state's range, and the first asks least. */
+  private static void requireFirstState(int[] rangeFrom, int[] windowFrom, int size) {
+    for (int row = 0; row < size; row++) {
+      windowFrom[row] = Math.max(windowFrom[row], rangeFrom[row]);
+    }
+  }
+
+  private void byClocks(Batch batch) {
+    for (int window : batch.windows()) {
+      bounds.narrowByClocks(
+          batch, batch.column(window), batch.column(window + 1), batch.column(window + 2));
+    }
+    Arrays.fill(empty, 0, batch.size(), 0);
+    dropEmpty(batch);
+  }
+
+  private void byTicks(Batch batch) {
+    for (int window : batch.windows()) {
+      if (context.windowAt(window) != JoinContext.Window.MESSAGE) {
+        bounds.narrowByTicks(
+            batch.column(window), batch.column(window + 1), batch.column(window + 2), batch.size());
+      }
+    }
+    for (int row = 0; row < batch.size(); row++) {
+      empty[row] = bounds.lastTick[row] - bounds.firstTick[row];
+    }
+    dropEmpty(batch);
+  }
+
+  /** Also drops the rows that are negative in {@link #empty}. */
+  private void dropEmpty(Batch batch) {
+    int size = batch.size();
+    for (int window : batch.windows()) {
+      int[] from = batch.column(window + 1);
+      int[] to = batch.column(window + 2);
+      for (int row = 0; row < size; row++) {
+        empty[row] |= to[row] - from[row];
+      }
+      if (context.windowAt(window) == JoinContext.Window.PAST_STATE) {
+        int[] rangeTo = batch.column(window - 1);
+        for (int row = 0; row < size; row++) {
+          rangeTo[row] = Math.min(rangeTo[row], to[row]);
+        }
+      }
+    }
+    int count = 0;
+    for (int row = 0; row < size; row++) {
+      kept[count] = row;
+      count += ~empty[row] >>> 31;
+    }
+    batch.keep(kept, count);
+  }
+}

@@ -1,0 +1,143 @@
+package io.cutcheck.detect.join.scan;
+
+import io.cutcheck.detect.join.algebra.BoundName;
+import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.detect.join.interval.Batch;
+import io.cutcheck.detect.join.interval.Node;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Builds the stages of one nest of loops: a {@link Probe} for each {@link AccessPath}, and after it
+ * the conditions that it makes complete. Those with aggregates are dear, and are left to the last
+ * stage.
+ */
+final class Pipeline {
+  private static final Stage NOTHING = _ -> {};
+
+  private final Scope scope;
+  private final List<BoundName> names;
+  private final List<AccessPath> paths;
+  private final double expectedTuples;
+  private final List<Scalar> conditions;
+
+  /** Each of {@code needed} is 0 for all members that don't count. */
+  Pipeline(Scope scope, List<BoundName> names, List<Scalar> conditions, List<Scalar> needed) {
+    this.scope = scope;
+    this.names = names;
+    this.paths = new JoinOrder(scope, names, conditions, needed).choose();
+    this.expectedTuples = paths.stream().mapToDouble(AccessPath::fanOut).reduce(1, (a, b) -> a * b);
+    this.conditions =
+        conditions.stream()
+            .filter(condition -> paths.stream().noneMatch(path -> path.guarantees(condition)))
+            .toList();
+  }
+
+  /** About how many tuples the probes make of each row. */
+  double expectedTuples() {
+    return expectedTuples;
+  }
+
+  /** The conditions that the last stage must test. */
+  List<Scalar> remainingConditions() {
+    return conditions;
+  }
+
+  /** The stages of the join itself. The order is asked only about cases that pass without it. */
+  Stage asJoin(Matches matches, Stage last) {
+    List<Probe> probes = new ArrayList<>();
+    Stage stage = last;
+    for (int place = paths.size() - 1; place >= 0; place--) {
+      if (place < paths.size() - 1) {
+        stage = then(new Narrowing(scope, knownAfter(place), matches), stage);
+      }
+      stage = new Filter(scope, completedBy(place)).before(stage);
+      Stage narrowing = new Narrowing(scope, List.of(), matches);
+      stage = probe(place, Nest.OUTERMOST, Optional.of(narrowing), stage, probes);
+    }
+    scope.context.loops.add(probes.reversed());
+    return stage;
+  }
+
+  Stage asAggregate(Nest nest, Stage last) {
+    List<Probe> probes = new ArrayList<>();
+    Stage stage = last;
+    for (int place = paths.size() - 1; place >= 0; place--) {
+      if (place < paths.size() - 1) {
+        stage = new Filter(scope, completedBy(place)).before(stage);
+      }
+      boolean ownsRange =
+          paths.subList(0, place).stream()
+              .flatMap(path -> path.binds().stream())
+              .anyMatch(name -> name.sort() == BoundName.Sort.PAST_STATE);
+      stage = probe(place, nest, Optional.of(NOTHING).filter(_ -> ownsRange), stage, probes);
+    }
+    scope.context.loops.add(probes.reversed());
+    return stage;
+  }
+
+  /** There is a narrowing if the nest can split a case until the values to look up are single. */
+  private Stage probe(
+      int place, Nest nest, Optional<Stage> narrowing, Stage next, List<Probe> probes) {
+    Function<AccessPath, Probe> compile =
+        path -> {
+          Probe probe = new Probe(scope, nest, path, next);
+          narrowing.ifPresent(it -> probe.splitKeys(it, knownAfter(place - 1)));
+          return probe;
+        };
+    AccessPath path = paths.get(place);
+    Probe probe = compile.apply(path);
+    probes.add(probe);
+    return path.fallback()
+        .map(it -> either(scope.compile(it.when()), compile.apply(it.path()), probe))
+        .orElse(probe);
+  }
+
+  /** Sends the rows in which the test may be true one way, and the rest the other. */
+  private static Stage either(Node test, Stage ifPossible, Stage ifFalse) {
+    Batch part = new Batch();
+    int[] rows = new int[Batch.CAPACITY];
+    return batch -> {
+      test.evaluate(batch);
+      for (int possible = 0; possible <= 1; possible++) {
+        int count = 0;
+        for (int row = 0; row < batch.size(); row++) {
+          rows[count] = row;
+          count += test.high[row] == possible ? 1 : 0;
+        }
+        if (count > 0) {
+          part.copy(batch, rows, count);
+          (possible == 1 ? ifPossible : ifFalse).push(part);
+        }
+      }
+    };
+  }
+
+  private static Stage then(Stage first, Stage next) {
+    return batch -> {
+      first.push(batch);
+      if (batch.size() > 0) {
+        next.push(batch);
+      }
+    };
+  }
+
+  /** The conditions without aggregates whose names are all bound after the path at this place. */
+  private List<Scalar> knownAfter(int place) {
+    List<BoundName> unbound = new ArrayList<>(names);
+    paths.subList(0, place + 1).forEach(path -> unbound.removeAll(path.binds()));
+    return conditions.stream()
+        .filter(it -> !Scalars.hasAggregate(it))
+        .filter(it -> Collections.disjoint(Scalars.freeNames(it), unbound))
+        .toList();
+  }
+
+  private List<Scalar> completedBy(int place) {
+    List<Scalar> earlier = knownAfter(place - 1);
+    return knownAfter(place).stream().filter(it -> !earlier.contains(it)).toList();
+  }
+}

@@ -1,0 +1,202 @@
+package io.cutcheck.detect.join.scan;
+
+import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.interval.Batch;
+import io.cutcheck.detect.join.interval.Node;
+import io.cutcheck.query.Span;
+import io.cutcheck.query.proof.JoinPlan;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Pairs each case with the rows of a table that could match it: a hash join. Once pairing has
+ * proved costly, a case first meets the summary of its whole bucket, and a large bucket that is met
+ * often gets a {@link ZoneMap}.
+ */
+final class Probe implements Stage {
+  private static final int LARGE_BUCKET = 16;
+  private static final int PROBES_BEFORE_ZONES = 3;
+
+  /** Summaries are made once the pairs are more than one in so many of the table's rows. */
+  private static final int ROWS_PER_PAIR = 8;
+
+  private final Scope scope;
+  private final Nest nest;
+  private final AccessPath path;
+  private final Table table;
+  private final List<Node> keys;
+  private final int cost;
+  private final Pairing pairing;
+  private Halving keySplitting;
+
+  /** All made when first needed. Each bucket's summary is the zone with its number. */
+  private HashIndex index;
+
+  private ZoneFilter summaries;
+  private ZoneScan zones;
+  private byte[] probesOfBucket;
+  private long pairs;
+
+  private final Batch found = new Batch();
+  private final int[] selected = new int[Batch.CAPACITY];
+  private final int[] buckets = new int[Batch.CAPACITY];
+
+  Probe(Scope scope, Nest nest, AccessPath path, Stage next) {
+    this.scope = scope;
+    this.nest = nest;
+    this.path = path;
+    this.table = path.table();
+    List<Scalar> probes = path.links().stream().map(AccessPath.Link::probe).toList();
+    this.keys = scope.compile(probes);
+    this.cost = 2 + probes.stream().mapToInt(Scope::costOf).sum();
+    this.pairing = new Pairing(scope, path, next);
+  }
+
+  /** Lets it split a case until the values to look up are single. The conditions drop parts. */
+  void splitKeys(Stage narrowing, List<Scalar> conditions) {
+    if (!keys.stream().allMatch(Node::isExact)) {
+      Filter filter = new Filter(scope, conditions);
+      keySplitting =
+          new Halving(
+              scope, new Halving.Goal(narrowing, filter, false, keys, Halving.PARTS), this::lookUp);
+    }
+  }
+
+  @Override
+  public void push(Batch batch) {
+    if (table.size() == 0) {
+      return;
+    }
+    keys.forEach(key -> key.evaluate(batch));
+    if (keySplitting != null && select(Batch.ALL_ROWS, batch.size(), false) > 0) {
+      keySplitting.push(batch);
+    } else {
+      lookUp(batch, Batch.ALL_ROWS, batch.size());
+    }
+  }
+
+  /** Selects those of the rows whose keys are all single, or else the others. */
+  private int select(int[] rows, int count, boolean single) {
+    Arrays.fill(buckets, 0, count, 1);
+    for (Node key : keys) {
+      for (int i = 0; i < count && !key.isExact(); i++) {
+        buckets[i] &= key.low[rows[i]] == key.high[rows[i]] ? 1 : 0;
+      }
+    }
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      selected[kept] = rows[i];
+      kept += single ? buckets[i] : 1 - buckets[i];
+    }
+    return kept;
+  }
+
+  private void lookUp(Batch batch, int[] rows, int rowCount) {
+    scope.context.meter.charge(Filter.STEPS_PER_BATCH + (long) cost * rowCount);
+    int count = select(rows, rowCount, true);
+    if (count < rowCount) {
+      nest.giveUp(batch, selected, select(rows, rowCount, false), keys);
+      select(rows, rowCount, true);
+    }
+    if (index == null) {
+      index = new HashIndex(table, path.hashedSides());
+      probesOfBucket = new byte[index.bucketCount()];
+    }
+    index.find(keys, selected, count, buckets);
+    count = dropAbsent(count);
+    if (count > 0 && isWorthSummaries(batch)) {
+      count = dropBySummaries(batch, count);
+    }
+    pair(batch, count);
+  }
+
+  private int dropAbsent(int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      if (buckets[i] != TupleIndex.ABSENT) {
+        pairs += index.sizeOf(buckets[i]);
+        selected[kept] = selected[i];
+        buckets[kept++] = buckets[i];
+      }
+    }
+    return kept;
+  }
+
+  /** Not for a first scan, which has one case, nor if most buckets have one row anyway. */
+  private boolean isWorthSummaries(Batch batch) {
+    if (summaries == null
+        && !path.zoneTests().isEmpty()
+        && 2L * table.size() > 3L * index.bucketCount()
+        && pairs * ROWS_PER_PAIR > table.size()
+        && (batch.size() > 1 || pairs > table.size())) {
+      summaries = new ZoneFilter(scope, table, path.zoneTests());
+      index.summarise(table, summaries);
+    }
+    return summaries != null;
+  }
+
+  private int dropBySummaries(Batch batch, int count) {
+    found.copy(batch, selected, count);
+    long[] admitted = summaries.admits(found, buckets);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      selected[kept] = selected[i];
+      buckets[kept] = buckets[i];
+      kept += (int) admitted[i];
+    }
+    return kept;
+  }
+
+  private void pair(Batch batch, int count) {
+    int hot = 0;
+    for (int i = 0; i < count; i++) {
+      int bucket = buckets[i];
+      if (index.sizeOf(bucket) > LARGE_BUCKET && isProbedOften(bucket)) {
+        selected[hot] = selected[i];
+        buckets[hot++] = bucket;
+      } else {
+        pairWithBucket(batch, selected[i], bucket);
+      }
+    }
+    if (hot > 0) {
+      zones = zones != null ? zones : new ZoneScan(scope, nest, path, index, pairing);
+      zones.scan(batch, selected, buckets, hot);
+    }
+    pairing.flush(batch);
+  }
+
+  private boolean isProbedOften(int bucket) {
+    return probesOfBucket[bucket] == PROBES_BEFORE_ZONES
+        || ++probesOfBucket[bucket] == PROBES_BEFORE_ZONES;
+  }
+
+  private void pairWithBucket(Batch batch, int row, int bucket) {
+    int end = index.start(bucket + 1);
+    for (int place = index.start(bucket); place < end; place++) {
+      if (pairing.add(batch, row, index.rows[place]) && nest.isSettled(batch, row)) {
+        return;
+      }
+    }
+  }
+
+  /** Nothing if the query's text has no such loop. */
+  Optional<JoinPlan.Step> asStep(Map<Scalar, Span> spans) {
+    List<JoinPlan.Name> names =
+        path.binds().stream().flatMap(name -> name.asWritten().stream()).toList();
+    List<Span> equalities =
+        path.links().stream().flatMap(link -> link.condition().map(spans::get).stream()).toList();
+    JoinPlan.Pruning pruning =
+        zones != null
+            ? JoinPlan.Pruning.ZONES
+            : summaries != null ? JoinPlan.Pruning.SUMMARY : JoinPlan.Pruning.NONE;
+    return names.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            path.entry()
+                .<JoinPlan.Step>map(
+                    entry -> new JoinPlan.Holders(spans.get(entry), names, equalities, pruning))
+                .orElse(new JoinPlan.Members(names.getFirst(), equalities, pruning)));
+  }
+}

@@ -1,0 +1,217 @@
+package io.cutcheck.detect.join.scan;
+
+import io.cutcheck.detect.join.algebra.BoundName;
+import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.algebra.ScalarOperator;
+import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.detect.join.algebra.StateTerm;
+import io.cutcheck.detect.join.algebra.StringCodes;
+import io.cutcheck.detect.join.column.ColumnStore;
+import io.cutcheck.detect.join.interval.ColumnNode;
+import io.cutcheck.detect.join.interval.EntryNode;
+import io.cutcheck.detect.join.interval.FieldNode;
+import io.cutcheck.detect.join.interval.HappensBeforeNode;
+import io.cutcheck.detect.join.interval.MemberNode;
+import io.cutcheck.detect.join.interval.NameSlot;
+import io.cutcheck.detect.join.interval.Node;
+import io.cutcheck.detect.join.interval.OperatorNode;
+import io.cutcheck.detect.join.interval.PerStateNode;
+import io.cutcheck.detect.join.interval.ReachedStateNode;
+import io.cutcheck.detect.join.interval.StateRange;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Messages;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+
+/** Some names with their slots. It compiles the scalars that read them to {@link Node}s. */
+final class Scope {
+  private static final int STEPS_PER_NODE = 100;
+
+  final JoinContext context;
+
+  /** 0 for the join itself, and one more in each aggregate inside. */
+  final int level;
+
+  private final Map<BoundName, NameSlot> slots;
+
+  private Scope(JoinContext context, int level, Map<BoundName, NameSlot> outer) {
+    this.context = context;
+    this.level = level;
+    this.slots = new HashMap<>(outer);
+  }
+
+  /** The scope of a join, or of a table. */
+  static Scope of(JoinContext context, Collection<BoundName> names) {
+    return new Scope(context, 0, Map.of()).adding(names);
+  }
+
+  /** The scope of an aggregate in this one. */
+  Scope inner(Collection<BoundName> names) {
+    return new Scope(context, level + 1, slots).adding(names);
+  }
+
+  private Scope adding(Collection<BoundName> names) {
+    for (BoundName name : names) {
+      slots.put(
+          name,
+          switch (name.sort()) {
+            case CURRENT_STATE ->
+                new NameSlot(
+                    context.newWindow(JoinContext.Window.CURRENT_STATE),
+                    0,
+                    level > 0,
+                    context.bounds.isSingleCut());
+            case PAST_STATE -> {
+              int range = context.newSlots(3);
+              context.newWindow(JoinContext.Window.PAST_STATE);
+              yield new NameSlot(range, level, false, false);
+            }
+            default -> new NameSlot(context.newSlots(1), level, false, true);
+          });
+    }
+    return this;
+  }
+
+  /** Only the names of the join itself may narrow the cuts; those of an aggregate are counted. */
+  boolean isOutermost() {
+    return level == 0;
+  }
+
+  int slotOf(BoundName name) {
+    return slots.get(name).slot();
+  }
+
+  /** The steps that one row counts as, apart from the members of aggregates. */
+  static int costOf(Scalar scalar) {
+    return 1 + (int) Scalars.parts(scalar).count() / 2;
+  }
+
+  List<Node> compile(List<Scalar> scalars) {
+    return scalars.stream().map(this::compile).toList();
+  }
+
+  Node compile(Scalar scalar) {
+    context.meter.charge(STEPS_PER_NODE);
+    return switch (scalar) {
+      case Scalar.Literal(long value) -> Node.fixed(value, value);
+      case Scalar.Apply apply when isWorthAColumn(apply) -> column(apply);
+      case Scalar.Apply apply -> new OperatorNode(apply.operator(), compile(apply.operands()));
+      case Scalar.OfState read -> attribute(read);
+      case Scalar.OfPosition read -> position(read);
+      case Scalar.OfMessage read -> attribute(read);
+      case Scalar.OfKey(BoundName key, boolean asText) ->
+          new MemberNode(slots.get(key), asText ? key.map()::keyCode : key.map()::keyInteger);
+      case Scalar.OfEntry read ->
+          new EntryNode(read, range(read.state()), compile(read.key()), context.indexes);
+      case Scalar.HappensBefore it ->
+          new HappensBeforeNode(range(it.earlier()), range(it.later()), context.reachability);
+      case Scalar.AtFullCut _ -> compile(Scalars.allDone(context.trace.processNames().size()));
+      case Scalar.Reduce reduce -> ReduceNode.of(reduce, this);
+    };
+  }
+
+  /** The conditions under which a member of the name's table is in its domain at the cut. */
+  List<Node> membership(BoundName name) {
+    if (context.bounds.isSingleCut()) {
+      return List.of();
+    }
+    return switch (name.sort()) {
+      case CURRENT_STATE, KEY -> List.of();
+      case PAST_STATE -> List.of(inCut(name, StateTerm.Anchor.ITSELF));
+      case SENT_MESSAGE -> List.of(inCut(name, StateTerm.Anchor.SENDER));
+      case RECEIVED_MESSAGE -> List.of(inCut(name, StateTerm.Anchor.RECEIVER));
+      case IN_FLIGHT_MESSAGE -> {
+        Node lost = compile(new Scalar.OfMessage(name, Scalar.MessageAttribute.LOST, null));
+        Node waiting =
+            new OperatorNode(ScalarOperator.NOT, List.of(inCut(name, StateTerm.Anchor.RECEIVER)));
+        yield List.of(
+            inCut(name, StateTerm.Anchor.SENDER),
+            new OperatorNode(ScalarOperator.OR, List.of(lost, waiting)));
+      }
+    };
+  }
+
+  /** Reads a scalar of one state from its column, which bounds it exactly. */
+  Node column(Scalar scalar) {
+    return new ColumnNode(
+        range(ColumnStore.onlyState(scalar).orElseThrow()), context.columns.columnOf(scalar));
+  }
+
+  private StateRange range(StateTerm state) {
+    return new StateRange(state, slots.get(state.name()), context.trace);
+  }
+
+  private Node inCut(BoundName name, StateTerm.Anchor anchor) {
+    return new ReachedStateNode(
+        slots.get(name), range(new StateTerm(name, anchor, 0)), context.bounds);
+  }
+
+  /** Not for a single state, which is exact anyway, nor for what changes at every event. */
+  private boolean isWorthAColumn(Scalar scalar) {
+    return ColumnStore.onlyState(scalar).filter(state -> !range(state).isSingle()).isPresent()
+        && Scalars.parts(scalar)
+            .noneMatch(
+                part ->
+                    part instanceof Scalar.OfState(_, Scalar.StateAttribute attribute, _)
+                        && (attribute == Scalar.StateAttribute.SEQ
+                            || attribute == Scalar.StateAttribute.TS));
+  }
+
+  private Node attribute(Scalar.OfState read) {
+    StateRange range = range(read.state());
+    return switch (read.attribute()) {
+      case NAME -> new MemberNode(slots.get(read.state().name()), nameOf(read.state().anchor()));
+      case SEQ -> new PerStateNode(range, (_, state) -> state);
+      case LABEL ->
+          range.isSingle() ? new PerStateNode(range, context.trace.labels()::codeAt) : column(read);
+      case TS ->
+          range.isSingle() || context.indexes.timestampsNeverFall()
+              ? new PerStateNode(range, context.trace.timestamps()::floorAt)
+              : column(read);
+      case VARIABLE, MAP_SIZE, LAST_SEQ -> column(read);
+    };
+  }
+
+  private IntToLongFunction nameOf(StateTerm.Anchor anchor) {
+    StringCodes codes = context.codes;
+    Messages messages = context.trace.messages();
+    Events events = context.trace.events();
+    return switch (anchor) {
+      case ITSELF -> codes::nameOf;
+      case SENDER -> message -> codes.nameOf(events.processOf(messages.sendEvent(message)));
+      case RECEIVER -> message -> codes.nameOf(messages.destination(message));
+    };
+  }
+
+  private Node attribute(Scalar.OfMessage read) {
+    Messages messages = context.trace.messages();
+    NameSlot name = slots.get(read.message());
+    return switch (read.attribute()) {
+      case FIELD -> new FieldNode(name, read.field());
+      case NUMBER -> new MemberNode(name, message -> message);
+      case LOST ->
+          new MemberNode(name, message -> messages.receiveEvent(message) == Messages.LOST ? 1 : 0);
+      case DELIVERIES -> new MemberNode(name, messages::deliveries);
+    };
+  }
+
+  private Node position(Scalar.OfPosition read) {
+    EventOrder order = context.order;
+    int[] ranks = order.ranks();
+    IntUnaryOperator ofEvent =
+        switch (read.position()) {
+          case RANK -> event -> ranks[event];
+          case FIRST_TICK -> order.timeline()::since;
+          case LAST_TICK -> order.timeline()::until;
+        };
+    return new PerStateNode(
+        range(read.state()),
+        (process, state) ->
+            state == 0 ? -1 : ofEvent.applyAsInt(order.events().event(process, state)));
+  }
+}

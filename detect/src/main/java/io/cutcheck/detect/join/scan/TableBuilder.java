@@ -1,0 +1,195 @@
+package io.cutcheck.detect.join.scan;
+
+import io.cutcheck.detect.join.algebra.BoundName;
+import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.detect.join.column.ColumnStore;
+import io.cutcheck.detect.join.column.EntryIndex;
+import io.cutcheck.detect.join.column.StepColumn;
+import io.cutcheck.detect.join.interval.Batch;
+import io.cutcheck.detect.join.interval.CutBounds;
+import io.cutcheck.detect.join.interval.Node;
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.MapVariable;
+import io.cutcheck.trace.Messages;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Fills a {@link Table}. A process gets a row for each stretch of its states in which its own
+ * conditions may hold, cut wherever a side of an equality changes. So the cost of a variable or a
+ * map follows its changes, never its keys times its states.
+ */
+final class TableBuilder {
+  private final JoinContext context;
+  private final CutBounds bounds;
+  private final Scope scope;
+  private final Table table;
+  private final BoundName name;
+  private final List<Scalar> conditions;
+  private final Batch batch = new Batch();
+  private final int[] members;
+  private int[] firstStates;
+  private int[] lastStates;
+  private int size;
+  private Filter filter;
+
+  /** Of the conditions, it takes those that read only these names. */
+  TableBuilder(JoinContext context, List<BoundName> names, List<Scalar> all) {
+    this.context = context;
+    this.bounds = context.bounds;
+    this.scope = Scope.of(context, names);
+    this.table = new Table(scope, names);
+    this.name = names.getFirst();
+    this.conditions = new ArrayList<>(all.stream().filter(table::determines).toList());
+    this.members = batch.column(scope.slotOf(name));
+    if (name.isState()) {
+      firstStates = batch.column(scope.slotOf(name) + 1);
+      lastStates = batch.column(scope.slotOf(name) + 2);
+    }
+  }
+
+  /** The members of the only name's domain. {@code sides} are those of its equalities. */
+  Table members(boolean oneRowEach, List<Scalar> sides) {
+    if (!name.isState()) {
+      fill(name.isKey() ? this::addKeys : this::addMessages);
+      return table;
+    }
+    boolean single = bounds.isSingleCut() && name.sort() == BoundName.Sort.CURRENT_STATE;
+    List<Scalar> ofColumn =
+        conditions.stream().filter(it -> !single && ColumnStore.onlyState(it).isPresent()).toList();
+    conditions.removeAll(ofColumn);
+    ofColumn.forEach(table::markAsMet);
+    fill(() -> addStretches(context.columns.columnOf(Scalars.and(ofColumn))));
+    table.joinRanges(oneRowEach);
+    if (!oneRowEach) {
+      sides.stream().filter(table::determines).forEach(side -> cutAt(side, true));
+    }
+    return table;
+  }
+
+  /** The stretches in which a process has a key of the map, so many states before the name's. */
+  Table holders(MapVariable map, int stepsBack, boolean oneRowEach, List<Scalar> sides) {
+    fill(() -> addEntries(map, stepsBack));
+    table.joinRanges(oneRowEach);
+    if (!oneRowEach) {
+      sides.stream().filter(table::determines).forEach(side -> cutAt(side, false));
+    }
+    return table;
+  }
+
+  /** With keys, only the entries at the row's key: anything else would be cut once for each key. */
+  private void cutAt(Scalar scalar, boolean atAnyRead) {
+    boolean isColumn = atAnyRead && ColumnStore.onlyState(scalar).isPresent();
+    if (!isColumn) {
+      scalar.operands().forEach(operand -> cutAt(operand, atAnyRead));
+    }
+    if (isColumn
+        || scalar instanceof Scalar.OfEntry entry
+            && (atAnyRead || entry.key() instanceof Scalar.OfKey)) {
+      Node read = table.compile(scalar);
+      if (!read.isExact()) {
+        table.cutAtChanges(read);
+      }
+    }
+  }
+
+  private void fill(Runnable source) {
+    filter = new Filter(scope, conditions);
+    source.run();
+    flush();
+    IntStream.range(0, conditions.size())
+        .filter(filter::wasAlwaysSure)
+        .forEach(i -> table.markAsMet(conditions.get(i)));
+  }
+
+  private void addKeys() {
+    for (int key = 0; key < name.map().keyCount(); key++) {
+      add(key);
+    }
+  }
+
+  private void addMessages() {
+    Messages messages = context.trace.messages();
+    Events events = context.trace.events();
+    boolean all = name.sort() == BoundName.Sort.SENT_MESSAGE;
+    for (int process : name.processes()) {
+      int first = events.first(process);
+      int end = messages.firstSent(first + bounds.greatest(process));
+      for (int message = messages.firstSent(first); message < end; message++) {
+        if (all || canBeInDomain(messages.receiveEvent(message), messages.destination(message))) {
+          add(message);
+        }
+      }
+      context.meter.charge(end - messages.firstSent(first));
+    }
+  }
+
+  private boolean canBeInDomain(int receive, int receiver) {
+    int done = receive - context.trace.events().first(receiver);
+    return name.sort() == BoundName.Sort.IN_FLIGHT_MESSAGE
+        ? receive == Messages.LOST || done >= bounds.least(receiver)
+        : receive != Messages.LOST && done < bounds.greatest(receiver);
+  }
+
+  private void addStretches(StepColumn holds) {
+    for (int process : name.processes()) {
+      for (int step = holds.stepAt(process, 0), end = holds.endStep(process); step < end; step++) {
+        if (holds.steps().value(step) != 0) {
+          addRange(process, holds.firstState(process, step), holds.lastState(process, step));
+        }
+      }
+    }
+  }
+
+  private void addEntries(MapVariable map, int stepsBack) {
+    EntryIndex index = context.indexes.entriesOf(map);
+    int[] origins = context.indexes.origins();
+    MapVariable named = table.key().map();
+    int[] keys = batch.column(scope.slotOf(table.key()));
+    boolean[] inDomain = new boolean[origins.length];
+    Arrays.stream(name.processes()).forEach(process -> inDomain[process] = true);
+    for (int key = 0; key < map.keyCount(); key++) {
+      int ownKey = named == map ? key : named.keyOfCode(map.keyCode(key));
+      int end = ownKey < 0 ? 0 : index.firstOfKey(key + 1);
+      for (int slot = index.firstOfKey(key); slot < end; slot++) {
+        int process = index.process(slot);
+        if (inDomain[process] && !index.isRemoval(slot)) {
+          int from = index.steps().start(slot) - origins[process];
+          int next = slot + 1 < end ? index.steps().start(slot + 1) : origins[process + 1];
+          keys[size] = ownKey;
+          addRange(
+              process, from == 0 ? 0 : from + stepsBack, next - origins[process] - 1 + stepsBack);
+        }
+      }
+    }
+    context.meter.charge(map.changeCount());
+  }
+
+  private void addRange(int process, int from, int to) {
+    boolean current = name.sort() == BoundName.Sort.CURRENT_STATE;
+    firstStates[size] = Math.max(from, current ? bounds.least(process) : name.firstState());
+    lastStates[size] = Math.min(to, bounds.greatest(process));
+    if (firstStates[size] <= lastStates[size]) {
+      add(process);
+    }
+  }
+
+  private void add(int member) {
+    members[size++] = member;
+    if (size == Batch.CAPACITY) {
+      flush();
+    }
+  }
+
+  private void flush() {
+    batch.setSize(size);
+    context.meter.charge(size);
+    size = 0;
+    if (filter.apply(batch)) {
+      table.append(batch);
+    }
+  }
+}

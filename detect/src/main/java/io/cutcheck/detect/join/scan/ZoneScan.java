@@ -1,0 +1,108 @@
+package io.cutcheck.detect.join.scan;
+
+import io.cutcheck.detect.join.interval.Batch;
+import io.cutcheck.detect.join.interval.CutBounds;
+import java.util.function.Supplier;
+
+/**
+ * Takes a batch of cases through the {@link ZoneMap}s of their buckets. Each case has a place of
+ * its own in its tree, and each round tests one zone for every case and moves it on.
+ */
+final class ZoneScan {
+  private final CutBounds bounds;
+  private final Nest nest;
+  private final Table table;
+  private final HashIndex index;
+  private final ZoneFilter filter;
+  private final Pairing pairing;
+  private final ZoneMap[] maps;
+
+  /** The cases that are on their way, with these slots beside their own. */
+  private final Batch cases = new Batch();
+
+  private final int[] rowOfCase;
+  private final int[] bucketOfCase;
+  private final int[] nodeOfCase;
+  private final int[] firstTicks;
+  private final int[] lastTicks;
+  private final int[] firstStates;
+  private final int[] lastStates;
+
+  private final int[] scratch = new int[Batch.CAPACITY];
+
+  ZoneScan(Scope scope, Nest nest, AccessPath path, HashIndex index, Pairing pairing) {
+    this.bounds = scope.context.bounds;
+    this.nest = nest;
+    this.table = path.table();
+    this.index = index;
+    this.filter = new ZoneFilter(scope, table, path.zoneTests());
+    this.pairing = pairing;
+    this.maps = new ZoneMap[index.bucketCount()];
+    Supplier<int[]> newColumn = () -> cases.column(scope.context.newSlots(1));
+    this.rowOfCase = newColumn.get();
+    this.bucketOfCase = newColumn.get();
+    this.nodeOfCase = newColumn.get();
+    this.firstTicks = newColumn.get();
+    this.lastTicks = newColumn.get();
+    this.firstStates = newColumn.get();
+    this.lastStates = newColumn.get();
+  }
+
+  void scan(Batch batch, int[] rows, int[] buckets, int count) {
+    begin(batch, rows, buckets, count);
+    while (skipByTime(batch)) {
+      for (int i = 0; i < cases.size(); i++) {
+        scratch[i] = maps[bucketOfCase[i]].zoneOf(nodeOfCase[i]);
+      }
+      descend(batch, filter.admits(cases, scratch));
+      if (nest.stopsEarly()) {
+        pairing.flush(batch);
+      }
+    }
+  }
+
+  private void begin(Batch batch, int[] rows, int[] buckets, int count) {
+    cases.copy(batch, rows, count);
+    for (int i = 0; i < count; i++) {
+      if (maps[buckets[i]] == null) {
+        maps[buckets[i]] = new ZoneMap(table, index, buckets[i], filter);
+      }
+      rowOfCase[i] = rows[i];
+      bucketOfCase[i] = buckets[i];
+      nodeOfCase[i] = ZoneMap.ROOT;
+      scratch[i] = maps[buckets[i]].busiestProcess();
+    }
+    bounds.statesAtCut(cases, scratch, firstStates, lastStates);
+    bounds.findTicks(cases);
+    System.arraycopy(bounds.firstTick, 0, firstTicks, 0, count);
+    System.arraycopy(bounds.lastTick, 0, lastTicks, 0, count);
+  }
+
+  /** Also drops the cases that have come to their end. False if none is left. */
+  private boolean skipByTime(Batch batch) {
+    int kept = 0;
+    for (int i = 0; i < cases.size(); i++) {
+      nodeOfCase[i] =
+          maps[bucketOfCase[i]].firstDuring(
+              nodeOfCase[i], firstTicks[i], lastTicks[i], firstStates[i], lastStates[i]);
+      scratch[kept] = i;
+      kept += nodeOfCase[i] == ZoneMap.END || nest.isSettled(batch, rowOfCase[i]) ? 0 : 1;
+    }
+    cases.keep(scratch, kept);
+    return kept > 0;
+  }
+
+  private void descend(Batch batch, long[] admitted) {
+    for (int i = 0; i < cases.size(); i++) {
+      ZoneMap map = maps[bucketOfCase[i]];
+      int node = nodeOfCase[i];
+      boolean enters = admitted[i] != 0;
+      nodeOfCase[i] = enters && !map.isLeaf(node) ? 2 * node : ZoneMap.skip(node);
+      if (enters && map.isLeaf(node)) {
+        for (int place = map.firstPlace(node); place < map.firstPlace(node + 1); place++) {
+          pairing.add(batch, rowOfCase[i], index.rows[place]);
+        }
+      }
+    }
+  }
+}
