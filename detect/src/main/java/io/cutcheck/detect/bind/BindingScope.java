@@ -118,6 +118,11 @@ final class BindingScope {
     this.memory = memory;
   }
 
+  /** For what reads no name: works it out once. */
+  static <T> Supplier<T> remembered(Supplier<T> plain) {
+    return new LatestResult<>(new Slot("", null), plain);
+  }
+
   /** Puts the domain's names in scope. */
   List<Slot> enter(Domain domain) {
     List<Slot> entered = domain.names().stream().map(name -> new Slot(name, domain)).toList();
@@ -163,8 +168,11 @@ final class BindingScope {
     if (read.size() > 1 || read.size() == slots.size()) {
       return plain;
     }
-    Slot key = read.isEmpty() ? new Slot("", null) : read.getFirst();
-    boolean many = !read.isEmpty() && key.hasManyMembers();
+    if (read.isEmpty()) {
+      return remembered(plain);
+    }
+    Slot key = read.getFirst();
+    boolean many = key.hasManyMembers();
     if (many && key == slots.getLast()) {
       return plain;
     }

@@ -33,6 +33,7 @@ final class ExpressionTranslator {
   final BindingScope scope;
   final RunSchema schema;
   final ReadTranslator reads;
+  private final Map<Object, Supplier<Term>> totals = new HashMap<>();
   private final AggregateTranslator aggregates = new AggregateTranslator(this);
 
   ExpressionTranslator(Trace trace, FormulaFactory formulas, InFlightSums flights) {
@@ -53,7 +54,19 @@ final class ExpressionTranslator {
 
   /** Booleans and strings are terms too, where they are compared or counted. */
   Supplier<Term> term(Expr expr) {
+    if (expr instanceof Expr.Aggregate && FreeNames.uses(expr).findAny().isEmpty()) {
+      return once(expr);
+    }
     return scope.hoisted(() -> shared(expr, translateTerm(expr)));
+  }
+
+  /** Binds a total that reads no outer name once, however often the query repeats it. */
+  private Supplier<Term> once(Expr aggregate) {
+    Object shape = ExpressionShapes.of(aggregate);
+    if (!totals.containsKey(shape)) {
+      totals.put(shape, BindingScope.remembered(translateTerm(aggregate)));
+    }
+    return totals.get(shape);
   }
 
   /** Binds an inner aggregate once for all outer processes that look the same to it. */

@@ -6,6 +6,12 @@ import io.cutcheck.detect.formula.Term;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.fit.RunSchema;
 import io.cutcheck.trace.MapVariable;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -15,6 +21,7 @@ import java.util.stream.IntStream;
  */
 final class KeyAggregate {
   private static final int WORK_PER_KEY = 40;
+  private static final int WORDS_PER_BUCKET = 8;
 
   private final FormulaFactory formulas;
   private final MapVariable map;
@@ -26,6 +33,14 @@ final class KeyAggregate {
   private final BindingScope.Slot slot;
   private final MemberValue member;
 
+  /** The sides of a required equality such as {@code r // 1000 == k}; null if there is none. */
+  private final Supplier<Term> bucketOfKey;
+
+  private final Supplier<Term> wantedBucket;
+
+  /** By process, or -1 for all keys: the keys that have each value of {@link #bucketOfKey}. */
+  private final Int2ObjectMap<Long2ObjectMap<IntList>> buckets = new Int2ObjectOpenHashMap<>(0);
+
   /** The run has the map. */
   KeyAggregate(ExpressionTranslator translator, Expr.Aggregate aggregate) {
     this.formulas = translator.formulas;
@@ -34,13 +49,25 @@ final class KeyAggregate {
     this.source = aggregate.domain().source().map(translator.reads::state).orElse(null);
     this.slot = translator.scope.enter(aggregate.domain()).getFirst();
     this.member = new MemberValue(translator, aggregate);
+    RequiredEquality lookup =
+        RequiredEquality.forLookup(aggregate, side -> isOfKeyAlone(side, slot.name)).orElse(null);
+    this.bucketOfKey = lookup == null ? null : translator.operand(lookup.side(), lookup.other());
+    this.wantedBucket = lookup == null ? null : translator.operand(lookup.other(), lookup.side());
     translator.scope.leave(aggregate.domain());
+  }
+
+  private static boolean isOfKeyAlone(Expr expr, String name) {
+    return switch (expr) {
+      case Expr.KeyName key -> key.name().equals(name);
+      case Expr.Arithmetic(_, Expr left, Expr.IntegerLiteral _, _) -> isOfKeyAlone(left, name);
+      default -> false;
+    };
   }
 
   Accumulator fold() {
     Accumulator result = new Accumulator(member.fold, formulas);
     BoundState state = source == null ? null : source.get();
-    int[] keys = keysOf(state);
+    int[] keys = candidates(state);
     formulas
         .terms()
         .forgettingSmallResults(
@@ -50,6 +77,28 @@ final class KeyAggregate {
               }
             });
     return result;
+  }
+
+  private int[] candidates(BoundState state) {
+    if (bucketOfKey == null || !(wantedBucket.get() instanceof Term.Constant(long wanted))) {
+      return keysOf(state);
+    }
+    return buckets
+        .computeIfAbsent(state == null ? -1 : state.process(), _ -> byBucket(keysOf(state)))
+        .getOrDefault(wanted, IntList.of())
+        .toIntArray();
+  }
+
+  private Long2ObjectMap<IntList> byBucket(int[] keys) {
+    formulas.meter().charge((long) WORK_PER_KEY * keys.length);
+    Long2ObjectMap<IntList> index = new Long2ObjectOpenHashMap<>();
+    for (int key : keys) {
+      slot.bind(key);
+      long bucket = ((Term.Constant) bucketOfKey.get()).value();
+      index.computeIfAbsent(bucket, _ -> new IntArrayList(1)).add(key);
+    }
+    formulas.memory().keep(keys.length + (long) WORDS_PER_BUCKET * index.size());
+    return index;
   }
 
   private int[] keysOf(BoundState state) {

@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Writes out aggregates over processes and over pairs of them. Where it can, it visits only the one
@@ -127,16 +126,11 @@ final class ProcessAggregates {
     }
 
     private Supplier<Term> requiredName(Expr.Aggregate aggregate) {
-      return RequiredEquality.demandedBy(aggregate).stream()
-          .filter(choices -> choices.size() == 1)
-          .flatMap(choices -> Stream.of(choices.getFirst(), choices.getFirst().exchanged()))
-          .filter(
-              equality ->
-                  equality.side() instanceof Expr.NameOf(Expr.StateRef state, _)
-                      && state.equals(new Expr.StateRef.Bound(first.name))
-                      && !OuterReads.hasAggregate(equality.other())
-                      && !FreeNames.mention(equality.other(), first.name))
-          .findFirst()
+      return RequiredEquality.forLookup(
+              aggregate,
+              side ->
+                  side instanceof Expr.NameOf(Expr.StateRef.Bound(String name), _)
+                      && name.equals(first.name))
           .map(equality -> translator.operand(equality.other(), equality.side()))
           .orElse(null);
     }

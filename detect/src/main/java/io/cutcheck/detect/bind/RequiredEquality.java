@@ -4,6 +4,9 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Relation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A condition {@code side == other}, which lets an aggregate look its members up. */
 record RequiredEquality(Expr side, Expr other) {
@@ -24,6 +27,20 @@ record RequiredEquality(Expr side, Expr other) {
       }
     }
     return found;
+  }
+
+  /** One that every member must meet, with a usable side, and another that all members share. */
+  static Optional<RequiredEquality> forLookup(Expr.Aggregate aggregate, Predicate<Expr> usable) {
+    String member = aggregate.domain().names().getFirst();
+    return demandedBy(aggregate).stream()
+        .filter(choices -> choices.size() == 1)
+        .flatMap(choices -> Stream.of(choices.getFirst(), choices.getFirst().exchanged()))
+        .filter(
+            equality ->
+                usable.test(equality.side)
+                    && !OuterReads.hasAggregate(equality.other)
+                    && !FreeNames.mention(equality.other, member))
+        .findFirst();
   }
 
   RequiredEquality exchanged() {

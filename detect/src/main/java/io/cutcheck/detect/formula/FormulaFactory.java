@@ -7,6 +7,7 @@ import io.cutcheck.detect.formula.Formula.Local;
 import io.cutcheck.detect.formula.Formula.Truth;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.meter.Meter;
+import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ import java.util.Map;
  * local part for each process in each conjunction or disjunction.
  */
 public final class FormulaFactory {
+  private static final int FEW_PARTS = 4;
+
   private final MemoryLimit memory = new MemoryLimit();
   private final Meter meter;
   private final LocalArithmetic locals;
@@ -138,7 +141,8 @@ public final class FormulaFactory {
 
   /** Leaves one local part for each process; true if one of them then decides the whole. */
   private boolean mergeLocals(boolean all, List<Formula> parts) {
-    Int2IntMap placeOfProcess = new Int2IntOpenHashMap(4);
+    Int2IntMap placeOfProcess =
+        parts.size() <= FEW_PARTS ? new Int2IntArrayMap(FEW_PARTS) : new Int2IntOpenHashMap();
     int kept = 0;
     for (Formula part : parts) {
       int place = kept;

@@ -11,7 +11,8 @@ public final class StepFunction implements Term {
   private final int process;
   private final int[] starts;
   private final long[] values;
-  private final TermRange range;
+  private final long least;
+  private final long greatest;
   private final boolean neverFalls;
 
   /** Takes the arrays over. */
@@ -19,16 +20,17 @@ public final class StepFunction implements Term {
     this.process = process;
     this.starts = starts;
     this.values = values;
-    long least = values[0];
-    long greatest = values[0];
+    long low = values[0];
+    long high = values[0];
     boolean rising = true;
     for (long value : values) {
-      rising &= value >= greatest;
-      least = Math.min(least, value);
-      greatest = Math.max(greatest, value);
+      rising &= value >= high;
+      low = Math.min(low, value);
+      high = Math.max(high, value);
     }
     this.neverFalls = rising;
-    this.range = new TermRange(least, greatest);
+    this.least = low;
+    this.greatest = high;
   }
 
   /** The running total of a stretch of changes, one for each event of the process. */
@@ -94,7 +96,7 @@ public final class StepFunction implements Term {
   }
 
   public TermRange range() {
-    return range;
+    return new TermRange(least, greatest);
   }
 
   /** Whether no step goes down. */
