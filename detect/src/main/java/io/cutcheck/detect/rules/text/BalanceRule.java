@@ -16,8 +16,9 @@ import java.util.stream.Stream;
 
 /**
  * A law for each key looks like a join, but a join would try all states of the key's holders
- * against each other. So a predicate with a <em>balance</em> is first written out for induction
- * alone. That is a comparison of a total over messages or keys with something else that changes.
+ * against each other. So a predicate with a <em>balance</em> is first written out for induction,
+ * and stays so only if that simplifies it. That is a comparison of a total over messages or keys
+ * with something else that changes.
  */
 public final class BalanceRule implements Rule<SymbolicGoal> {
   private static final int PASSES = 600;
@@ -37,7 +38,10 @@ public final class BalanceRule implements Rule<SymbolicGoal> {
                   goal.modality(),
                   goal.order(),
                   bound,
-                  rest -> Conclusion.open(goal.order(), rest, "it is no law")));
+                  rest ->
+                      rest == bound
+                          ? Conclusion.open(goal.order(), rest, "it is no law")
+                          : WriteOutRule.byOtherRules(goal, rest, nested)));
       return Optional.of(conclusion).filter(it -> !(it instanceof Conclusion.Open));
     } catch (MemoryLimit.Exceeded _) {
       return Optional.empty();
@@ -47,7 +51,7 @@ public final class BalanceRule implements Rule<SymbolicGoal> {
   /** Not for each message, event or pair, or only at the end: joins are better at those. */
   private static boolean hasBalance(Expr expr) {
     return switch (expr) {
-      case Expr.Comparison comparison when isBalance(comparison) -> true;
+      case Expr.Comparison _, Expr.InList _ when isBalance(expr) -> true;
       case Expr.Aggregate it
           when !ranges(
               it, Domain.Processes.class, Domain.AllKeys.class, Domain.PresentKeys.class) ->
@@ -63,7 +67,7 @@ public final class BalanceRule implements Rule<SymbolicGoal> {
         .allMatch(it -> List.of(kinds).contains(it.domain().getClass()));
   }
 
-  private static boolean isBalance(Expr.Comparison comparison) {
+  private static boolean isBalance(Expr comparison) {
     List<Expr> amounts = amountsIn(comparison).toList();
     return amounts.size() > 1 && amounts.stream().anyMatch(BalanceRule::isTotal);
   }

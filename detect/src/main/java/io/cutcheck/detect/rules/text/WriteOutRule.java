@@ -19,7 +19,6 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.function.Function;
 
 /**
  * Writes a predicate's aggregates out for this run, and hands the formula to the rules for
@@ -90,16 +89,20 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   private static Conclusion decide(SymbolicGoal goal, PlanningContext context) {
     Formula bound = bind(goal, context);
     context.meter().allowOnly(stepsWorthPlanning(goal.order(), bound));
-    Function<Formula, Conclusion> otherRules =
-        formula ->
-            goal.modality() == Modality.POSSIBLY
-                ? possibly(goal.order(), formula, context)
-                : context.solve(new DefinitelyGoal(goal.order(), formula, context));
     try {
-      return context.solve(new WrittenGoal(goal.modality(), goal.order(), bound, otherRules));
+      return context.solve(
+          new WrittenGoal(
+              goal.modality(), goal.order(), bound, rest -> byOtherRules(goal, rest, context)));
     } catch (MemoryLimit.Exceeded | OutOfSteps _) {
       return Conclusion.open(goal.order(), bound, "it has too many separate cases");
     }
+  }
+
+  /** By the rules after those for laws. */
+  static Conclusion byOtherRules(SymbolicGoal goal, Formula formula, PlanningContext context) {
+    return goal.modality() == Modality.POSSIBLY
+        ? possibly(goal.order(), formula, context)
+        : context.solve(new DefinitelyGoal(goal.order(), formula, context));
   }
 
   /** Where there are few cuts, the rules must not cost more than a search of them all would. */
