@@ -138,7 +138,7 @@ class LongHistoriesTest {
   /** What the rule for laws leaves to the others. */
   private static Formula afterInduction(Trace trace, Query query) {
     Formula[] left = {Formula.FALSE};
-    InductionTest.withContext(
+    EventInductionTest.withContext(
         trace,
         context -> {
           Formula bound = new Binder(trace).bind(query.predicate(), context.formulas());

@@ -22,6 +22,7 @@ import io.cutcheck.detect.rules.join.JoinGoal;
 import io.cutcheck.detect.rules.join.JoinRule;
 import io.cutcheck.detect.rules.join.JoinScheduleRule;
 import io.cutcheck.detect.rules.join.RelationalFormRule;
+import io.cutcheck.detect.rules.laws.InvariantRule;
 import io.cutcheck.detect.rules.laws.LawRule;
 import io.cutcheck.detect.rules.laws.WrittenGoal;
 import io.cutcheck.detect.rules.possibly.AnyIntervalGoal;
@@ -107,6 +108,7 @@ public final class RuleTable {
               "induction",
               new LawRule(),
               "finds by how much each event changes a sum, whatever the others have done"),
+          method(WHOLE, "invariant", new InvariantRule(), "shows that no event can make it true"),
           method(
               WHOLE,
               "weaken",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaEvaluator;
+import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.induction.EventInduction;
 import io.cutcheck.detect.order.EventOrder;
@@ -14,11 +15,14 @@ import io.cutcheck.detect.plan.RuleEntry;
 import io.cutcheck.detect.plan.SymbolicGoal;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
+import io.cutcheck.query.Status;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.testkit.BruteForce;
+import io.cutcheck.testkit.RandomHistoryQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -26,10 +30,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Random sums of gated entries, watermarks and messages, many with parts that cancel. */
-class InductionTest {
+class EventInductionTest {
   private static final long FIRST_SEED = Long.getLong("seed", 0);
   private static final long RUNS = Long.getLong("runs", 300);
   private static final int SUMS_PER_RUN = 12;
@@ -52,6 +57,8 @@ class InductionTest {
       count(any(k not in prev(p).txn for p in procs) for k in keys("txn"))
       sum(m.credits for k in keys("txn") for m in inflight if m.txn == k)
       (sum(p.balance for p in procs) + sum(m.credits for m in inflight))
+      sum(sum(p.log[j] for p in procs for j in p.log if j // 2 == i) * i for i in keys("log"))
+      count(any(j + 1 == m.credits for j in keys("log")) for m in sent)
       M * M
       (M if P.a else M)
       (M - M) // 3
@@ -105,6 +112,41 @@ class InductionTest {
           Query query = Queries.parse("possibly " + text + " " + relation);
           DetectorTest.compare(Detectors.withoutJoins(trace), truth, query);
         });
+  }
+
+  @Test
+  void aConditionIsAnInvariantOrItsFirstChangeHasAWitness() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
+        .parallel()
+        .forEach(
+            seed -> {
+              RandomRun run = RandomRuns.withHistory(seed);
+              BruteForce truth = new BruteForce(run.trace());
+              RandomHistoryQueries queries = new RandomHistoryQueries(seed);
+              for (int i = 0; i < SUMS_PER_RUN; i++) {
+                Query query = Queries.parse(queries.next().replaceFirst("^definitely", "possibly"));
+                withContext(
+                    run.trace(),
+                    context ->
+                        assertThat(
+                                cutsToTry(query, context)
+                                    .anyMatch(it -> truth.isWitness(query, it)))
+                            .as("%s on %s", query.text(), run)
+                            .isEqualTo(truth.status(query) == Status.HELD));
+              }
+            });
+  }
+
+  private static Stream<int[]> cutsToTry(Query query, PlanningContext context) {
+    Formula formula = new Binder(context.trace()).bind(query.predicate(), context.formulas());
+    List<int[]> cuts = new ArrayList<>(List.of(context.wholeRun().least()));
+    if (!(formula instanceof Formula.Truth)) {
+      List<Term> conditions =
+          FormulaFactory.disjuncts(formula).stream().map(context.terms()::indicator).toList();
+      EventInduction induction = new EventInduction(conditions, true, context, context.meter());
+      induction.sweep((_, _, _) -> !cuts.addAll(induction.tellingCuts()));
+    }
+    return cuts.stream();
   }
 
   private static boolean sweep(Term sum, long[] amounts, PlanningContext context) {
