@@ -4,7 +4,7 @@
   bench/guard.py WORK [--only GLOB...] [--against COMMIT] [--tool CUTCHECK] [--seed S] [--jobs N] [--slow SECONDS]
 
 It asks every suite that we have, at full size: payments and Tollgate (healthy and buggy), the yardstick and its hard sums,
-the two systems of bench/systems (healthy and buggy), and the corpus. The first four need ../shared. The runs, the older
+the three systems of bench/systems (healthy and buggy), and the corpus. The first four need ../shared. The runs, the older
 program and its reports are made once and kept in the folder WORK, so a second call only runs the present program.
 
 It exits 1 if a verdict is lost, changed, contradicts the run's known truth, or is no longer confirmed in full.

@@ -9,6 +9,7 @@ PROCESSES, EVENTS = 512, 2_000_000
 TOLLGATE_BUGS = "failover,no_dedupe,rights_dup,trim_early,no_fence,hasty_evict,early_ack,self_promote,stale_cache,forget_saga"
 QUEUE_BUGS = ["no_deduplication", "early_ack", "eager_assignment", "stale_commit", "skipped_offset"]
 QUORUM_BUGS = ["weak_quorum", "blind_repair", "dropped_hint", "no_session_check"]
+FULFILMENT_BUGS = ["overrun_lease", "steal_copies", "double_unload", "oversell", "double_grant", "double_billing"]
 
 
 def call(*command, **options):
@@ -66,9 +67,9 @@ def yardstick(out, seed):
     call("python3", SHARED / "yardstick.py", *size(seed), "--out", out)
 
 
-def system(name, bugs=()):
+def system(name, *options):
     def write(out, seed):
-        call("python3", ROOT / f"bench/systems/{name}.py", out, *size(seed), "--bugs", *bugs)
+        call("python3", ROOT / f"bench/systems/{name}.py", out, *size(seed), *options)
         call("zstd", "-q", "--rm", *out.glob("*.jsonl"))
 
     return write
@@ -102,9 +103,12 @@ ALL = [
     Workload("payments", payments("")),
     Workload("payments-bugs", payments("all")),
     Workload("queue", system("message_queue")),
-    Workload("queue-bugs", system("message_queue", QUEUE_BUGS)),
+    Workload("queue-bugs", system("message_queue", "--bugs", *QUEUE_BUGS)),
     Workload("quorum", system("quorum_store")),
-    Workload("quorum-bugs", system("quorum_store", QUORUM_BUGS)),
+    Workload("quorum-bugs", system("quorum_store", "--bugs", *QUORUM_BUGS)),
+    Workload("fulfilment", system("fulfilment")),
+    Workload("fulfilment-bugs", system("fulfilment", "--bugs", *FULFILMENT_BUGS)),
+    Workload("fulfilment-unsettled", system("fulfilment", "--stop-under-load")),
     Workload("yardstick", yardstick),
     Workload("hard-sums", yardstick, SHARED / "hard-sums.toml", only_seed=1),
 ]

@@ -86,6 +86,7 @@ class Simulation:
     def __init__(self, options):
         self.random = random.Random(options.seed)
         self.size, self.wanted_events, self.bugs = options.processes, options.events, set(options.bugs)
+        self.drain_millis = 0 if options.stop_under_load else DRAIN_MILLIS
         self.now, self.events = 0.0, 0
         self.processes, self.agenda, self.serial = [], [], itertools.count()
         self.violated = set()  # the questions that a bug was seen to make true
@@ -118,7 +119,16 @@ class Simulation:
             self.now, _, action, arguments = heapq.heappop(self.agenda)
             action(*arguments)
             if not self.loaded():
-                end = min(end, self.now + DRAIN_MILLIS)
+                end = min(end, self.now + self.drain_millis)
+
+
+def healthy_answers(suite, stopped_under_load):
+    """What a suite expects. Of a run that was cut short, we know only that what never holds before the end still does not."""
+    return {
+        name: question["expect"]
+        for name, question in tomllib.loads(suite.read_text()).items()
+        if "expect" in question and not (stopped_under_load and (question["expect"] != "never_held" or "ended" in question["query"]))
+    }
 
 
 def main(script, build, bugs):
@@ -129,6 +139,7 @@ def main(script, build, bugs):
     parser.add_argument("--processes", type=int, default=512)
     parser.add_argument("--events", type=int, default=2_000_000)
     parser.add_argument("--bugs", nargs="*", choices=bugs, default=[])
+    parser.add_argument("--stop-under-load", action="store_true", help="end the logs without letting the system drain")
     options = parser.parse_args()
     simulation = Simulation(options)
     build(simulation)
@@ -140,7 +151,6 @@ def main(script, build, bugs):
         (options.out / f"{process.name}.jsonl").write_text("\n".join([*process.lines, end, ""]))
     suite = pathlib.Path(script).with_suffix(".toml")
     shutil.copy(suite, options.out / "suite.toml")
-    healthy = {name: table["expect"] for name, table in tomllib.loads(suite.read_text()).items() if "expect" in table}
-    known = dict.fromkeys(sorted(simulation.violated), "held") if options.bugs else healthy
+    known = dict.fromkeys(sorted(simulation.violated), "held") if options.bugs else healthy_answers(suite, options.stop_under_load)
     (options.out / "expected.json").write_text(json.dumps(known, indent=1))
     print(f"{len(simulation.processes)} processes, {simulation.events} events, {len(known)} known answers")
