@@ -23,6 +23,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [pairs-and-clocks](pairs-and-clocks.md) | two intervals at once: walks first, clocks last |
 | | [sums](sums.md) | bound first, and solve flows only where the bound allows |
 | | [peaks](peaks.md) | `highest` as a few ordinary questions: gallop, bisect, and try the best value early |
+| | [counters](counters.md) | a flow network with a node for each change of the sum |
 | | [definitely](definitely.md) | conjunctions with no clocks, and a schedule in linear time |
 | | [beyond the classes](beyond-the-classes.md) | bottlenecks that every schedule passes, schedules led by flows, and splits by value |
 | | [joins](joins.md) | invariants about one shard, key or message, decided as a database would |

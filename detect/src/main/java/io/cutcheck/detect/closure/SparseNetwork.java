@@ -29,7 +29,7 @@ final class SparseNetwork {
   private final boolean[] rises;
   private final boolean[] falls;
 
-  // Each arc between two processes. Until they are linked, nodes are in the order of their events.
+  // For each arc between two processes: the event of its tail, its edge, and its number.
   private final IntArrayList tails = new IntArrayList();
   private final IntArrayList edges = new IntArrayList();
   private int[] arcs;
@@ -64,7 +64,7 @@ final class SparseNetwork {
     int[] used = IntStream.range(0, arcs.length).filter(i -> network.flow[arcs[i]] > 0).toArray();
     Flow flow = new Flow(new int[used.length], new int[used.length], new long[used.length]);
     for (int i = 0; i < used.length; i++) {
-      flow.from()[i] = needs.source(edges.getInt(used[i]));
+      flow.from()[i] = needs.source(edges.getInt(used[i]), tails.getInt(used[i]));
       flow.to()[i] = needs.target(edges.getInt(used[i]));
       flow.amounts()[i] = network.flow[arcs[used[i]]];
     }
@@ -132,7 +132,7 @@ final class SparseNetwork {
         } else {
           latestArc[sender] = edges.size();
           edges.add(edge);
-          tails.add(nodeOf.floor(event));
+          tails.add(event);
         }
       }
     }
@@ -164,7 +164,7 @@ final class SparseNetwork {
       weight[number[node]] = weights[eventOf[node]];
       firstOut[number[node]] = followsAnother(node, eventOf) ? 1 : 0;
     }
-    tails.forEach(tail -> firstOut[number[tail]]++);
+    tails.forEach(tail -> firstOut[number[nodeOf.floor(tail)]]++);
     for (int node = 0; node < eventOf.length; node++) {
       firstOut[node + 1] += firstOut[node];
     }
@@ -176,7 +176,7 @@ final class SparseNetwork {
     }
     arcs = new int[edges.size()];
     for (int i = 0; i < arcs.length; i++) {
-      arcs[i] = --firstOut[number[tails.getInt(i)]];
+      arcs[i] = --firstOut[number[nodeOf.floor(tails.getInt(i))]];
       head[arcs[i]] = number[nodeOf.floor(needs.target(edges.getInt(i)))];
     }
     return new FlowNetwork(eventOf.length, weight, firstOut, head);

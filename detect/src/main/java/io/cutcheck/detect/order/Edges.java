@@ -72,10 +72,15 @@ public final class Edges {
     return first[event];
   }
 
-  /** The event that the edge leaves, by binary search. */
-  public int source(int edge) {
-    int low = 0;
-    for (int high = first.length - 1; high - low > 1; ) {
+  /** The event that the edge leaves, which is at most this one. Quick if it is near. */
+  public int source(int edge, int latest) {
+    int low = latest;
+    int high = latest + 1;
+    for (int stride = 1; first[low] > edge; stride *= 2) {
+      high = low;
+      low = Math.max(0, low - stride);
+    }
+    while (high - low > 1) {
       int middle = (low + high) >>> 1;
       if (first[middle] <= edge) {
         low = middle;
