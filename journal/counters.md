@@ -39,5 +39,7 @@ The last two include the timeline, about 130, as they were the first to need it,
 - A greedy schedule was walked once to find it, and again to write it down, which 1.0 did only on request. It is now kept as it is
   walked: `certain_outage` went from 137 + 280 to 150 + 58.
 - The least skew, and then the order for each bound on skew, swept the run for the latest timestamp in each event's past. They share one sweep.
-- **Counts in flight are still a miss.** `backpressure` makes 512 sums of up to 512 step functions each, and arrays of the right size
-  took only an eighth off it. The trial's difference array would be a second rule for inboxes, on both sides.
+- **Inboxes.** `backpressure` asks about 512 sums, and each was spread into up to 512 step functions before any rule saw it. Arrays of the
+  right size took only an eighth off that (345 to 304). `InboxCeiling` now reads the messages themselves: each is an interval of its
+  destination's states, and a difference array adds them up, as in the design's trial. That is about 200, and 129 MB for 513. Two
+  fifths of what is left is sorting the messages by destination.

@@ -72,14 +72,16 @@ public final class InFlightSum implements Term {
   /** The senders of the messages, and the receivers of those that are not lost. Only read it. */
   BitSet endpoints(Trace trace) {
     if (endpoints == null) {
-      endpoints = new BitSet();
+      long[] words = new long[(trace.events().processCount() >> 6) + 1];
       Messages all = trace.messages();
       for (int message : messages) {
-        endpoints.set(trace.events().processOf(all.sendEvent(message)));
-        if (all.receiveEvent(message) != Messages.LOST) {
-          endpoints.set(all.destination(message));
-        }
+        int sender = trace.events().processOf(all.sendEvent(message));
+        int receiver =
+            all.receiveEvent(message) == Messages.LOST ? sender : all.destination(message);
+        words[sender >> 6] |= 1L << sender;
+        words[receiver >> 6] |= 1L << receiver;
       }
+      endpoints = BitSet.valueOf(words);
     }
     return endpoints;
   }

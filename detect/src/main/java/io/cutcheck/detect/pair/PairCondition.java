@@ -3,6 +3,7 @@ package io.cutcheck.detect.pair;
 import io.cutcheck.detect.formula.Footprint;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.StepFunction;
@@ -68,6 +69,10 @@ public sealed interface PairCondition {
       Formula formula, FormulaFactory formulas, Linearizer linearizer) {
     if (formula instanceof Formula.Compare(_, StepFunction _, StepFunction _)) {
       return formula;
+    }
+    if (formula instanceof Formula.Compare(_, InFlightSum flight, _)
+        && linearizer.endpointsOf(flight) > 2) {
+      return null;
     }
     LinearConstraint linear =
         linearizer.of(formula).filter(sum -> sum.parts().size() == 2).orElse(null);

@@ -15,14 +15,12 @@ import java.util.Optional;
 public final class ConjunctionGoal implements Goal {
   private final PossiblyGoal possibly;
   private final PlanningContext context;
-  private final ClassifiedConjuncts conjuncts;
+  private ClassifiedConjuncts conjuncts;
   private Optional<int[]> leastCut;
 
   ConjunctionGoal(PossiblyGoal possibly, PlanningContext context) {
     this.possibly = possibly;
     this.context = context;
-    this.conjuncts =
-        new ClassifiedConjuncts(FormulaFactory.conjuncts(formula()), order(), context.linearizer());
   }
 
   @Override
@@ -40,6 +38,11 @@ public final class ConjunctionGoal implements Goal {
   }
 
   ClassifiedConjuncts conjuncts() {
+    if (conjuncts == null) {
+      conjuncts =
+          new ClassifiedConjuncts(
+              FormulaFactory.conjuncts(formula()), order(), context.linearizer());
+    }
     return conjuncts;
   }
 
@@ -47,7 +50,7 @@ public final class ConjunctionGoal implements Goal {
   Optional<int[]> leastCut() {
     if (leastCut == null) {
       context.chargePasses(order(), 1);
-      leastCut = conjuncts.leastCut();
+      leastCut = conjuncts().leastCut();
     }
     return leastCut;
   }
