@@ -88,9 +88,22 @@ final class AggregateSummary {
     };
   }
 
-  /** Whether more members decide it than are shown, so that those shown are only examples. */
+  /** Whether more members decide it than can be shown, so that any few are only examples. */
   boolean isCrowd() {
     return !settled && fold != Fold.MIN && fold != Fold.MAX && nonZero > MOST_SHOWN;
+  }
+
+  /** The processes that a count leaves out, as a quorum does its laggards, if they are few. */
+  List<List<BoundMember>> uncounted() {
+    List<List<BoundMember>> found = new ArrayList<>();
+    if (fold == Fold.COUNT && domain instanceof Domain.Processes) {
+      evaluator.forEachMemberWith(
+          false,
+          aggregate,
+          around,
+          (names, _) -> found.add(names.get()) && found.size() <= MOST_SHOWN);
+    }
+    return found.size() > MOST_SHOWN ? List.of() : found;
   }
 
   /** The members that are worth showing, the most important first. */
@@ -99,16 +112,19 @@ final class AggregateSummary {
     return top.stream().limit(one ? 1 : nonZero).map(RankedMember::names).toList();
   }
 
-  String sentence(Query query) {
+  /**
+   * A sum's largest terms are named only on request, since they may have no part in the failure.
+   */
+  String sentence(Query query, boolean withLargest) {
     String subject = query.quote(aggregate.span());
-    if (!settled && domain != null && (fold == Fold.ANY || fold == Fold.COUNT)) {
+    if (!settled && domain != null && (fold == Fold.ANY || fold == Fold.COUNT && !namesMembers())) {
       Expr always = new Expr.BooleanLiteral(true, aggregate.span());
       selected =
           evaluator.value(
               new Expr.Aggregate(Fold.COUNT, always, aggregate.clauses(), aggregate.span()),
               around);
     }
-    return subject + " is " + (selected == 0 ? overNothing() : overSomething()) + ".";
+    return subject + " is " + (selected == 0 ? overNothing() : overSomething(withLargest)) + ".";
   }
 
   private String overNothing() {
@@ -120,18 +136,22 @@ final class AggregateSummary {
         + (isOverMessagesInFlight() ? ": no such message is in flight" : ": it selects nothing");
   }
 
-  private String overSomething() {
+  private String overSomething(boolean withLargest) {
     List<String> shown = deciding().stream().map(this::describe).toList();
     return switch (fold) {
       case ANY -> settled ? "true for " + shown.getFirst() : "false for " + all();
       case ALL -> settled ? "false for " + shown.getFirst() : "true for " + all();
       case MIN, MAX -> top.getFirst().value() + ", for " + shown.getFirst();
       case COUNT ->
-          isOverMessages() || nonZero == 0
-              ? total + ", out of " + count(selected) + lost()
-              : total + ": " + inWords(shown, nonZero);
-      case SUM -> total + ", over " + count(selected) + largest() + lost();
+          namesMembers()
+              ? total + ": " + inWords(shown, nonZero)
+              : total + ", out of " + count(selected) + lost();
+      case SUM -> total + ", over " + count(selected) + (withLargest ? largest() : "") + lost();
     };
+  }
+
+  private boolean namesMembers() {
+    return !isOverMessages() && nonZero > 0;
   }
 
   private String largest() {

@@ -11,6 +11,7 @@ import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
+import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.fit.Fitter;
@@ -22,6 +23,7 @@ import io.cutcheck.verify.Verifier;
 import io.cutcheck.verify.term.CheckerLimitReached;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,14 +46,12 @@ public final class Checker {
   private final SkewAwareDetector detector;
   private final Verifier verifier;
   private final Certifier certifier;
-  private final ReasonFinder reasons;
 
   public Checker(Trace trace) {
     this.trace = trace;
     this.fitter = new Fitter(trace);
     this.detector = new SkewAwareDetector(trace);
     this.verifier = new Verifier(trace);
-    this.reasons = new ReasonFinder(trace);
     this.certifier = new Certifier(trace, verifier);
   }
 
@@ -85,29 +85,41 @@ public final class Checker {
   }
 
   /**
-   * The final verdict on one question. One that held against expectation has its {@link Reason}.
+   * The final verdict on one question. The witness of a {@code possibly} is {@linkplain
+   * WitnessMinimizer minimal}, and a verdict that held against expectation has its {@link Reason}.
    *
    * @throws Unconfirmed if the independent checker refuses the evidence
    */
   public Verdict check(Question question, CheckOptions options) {
     long start = System.nanoTime();
+    Map<String, Long> stats = new HashMap<>();
+    Verdict verdict = decide(question, options);
+    if (verdict.status() == Status.HELD) {
+      long decided = System.nanoTime();
+      verdict =
+          explainer(question.query(), question.skew(), options.safePoint())
+              .complete(verdict, question, certifier);
+      stats.put("reason_millis", millisSince(decided));
+    }
+    stats.put("millis", millisSince(start));
+    return verdict.withStats(stats);
+  }
+
+  /** As {@link #check}, but with any confirmed witness and no reason: for follow-up questions. */
+  public Verdict decide(Question question, CheckOptions options) {
     Fit fit = fitter.fit(question);
-    Verdict verdict;
     if (fit.error().isPresent()) {
       QueryError error = fit.error().get();
-      verdict =
-          Verdict.of(question, new Outcome.Invalid(error.getMessage(), error.span()), List.of());
+      return Verdict.of(question, new Outcome.Invalid(error.getMessage(), error.span()), List.of());
     } else if (question.query().modality().isPeak()) {
-      verdict = new PeakMeasurement(this, detector, certifier, question, fit, options).verdict();
-    } else {
-      Budget budget =
-          new Budget(trace, question.budget().orElse(options.budget()), options.safePoint());
-      Decision decision =
-          detector.decide(
-              fit.query(), question.skew(), budget, options.workers().spillingTo(options.spill()));
-      verdict = publish(question, decision, warnings(fit, decision), budget, options);
+      return new PeakMeasurement(this, detector, certifier, question, fit, options).verdict();
     }
-    return verdict.withStats(Map.of("millis", millisSince(start)));
+    Budget budget =
+        new Budget(trace, question.budget().orElse(options.budget()), options.safePoint());
+    Decision decision =
+        detector.decide(
+            fit.query(), question.skew(), budget, options.workers().spillingTo(options.spill()));
+    return publish(question, decision, warnings(fit, decision), budget, options);
   }
 
   /** A {@code definitely} that is true at the empty cut gets that cut as its witness. */
@@ -160,9 +172,9 @@ public final class Checker {
     }
   }
 
-  /** The values and messages that make a query's predicate true at a consistent cut. */
-  public Reason factsAt(Query query, ClockSkew skew, int[] cut, SafePoint safePoint) {
-    return reasons.factsAt(query, skew, cut, safePoint);
+  /** Explains the cuts at which a query's predicate is true. */
+  public WitnessExplainer explainer(Query query, ClockSkew skew, SafePoint safePoint) {
+    return new WitnessExplainer(trace, detector.traceUnder(skew), query, skew, safePoint);
   }
 
   /** How a query would be decided, and the warnings that its verdict would carry. */
@@ -186,15 +198,8 @@ public final class Checker {
       return Verdict.of(
           question, new Outcome.Incomplete(decision.method(), coverage, more), warnings);
     }
-    Verdict verdict =
-        certifier.complete(
-            Verdict.of(question, outcome, warnings), question, decision, meter, options);
-    if (decision instanceof Decision.Held held && verdict.isUnexpected()) {
-      return verdict.withDetail(
-          Reason.DETAIL,
-          reasons.find(question.query(), question.skew(), held.witness(), options.safePoint()));
-    }
-    return verdict;
+    return certifier.complete(
+        Verdict.of(question, outcome, warnings), question, decision, meter, options);
   }
 
   private Outcome confirmed(

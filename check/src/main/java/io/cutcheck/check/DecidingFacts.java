@@ -1,25 +1,23 @@
 package io.cutcheck.check;
 
 import io.cutcheck.check.Reason.Place;
-import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
-import io.cutcheck.query.Json;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.trace.ValueType;
-import io.cutcheck.trace.Variable;
 import io.cutcheck.verify.witness.CutEvaluator.BoundMember;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The states, keys and messages that decide a predicate at a cut, with their values and places. */
 final class DecidingFacts {
@@ -34,16 +32,13 @@ final class DecidingFacts {
     }
   }
 
-  /**
-   * A value that was read in a state.
-   *
-   * @param name the variable's or map's name, or that of a built-in function
-   * @param since the number of the event that gave it this value
-   */
-  record StateRead(ProcessState state, String name, String form, String value, int since) {}
-
-  /** By process, in the order in which they were found. */
-  final Map<Integer, Set<StateRead>> reads = new LinkedHashMap<>();
+  /** A value that was read in a state. */
+  record StateRead(ProcessState state, ValueHistory history) {
+    /** The number of the event that gave it this value. */
+    int since() {
+      return history.since(state.number);
+    }
+  }
 
   /** By message, the fields that were read. */
   final Map<Integer, Set<String>> fields = new LinkedHashMap<>();
@@ -53,34 +48,25 @@ final class DecidingFacts {
 
   final Set<String> joinedFields = new LinkedHashSet<>();
 
-  /** The states that names from {@code events} or {@code history} stand for. */
-  final Set<ProcessState> fixedStates = new LinkedHashSet<>();
-
-  /** The processes and messages that were found otherwise than as examples of many. */
-  final Set<Integer> singledOutProcesses = new LinkedHashSet<>();
-
-  final Set<Integer> singledOutMessages = new LinkedHashSet<>();
-
-  /** Whether what is being added just now is only an example of many. */
-  boolean sampling;
-
-  /** Whether the predicate turns on a sum over the whole run, which points at no event. */
-  boolean readsTotal;
+  /** Pairs of reads of one variable on two processes, which decide by being different. */
+  final List<List<StateRead>> disagreements = new ArrayList<>();
 
   private final Trace trace;
   private final int[] cut;
   private final EventDescriptions descriptions;
-  private final Set<Integer> current = new LinkedHashSet<>();
+  private final Map<ProcessState, Map<String, StateRead>> reads = new LinkedHashMap<>();
   private final Set<Reason.Binding> bindings = new LinkedHashSet<>();
 
-  DecidingFacts(Trace trace, int[] cut, EventDescriptions descriptions) {
+  /** The states that names from {@code events} or {@code history} stand for. */
+  private final Set<ProcessState> fixedStates = new LinkedHashSet<>();
+
+  DecidingFacts(Trace trace, int[] cut) {
     this.trace = trace;
     this.cut = cut;
-    this.descriptions = descriptions;
+    this.descriptions = new EventDescriptions(trace);
   }
 
-  ProcessState current(String name) {
-    int process = trace.processNamed(name);
+  ProcessState current(int process) {
     return new ProcessState(process, cut[process], true);
   }
 
@@ -90,20 +76,16 @@ final class DecidingFacts {
     return new ProcessState(name.member(), name.state(), atCut);
   }
 
-  ProcessState senderOf(int message) {
-    return after(trace.messages().sendEvent(message));
-  }
-
-  ProcessState receiverOf(int message) {
-    return after(trace.messages().receiveEvent(message));
-  }
-
-  private ProcessState after(int event) {
+  ProcessState after(int event) {
     return new ProcessState(trace.events().processOf(event), trace.events().numberOf(event), false);
   }
 
   boolean isLost(int message) {
     return trace.messages().receiveEvent(message) == Messages.LOST;
+  }
+
+  boolean isReceived(int message) {
+    return !isLost(message) && trace.events().isIn(trace.messages().receiveEvent(message), cut);
   }
 
   void addBinding(BoundMember name) {
@@ -114,13 +96,13 @@ final class DecidingFacts {
       place = Optional.of(Place.of(trace, trace.messages().sendEvent(name.member())));
       fieldsOf(name.member());
     } else if (mapOf(name) != null) {
-      addKey(mapOf(name).keyText(name.member()));
+      keys.add(keyText(name));
     } else {
       ProcessState state = stateOf(name);
       kind = state.current ? "process" : "state";
       place = Optional.of(Place.of(trace, state.process, state.number));
       readsOf(state);
-      if (!state.current && !sampling) {
+      if (!state.current) {
         fixedStates.add(state);
       }
     }
@@ -129,19 +111,17 @@ final class DecidingFacts {
 
   /** What the name stands for, in words. */
   String describe(BoundMember name) {
-    List<String> names = trace.processNames();
     if (name.domain() instanceof Domain.MessageSet) {
-      return "%s from %s to %s"
-          .formatted(
-              descriptions.kindOf(name.member()).map(kind -> "the " + kind).orElse("a message"),
-              names.get(senderOf(name.member()).process),
-              names.get(trace.messages().destination(name.member())));
+      return descriptions.ofMessage(name.member());
     }
-    MapVariable map = mapOf(name);
-    if (map != null) {
-      return spellKey(map, map.keyText(name.member()));
-    }
-    return names.get(name.member()) + (stateOf(name).current ? "" : " #" + name.state());
+    return mapOf(name) != null
+        ? ValueHistory.spellKey(mapOf(name), keyText(name))
+        : trace.processNames().get(name.member())
+            + (stateOf(name).current ? "" : " #" + name.state());
+  }
+
+  String keyText(BoundMember key) {
+    return mapOf(key).keyText(key.member());
   }
 
   private MapVariable mapOf(BoundMember name) {
@@ -152,115 +132,67 @@ final class DecidingFacts {
     };
   }
 
-  private static String spellKey(MapVariable map, String text) {
-    return map != null && map.hasIntegerKeys() && text.matches("-?[0-9]{1,19}")
-        ? text
-        : Json.quote(Reason.shorten(text));
+  private Map<String, StateRead> readsOf(ProcessState state) {
+    return reads.computeIfAbsent(state, _ -> new LinkedHashMap<>());
   }
 
-  private Set<StateRead> readsOf(ProcessState state) {
-    if (state.current) {
-      current.add(state.process);
-    }
-    if (!sampling) {
-      singledOutProcesses.add(state.process);
-    }
-    return reads.computeIfAbsent(state.process, _ -> new LinkedHashSet<>());
+  StateRead add(ProcessState state, ValueHistory history) {
+    return readsOf(state).computeIfAbsent(history.form(), _ -> new StateRead(state, history));
   }
 
-  void addVariable(ProcessState state, String name) {
-    addVariable(state, name, name, trace.variables().get(name));
+  /** Drops the reads of these variables. */
+  void forget(List<String> names) {
+    reads.values().forEach(ofState -> names.forEach(ofState::remove));
   }
 
-  void addSize(ProcessState state, String name) {
-    MapVariable map = trace.maps().get(name);
-    addVariable(state, name, "len(" + name + ")", map == null ? null : map.sizes());
-  }
-
-  private void addVariable(ProcessState state, String name, String form, Variable variable) {
-    String value =
-        variable == null
-            ? "unset"
-            : Reason.spell(trace, variable.valueAt(state.process, state.number), variable.type());
-    int since = variable == null ? 0 : lastChange(variable, state.process, state.number);
-    readsOf(state).add(new StateRead(state, name, form, value, since));
-  }
-
-  /** The number of the last event up to this state that changes the variable, or 0. */
-  static int lastChange(Variable variable, int process, int state) {
-    int first = variable.first(process);
-    int low = first;
-    for (int high = variable.first(process + 1); low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (variable.state(middle) <= state) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low == first || low == first + 1 && variable.value(first) == 0
-        ? 0
-        : variable.state(low - 1);
-  }
-
-  void addEntry(ProcessState state, String name, String key) {
-    addKey(key);
-    MapVariable map = trace.maps().get(name);
-    int change =
-        map == null
-            ? MapVariable.ABSENT
-            : map.changeIn(state.process, state.number, map.keyOfCode(trace.strings().codeOf(key)));
-    String value =
-        change < 0 || map.isRemoval(change)
-            ? "absent"
-            : Reason.spell(trace, map.value(change), map.type());
-    String form = name + "[" + spellKey(map, key) + "]";
-    readsOf(state).add(new StateRead(state, name, form, value, change < 0 ? 0 : map.state(change)));
-  }
-
-  void addProperty(ProcessState state, Expr.Property property) {
-    String value =
-        switch (property) {
-          case SEQ -> Integer.toString(state.number);
-          case TS -> Long.toString(trace.timestamps().floorAt(state.process, state.number));
-          case LABEL ->
-              Reason.spell(
-                  trace, trace.labels().codeAt(state.process, state.number), ValueType.STRING);
-        };
-    String name = property.name().toLowerCase(Locale.ROOT);
-    readsOf(state).add(new StateRead(state, name, name, value, state.number));
-  }
-
-  void addField(int message, String field) {
-    fieldsOf(message).add(field);
-  }
-
-  private Set<String> fieldsOf(int message) {
-    if (!sampling) {
-      singledOutMessages.add(message);
-    }
+  Set<String> fieldsOf(int message) {
     return fields.computeIfAbsent(message, _ -> new LinkedHashSet<>());
   }
 
-  void addJoinedField(String field, String value) {
-    joinedFields.add(field);
-    addKey(value);
+  Stream<StateRead> reads() {
+    return reads.values().stream().flatMap(ofState -> ofState.values().stream());
   }
 
-  /** Values that only identify something together, as a shard and a term do, are no one key. */
-  boolean hasOneKey() {
-    return keys.size() == 1 && joinedFields.size() <= 1;
+  /** Of variables and maps, and not of such as {@code ts}, which every event changes. */
+  Stream<StateRead> variableReads() {
+    return reads()
+        .filter(
+            read ->
+                trace.variables().containsKey(read.history.name())
+                    || trace.maps().containsKey(read.history.name()));
   }
 
-  private void addKey(String text) {
-    if (!sampling) {
-      keys.add(text);
-    }
+  boolean decides(int process) {
+    return reads.keySet().stream().anyMatch(state -> state.process == process);
+  }
+
+  /** The events that give the deciding values, send the deciding messages, or are named. */
+  SortedSet<Integer> events() {
+    SortedSet<Integer> found = new TreeSet<>();
+    Stream.concat(
+            variableReads().map(read -> new ProcessState(read.state.process, read.since(), false)),
+            fixedStates.stream())
+        .filter(state -> state.number > 0)
+        .forEach(state -> found.add(trace.events().event(state.process, state.number)));
+    fields.keySet().forEach(message -> found.add(trace.messages().sendEvent(message)));
+    return found;
+  }
+
+  /** Those that are about one key or message, and so say more than a process's role or total. */
+  Stream<Integer> keyedEvents() {
+    Stream<Integer> entries =
+        variableReads()
+            .filter(read -> read.history.form().endsWith("]") && read.since() > 0)
+            .map(read -> trace.events().event(read.state.process, read.since()));
+    return Stream.concat(entries, fields.keySet().stream().map(trace.messages()::sendEvent));
   }
 
   /** The processes whose states at the cut are read. */
   List<String> currentProcesses() {
-    return current.stream().map(trace.processNames()::get).toList();
+    return reads.keySet().stream()
+        .filter(ProcessState::current)
+        .map(state -> trace.processNames().get(state.process))
+        .toList();
   }
 
   List<Reason.Binding> bindings() {
@@ -268,20 +200,15 @@ final class DecidingFacts {
   }
 
   List<Reason.Value> values() {
-    return reads.values().stream()
-        .flatMap(Set::stream)
-        .map(this::value)
-        .distinct()
-        .limit(MOST_VALUES)
-        .toList();
+    return reads().map(this::value).distinct().limit(MOST_VALUES).toList();
   }
 
   private Reason.Value value(StateRead read) {
     ProcessState state = read.state;
     return new Reason.Value(
-        Place.of(trace, state.process, read.since),
-        read.form,
-        read.value,
+        Place.of(trace, state.process, read.since()),
+        read.history.form(),
+        read.history.valueAt(state.number),
         state.current ? OptionalInt.empty() : OptionalInt.of(state.number));
   }
 
@@ -300,14 +227,13 @@ final class DecidingFacts {
                   ? "unset"
                   : Reason.spell(trace, field.valueOf(message), field.type())));
     }
-    int receive = trace.messages().receiveEvent(message);
     return new Reason.Message(
         Place.of(trace, trace.messages().sendEvent(message)),
         trace.processNames().get(trace.messages().destination(message)),
         isLost(message),
         String.join(", ", read),
-        isLost(message) || !trace.events().isIn(receive, cut)
-            ? Optional.empty()
-            : Optional.of(Place.of(trace, receive)));
+        Optional.of(message)
+            .filter(this::isReceived)
+            .map(_ -> Place.of(trace, trace.messages().receiveEvent(message))));
   }
 }

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /** The field in which messages carry a map's keys, such as a transaction's id. */
 record KeyField(Trace trace, Field field) {
-  private static final int CHANGES_SAMPLED = 256;
+  private static final int CHANGES_SAMPLED = 32;
 
   /**
    * The field that most often has the changed key, in the messages of events that change the map.
@@ -43,8 +43,13 @@ record KeyField(Trace trace, Field field) {
             .map(messages::received));
   }
 
+  boolean isSentBy(int event, String key) {
+    return IntStream.range(trace.messages().firstSent(event), trace.messages().firstSent(event + 1))
+        .anyMatch(message -> carries(message, key));
+  }
+
   /** An unset field reads as zero, so zero is never taken for a key. */
-  boolean carries(int message, String key) {
+  private boolean carries(int message, String key) {
     long value = field.valueOf(message);
     return value != 0
         && field.type() != ValueType.BOOLEAN

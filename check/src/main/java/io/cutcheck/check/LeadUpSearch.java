@@ -1,81 +1,159 @@
 package io.cutcheck.check;
 
-import io.cutcheck.check.DecidingFacts.ProcessState;
 import io.cutcheck.check.DecidingFacts.StateRead;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.trace.Variable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Finds the events that lie on the way to a failure, each kind by a rule of its own. */
 record LeadUpSearch(Trace trace, DecidingFacts facts) {
   private static final int LONGEST_STRETCH = 12;
   private static final int MOST_KEY_CHANGES = 64;
   private static final int MOST_STEPS_BACK = 3;
+  private static final int MOST_TRIGGERED = 4;
 
-  /** The events that give the deciding values, or are themselves named. */
-  SortedSet<Integer> deciding() {
-    SortedSet<Integer> found = new TreeSet<>();
-    for (int process : facts.singledOutProcesses) {
-      facts.reads.get(process).stream()
-          .filter(
-              read ->
-                  trace.variables().containsKey(read.name())
-                      || trace.maps().containsKey(read.name()))
-          .forEach(read -> add(process, read.since(), found));
-    }
-    facts.fixedStates.forEach(state -> add(state.process(), state.number(), found));
-    facts.singledOutMessages.forEach(message -> found.add(trace.messages().sendEvent(message)));
-    return found;
+  /**
+   * Two processes' values of a variable went different ways.
+   *
+   * @param shared the last value that both had
+   * @param events on each process that has changed it since, the event that did
+   */
+  record Parting(String variable, String shared, List<Integer> events) {}
+
+  /** Of the first two values that decide by being different, and were once the same. */
+  Optional<Parting> parting() {
+    return facts.disagreements.stream()
+        .filter(pair -> pair.getFirst().history().process() != pair.getLast().history().process())
+        .flatMap(pair -> parting(pair).stream())
+        .findFirst();
   }
 
-  /** Where a variable is read in two states of a process: the events that change it in between. */
+  /** Steps back through both histories by turns, until one has a value that the other has had. */
+  private Optional<Parting> parting(List<StateRead> pair) {
+    List<Map<String, Integer>> leftBy = List.of(new HashMap<>(), new HashMap<>());
+    int[] states = pair.stream().mapToInt(read -> read.state().number()).toArray();
+    int[] leaving = new int[2];
+    for (int side = 0; states[0] >= 0 || states[1] >= 0; side = 1 - side) {
+      if (states[side] >= 0) {
+        ValueHistory history = pair.get(side).history();
+        String value = history.valueAt(states[side]);
+        leftBy.get(side).putIfAbsent(value, leaving[side]);
+        if (leftBy.get(1 - side).containsKey(value)) {
+          SortedSet<Integer> events = new TreeSet<>();
+          IntStream.of(0, 1)
+              .forEach(
+                  it -> add(pair.get(it).state().process(), leftBy.get(it).get(value), events));
+          return Optional.of(new Parting(history.form(), value, List.copyOf(events)));
+        }
+        leaving[side] = history.since(states[side]);
+        states[side] = leaving[side] - 1;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Where a value is read in two states of a process: the events that change it in between. */
   SortedSet<Integer> changesBetweenReads() {
     SortedSet<Integer> found = new TreeSet<>();
-    for (int process : facts.singledOutProcesses) {
-      Set<StateRead> reads = facts.reads.get(process);
-      for (StateRead read : reads) {
-        Variable variable = trace.variables().get(read.name());
-        ProcessState state = read.state();
-        int earliest =
-            reads.stream()
-                .filter(it -> it.name().equals(read.name()))
-                .mapToInt(it -> it.state().number())
-                .min()
-                .orElseThrow();
-        for (int since = read.since(), steps = 0;
-            variable != null && since > earliest && steps < LONGEST_STRETCH;
-            since = DecidingFacts.lastChange(variable, state.process(), since - 1), steps++) {
-          add(state.process(), since, found);
-        }
-      }
+    List<StateRead> reads = facts.variableReads().toList();
+    for (StateRead read : reads) {
+      ValueHistory history = read.history();
+      int earliest =
+          reads.stream()
+              .filter(it -> it.history().process() == history.process())
+              .filter(it -> it.history().form().equals(history.form()))
+              .mapToInt(it -> it.state().number())
+              .min()
+              .orElseThrow();
+      history
+          .changesBetween(earliest, read.state().number())
+          .limit(LONGEST_STRETCH)
+          .forEach(since -> add(history.process(), since, found));
     }
     return found;
   }
 
-  /** The events of the whole run that change any map at this key, unless that is very often. */
-  SortedSet<Integer> changesToKey(String text) {
+  /** What a process does on its own between two of its deciding events that are close: a crash. */
+  SortedSet<Integer> interruptions() {
     SortedSet<Integer> found = new TreeSet<>();
-    for (MapVariable map : trace.maps().values()) {
-      int key = map.keyOfCode(trace.strings().codeOf(text));
-      if (key != MapVariable.ABSENT
-          && map.firstOfKey(key + 1) - map.firstOfKey(key) <= MOST_KEY_CHANGES) {
-        for (int slot = map.firstOfKey(key); slot < map.firstOfKey(key + 1); slot++) {
-          add(map.process(map.changeAt(slot)), map.state(map.changeAt(slot)), found);
-        }
+    int previous = -1;
+    for (int event : facts.events()) {
+      if (previous >= trace.events().first(trace.events().processOf(event))
+          && event - previous < LONGEST_STRETCH) {
+        IntStream.range(previous + 1, event).filter(this::isSolitary).forEach(found::add);
       }
+      previous = event;
     }
     return found;
+  }
+
+  /** Whether it has a label, and neither sends nor receives. */
+  boolean isSolitary(int event) {
+    Messages messages = trace.messages();
+    return trace.labels().codeOf(event) != 0
+        && messages.firstSent(event) == messages.firstSent(event + 1)
+        && sendsReceivedBy(event).isEmpty()
+        && messages.redeliveredBy(event).length == 0;
+  }
+
+  /**
+   * Where one key decides, the steps of that transaction: the events that record something under
+   * the key and tell others of it. A process that has the deciding maps but does not decide, as
+   * another shard does, has merely used the same number.
+   */
+  SortedSet<Integer> stepsOfKey() {
+    SortedSet<Integer> found = new TreeSet<>();
+    List<MapVariable> maps =
+        facts
+            .reads()
+            .flatMap(it -> Stream.ofNullable(trace.maps().get(it.history().name())))
+            .distinct()
+            .toList();
+    // Values that only identify something together, as a shard and a term do, are no one key.
+    if (facts.keys.size() == 1 && facts.joinedFields.size() <= 1) {
+      String key = facts.keys.iterator().next();
+      trace.maps().values().forEach(map -> addChanges(map, key, found));
+      found.removeIf(event -> isBystander(trace.events().processOf(event), maps));
+      Optional<KeyField> field = keyField(maps);
+      found.removeIf(event -> field.isEmpty() || !field.get().isSentBy(event, key));
+    }
+    return found;
+  }
+
+  private boolean isBystander(int process, List<MapVariable> maps) {
+    return !facts.decides(process) && maps.stream().anyMatch(map -> map.isNamedBy(process));
+  }
+
+  /** The field on which messages are joined, or else the one that carries a deciding map's keys. */
+  private Optional<KeyField> keyField(List<MapVariable> maps) {
+    return Stream.concat(
+            facts.joinedFields.stream()
+                .filter(trace.fields()::containsKey)
+                .map(name -> new KeyField(trace, trace.fields().get(name))),
+            maps.stream().flatMap(map -> KeyField.of(trace, map).stream()))
+        .findFirst();
+  }
+
+  /** Those of the whole run at this key, unless they are very many. */
+  private void addChanges(MapVariable map, String text, SortedSet<Integer> found) {
+    int key = map.keyOfCode(trace.strings().codeOf(text));
+    if (key != MapVariable.ABSENT
+        && map.firstOfKey(key + 1) - map.firstOfKey(key) <= MOST_KEY_CHANGES) {
+      for (int slot = map.firstOfKey(key); slot < map.firstOfKey(key + 1); slot++) {
+        add(map.process(map.changeAt(slot)), map.state(map.changeAt(slot)), found);
+      }
+    }
   }
 
   /**
@@ -85,7 +163,7 @@ record LeadUpSearch(Trace trace, DecidingFacts facts) {
   SortedSet<Integer> commonSources() {
     Events events = trace.events();
     Map<Integer, TreeMap<Integer, Integer>> sendsBySource = new HashMap<>();
-    for (int event : deciding()) {
+    for (int event : facts.events()) {
       int process = events.processOf(event);
       for (int send : feeding(event)) {
         sendsBySource
@@ -111,29 +189,13 @@ record LeadUpSearch(Trace trace, DecidingFacts facts) {
     return found;
   }
 
-  /**
-   * What led directly to events: the sends that deciding events receive from another deciding
-   * process, and before each given event that received nothing, one more such, as a crash is before
-   * a restart.
-   */
-  SortedSet<Integer> precursors(Set<Integer> given) {
-    Events events = trace.events();
-    SortedSet<Integer> found = new TreeSet<>();
-    for (int event : deciding()) {
-      for (int send : sendsReceivedBy(event)) {
-        if (facts.singledOutProcesses.contains(events.processOf(send))) {
-          found.add(send);
-        }
-      }
-    }
-    for (int event : given) {
-      if (events.numberOf(event) > 1
-          && sendsReceivedBy(event).isEmpty()
-          && sendsReceivedBy(event - 1).isEmpty()) {
-        found.add(event - 1);
-      }
-    }
-    return found;
+  /** The sends that the culprit receives and, if the deciding events are few, that they do. */
+  List<Integer> triggers(int culprit) {
+    SortedSet<Integer> deciding = facts.events();
+    return Stream.concat(
+            Stream.of(culprit), deciding.stream().filter(_ -> deciding.size() <= MOST_TRIGGERED))
+        .flatMap(event -> sendsReceivedBy(event).stream())
+        .toList();
   }
 
   private List<Integer> sendsReceivedBy(int event) {
@@ -157,7 +219,7 @@ record LeadUpSearch(Trace trace, DecidingFacts facts) {
     return sends;
   }
 
-  private void add(int process, int number, Set<Integer> found) {
+  private void add(int process, int number, SortedSet<Integer> found) {
     if (number > 0) {
       found.add(trace.events().event(process, number));
     }

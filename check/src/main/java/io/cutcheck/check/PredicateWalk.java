@@ -1,41 +1,72 @@
 package io.cutcheck.check;
 
 import io.cutcheck.check.DecidingFacts.ProcessState;
+import io.cutcheck.check.DecidingFacts.StateRead;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.witness.CutEvaluator;
 import io.cutcheck.verify.witness.CutEvaluator.BoundMember;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Collects the {@link DecidingFacts} by walking down the predicate, into only those parts that
  * decide its value at the cut: the true side of an "or", the members that settle or most add to an
- * aggregate. The values come from the independent checker's evaluator.
+ * aggregate. Where a crowd of members adds up, only the tipping event's part in it is taken. The
+ * values come from the independent checker's evaluator.
  */
 final class PredicateWalk {
   private static final int MOST_SENTENCES = 5;
   private static final int MOST_VISITS = 2_000;
   private static final int MOST_AGGREGATES = 16;
   private static final OptionalLong TRUE = OptionalLong.of(1);
+  private static final OptionalLong FALSE = OptionalLong.of(0);
   private static final OptionalLong NOT_KNOWN = OptionalLong.empty();
 
+  private final Trace trace;
   private final Query query;
   private final CutEvaluator evaluator;
   private final DecidingFacts facts;
+  private final Optional<TippingEvent> tipping;
   private final List<String> sentences = new ArrayList<>();
+  private boolean hasCompared;
+  private Predicate<CutEvaluator> imbalance;
   private int visits;
   private int aggregates;
 
-  PredicateWalk(Query query, CutEvaluator evaluator, DecidingFacts facts) {
+  /** Which way a number leans, if it is to give the comparison around it its value. */
+  private enum Lean {
+    HIGH,
+    LOW,
+    /** Anything but some other number, as in a broken conservation law. */
+    OFF;
+
+    Lean opposite() {
+      return this == OFF ? OFF : this == HIGH ? LOW : HIGH;
+    }
+  }
+
+  PredicateWalk(
+      Trace trace,
+      Query query,
+      CutEvaluator evaluator,
+      DecidingFacts facts,
+      Optional<TippingEvent> tipping) {
+    this.trace = trace;
+    this.tipping = tipping;
     this.query = query;
     this.evaluator = evaluator;
     this.facts = facts;
@@ -49,6 +80,11 @@ final class PredicateWalk {
       sentences.add("The rest of the reason is left out, since it is too costly to work out.");
     }
     return sentences;
+  }
+
+  /** If the walk met a computed value that is off: whether it is so at another cut. */
+  Optional<Predicate<CutEvaluator>> imbalance() {
+    return Optional.ofNullable(imbalance);
   }
 
   /** The expression's value is passed where it is known, since an aggregate's may be costly. */
@@ -75,8 +111,72 @@ final class PredicateWalk {
         visit(condition != 0 ? choice.then() : choice.otherwise(), scope, known);
         visit(choice.condition(), scope, OptionalLong.of(condition));
       }
-      case Expr.Aggregate aggregate -> visitAggregate(aggregate, scope);
+      case Expr.Comparison comparison -> visitComparison(comparison, scope, known);
+      case Expr.Aggregate aggregate -> visitAggregate(aggregate, scope, Lean.HIGH);
       default -> expr.children().forEach(child -> visit(child, scope, NOT_KNOWN));
+    }
+  }
+
+  private void visitComparison(Expr.Comparison it, List<BoundMember> scope, OptionalLong known) {
+    boolean isTrue = known.orElseGet(() -> evaluator.value(it, scope)) != 0;
+    Relation holding = isTrue ? it.relation() : it.relation().opposite();
+    if (!hasCompared && (isComputed(it.left()) || isComputed(it.right()))) {
+      hasCompared = true;
+      sentences.add(compare(it, scope));
+      if (holding == Relation.NOT_EQUAL) {
+        imbalance = at -> at.value(it.left(), scope) != at.value(it.right(), scope);
+      }
+    }
+    Lean left =
+        switch (holding) {
+          case LESS, AT_MOST -> Lean.LOW;
+          case NOT_EQUAL -> Lean.OFF;
+          default -> Lean.HIGH;
+        };
+    visitNumber(it.left(), scope, left);
+    visitNumber(it.right(), scope, holding == Relation.EQUAL ? left : left.opposite());
+    if (left == Lean.OFF
+        && it.left() instanceof Expr.VariableOf one
+        && it.right() instanceof Expr.VariableOf other
+        && one.variable().equals(other.variable())) {
+      facts.disagreements.add(List.of(read(one, scope), read(other, scope)));
+    }
+  }
+
+  private static boolean isComputed(Expr side) {
+    return side instanceof Expr.Arithmetic
+        || side instanceof Expr.Abs
+        || side instanceof Expr.Aggregate it && it.fold() == Fold.SUM;
+  }
+
+  /** By how much: the two sides at the cut and, if that differs, without the tipping event. */
+  private String compare(Expr.Comparison it, List<BoundMember> scope) {
+    long left = evaluator.value(it.left(), scope);
+    long right = evaluator.value(it.right(), scope);
+    String now = left + " against " + right;
+    String earlier =
+        tipping
+            .map(TippingEvent::before)
+            .map(at -> at.value(it.left(), scope) + " against " + at.value(it.right(), scope))
+            .orElse(now);
+    BigInteger gap = BigInteger.valueOf(left).subtract(BigInteger.valueOf(right)).abs();
+    return (earlier.equals(now)
+            ? "The comparison is "
+            : "That takes the comparison from " + earlier + " to ")
+        + now
+        + (left == right ? "." : ", a difference of " + gap + ".");
+  }
+
+  private void visitNumber(Expr expr, List<BoundMember> scope, Lean lean) {
+    switch (expr) {
+      case Expr.Aggregate aggregate -> visitAggregate(aggregate, scope, lean);
+      case Expr.Negate it -> visitNumber(it.operand(), scope, lean.opposite());
+      case Expr.Abs it -> visitNumber(it.operand(), scope, Lean.OFF);
+      case Expr.Arithmetic(Expr.Operator operator, Expr left, Expr right, _) -> {
+        visitNumber(left, scope, lean);
+        visitNumber(right, scope, operator == Expr.Operator.SUBTRACT ? lean.opposite() : lean);
+      }
+      default -> visit(expr, scope, NOT_KNOWN);
     }
   }
 
@@ -92,53 +192,111 @@ final class PredicateWalk {
 
   private void note(Expr expr, List<BoundMember> scope) {
     switch (expr) {
-      case Expr.VariableOf it -> facts.addVariable(state(it.state(), scope), it.variable());
-      case Expr.StateProperty it -> facts.addProperty(state(it.state(), scope), it.property());
-      case Expr.MapEntry it -> addEntry(it.map(), it.key(), scope);
-      case Expr.HasKey it -> addEntry(it.map(), it.key(), scope);
-      case Expr.MapSize it -> facts.addSize(state(it.map().state(), scope), it.map().map());
-      case Expr.FieldOf it -> facts.addField(member(it.message(), scope).member(), it.field());
+      case Expr.VariableOf it -> read(it, scope);
+      case Expr.StateProperty it -> {
+        ProcessState state = state(it.state(), scope);
+        facts.add(state, ValueHistory.ofProperty(trace, state.process(), it.property()));
+      }
+      case Expr.MapSize it -> {
+        ProcessState state = state(it.map().state(), scope);
+        facts.add(state, ValueHistory.ofSize(trace, state.process(), it.map().map()));
+      }
+      case Expr.MapEntry it -> addEntry(it.map(), evaluator.keyText(it.key(), scope), scope);
+      case Expr.HasKey it -> addEntry(it.map(), evaluator.keyText(it.key(), scope), scope);
+      case Expr.FieldOf it -> facts.fieldsOf(member(it.message(), scope).member()).add(it.field());
       case Expr.Comparison(Relation relation, Expr.FieldOf left, Expr.FieldOf right, _)
           when relation == Relation.EQUAL && !left.message().equals(right.message()) ->
-          facts.addJoinedField(left.field(), evaluator.keyText(left, scope));
+          addJoinedField(left, scope);
       default -> {}
     }
   }
 
-  private void addEntry(Expr.MapRef map, Expr key, List<BoundMember> scope) {
-    facts.addEntry(state(map.state(), scope), map.map(), evaluator.keyText(key, scope));
+  private StateRead read(Expr.VariableOf variable, List<BoundMember> scope) {
+    ProcessState state = state(variable.state(), scope);
+    return facts.add(state, ValueHistory.ofVariable(trace, state.process(), variable.variable()));
   }
 
-  private void visitAggregate(Expr.Aggregate aggregate, List<BoundMember> outer) {
+  private void addEntry(Expr.MapRef map, String key, List<BoundMember> scope) {
+    ProcessState state = state(map.state(), scope);
+    facts.add(state, ValueHistory.ofEntry(trace, state.process(), map.map(), key));
+    facts.keys.add(key);
+  }
+
+  private void addJoinedField(Expr.FieldOf field, List<BoundMember> scope) {
+    facts.joinedFields.add(field.field());
+    facts.keys.add(evaluator.keyText(field, scope));
+  }
+
+  private void visitAggregate(Expr.Aggregate aggregate, List<BoundMember> outer, Lean lean) {
     if (aggregates++ >= MOST_AGGREGATES) {
       return;
     }
     var summary = new AggregateSummary(aggregate, outer, evaluator, facts);
+    // The terms of a total that is off are innocent, however large or few they are.
+    boolean anonymous = summary.isCrowd() || aggregate.fold() == Fold.SUM && lean == Lean.OFF;
     if (sentences.size() < MOST_SENTENCES) {
-      sentences.add(summary.sentence(query));
+      sentences.add(summary.sentence(query, lean == Lean.HIGH));
+    }
+    if (lean == Lean.LOW) {
+      summary.uncounted().forEach(members -> visitMember(aggregate, outer, members, FALSE));
+    }
+    boolean counts = aggregate.fold() == Fold.ANY || aggregate.fold() == Fold.COUNT;
+    OptionalLong body = counts ? TRUE : NOT_KNOWN;
+    if (anonymous && tipping.isPresent()) {
+      tipping.get().addChanges(aggregate, facts);
+      messagesOfTipping(aggregate, outer).forEach(it -> visitMember(aggregate, outer, it, body));
+    } else if (!anonymous || lean == Lean.HIGH && aggregate.fold() != Fold.ALL) {
+      summary.deciding().forEach(members -> visitMember(aggregate, outer, members, body));
     }
     if (summary.deciding().isEmpty()) {
       Set<String> own = new HashSet<>();
       aggregate.clauses().forEach(clause -> own.addAll(clause.domain().names()));
       aggregate.children().forEach(part -> noteSoughtKeys(part, outer, own));
     }
-    boolean wasSampling = facts.sampling;
-    facts.sampling |= summary.isCrowd() || aggregate.fold() == Fold.SUM;
-    facts.readsTotal |= aggregate.fold() == Fold.SUM && outer.isEmpty();
-    boolean counts = aggregate.fold() == Fold.ANY || aggregate.fold() == Fold.COUNT;
-    for (List<BoundMember> members : summary.deciding()) {
-      members.forEach(facts::addBinding);
-      List<BoundMember> scope = Stream.concat(outer.stream(), members.stream()).toList();
-      visit(aggregate.body(), scope, counts ? TRUE : NOT_KNOWN);
-      int names = outer.size();
-      for (Expr.Clause clause : aggregate.clauses()) {
-        names += clause.domain().names().size();
-        if (clause.filter().isPresent()) {
-          visit(clause.filter().get(), scope.subList(0, names), TRUE);
-        }
+  }
+
+  /** Those of the tipping event's messages that an aggregate over messages would count. */
+  private List<List<BoundMember>> messagesOfTipping(
+      Expr.Aggregate aggregate, List<BoundMember> outer) {
+    if (aggregate.clauses().size() > 1
+        || !(aggregate.domain() instanceof Domain.MessageSet domain)) {
+      return List.of();
+    }
+    return tipping
+        .orElseThrow()
+        .messages()
+        .filter(
+            message -> domain.stage() != Expr.MessageStage.RECEIVED || facts.isReceived(message))
+        .mapToObj(message -> List.of(new BoundMember(domain.name(), domain, message, 0)))
+        .filter(
+            names ->
+                aggregate.children().reversed().stream()
+                    .allMatch(part -> evaluator.value(part, concat(outer, names)) != 0))
+        .toList();
+  }
+
+  private void visitMember(
+      Expr.Aggregate aggregate,
+      List<BoundMember> outer,
+      List<BoundMember> members,
+      OptionalLong body) {
+    members.forEach(facts::addBinding);
+    List<BoundMember> scope = concat(outer, members);
+    visit(aggregate.body(), scope, body);
+    int names = outer.size();
+    for (Expr.Clause clause : aggregate.clauses()) {
+      if (clause.domain() instanceof Domain.PresentKeys present) {
+        addEntry(present.map(), facts.keyText(scope.get(names)), scope.subList(0, names));
+      }
+      names += clause.domain().names().size();
+      if (clause.filter().isPresent()) {
+        visit(clause.filter().get(), scope.subList(0, names), TRUE);
       }
     }
-    facts.sampling = wasSampling;
+  }
+
+  private static List<BoundMember> concat(List<BoundMember> outer, List<BoundMember> inner) {
+    return Stream.concat(outer.stream(), inner.stream()).toList();
   }
 
   /** Where an aggregate finds nothing, what decides it is the key that it looked for. */
@@ -154,7 +312,7 @@ final class PredicateWalk {
     for (Expr key : sought) {
       if (key instanceof Expr.FieldOf field && !own.contains(field.message())) {
         note(field, outer);
-        facts.addJoinedField(field.field(), evaluator.keyText(field, outer));
+        addJoinedField(field, outer);
       }
     }
     if (!(expr instanceof Expr.Aggregate)) {
@@ -165,10 +323,12 @@ final class PredicateWalk {
   private ProcessState state(StateRef reference, List<BoundMember> scope) {
     return switch (reference) {
       case StateRef.Bound it -> facts.stateOf(member(it.name(), scope));
-      case StateRef.Named it -> facts.current(it.process());
+      case StateRef.Named it -> facts.current(trace.processNamed(it.process()));
       case StateRef.Previous it -> state(it.state(), scope).previous();
-      case StateRef.Sender it -> facts.senderOf(member(it.message(), scope).member());
-      case StateRef.Receiver it -> facts.receiverOf(member(it.message(), scope).member());
+      case StateRef.Sender it ->
+          facts.after(trace.messages().sendEvent(member(it.message(), scope).member()));
+      case StateRef.Receiver it ->
+          facts.after(trace.messages().receiveEvent(member(it.message(), scope).member()));
     };
   }
 

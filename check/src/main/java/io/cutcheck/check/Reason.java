@@ -22,6 +22,8 @@ import java.util.OptionalInt;
  *
  * @param key the failure's cause in a few words, which are the same in all runs that have it
  * @param sentences the reason in words
+ * @param culprit the event that it leads with: the one that tips the predicate or, for a question
+ *     about the end, the one at which the deciding values parted or last changed
  * @param bindings what the query's names stand for
  * @param values the deciding variables and map entries
  * @param messages the deciding messages
@@ -30,10 +32,11 @@ import java.util.OptionalInt;
 public record Reason(
     String key,
     List<String> sentences,
+    Optional<DescribedEvent> culprit,
     List<Binding> bindings,
     List<Value> values,
     List<Message> messages,
-    List<LeadUpEvent> leadUp)
+    List<DescribedEvent> leadUp)
     implements Json {
   /** The key of a verdict's details under which its reason lies. */
   public static final String DETAIL = "reason";
@@ -52,6 +55,11 @@ public record Reason(
 
     static Place of(Trace trace, int event) {
       return of(trace, trace.events().processOf(event), trace.events().numberOf(event));
+    }
+
+    /** As in {@code n1.jsonl:7}. */
+    public String inWords() {
+      return event == 0 ? "from the start" : file + ":" + line;
     }
   }
 
@@ -81,8 +89,8 @@ public record Reason(
   public record Message(
       Place sent, String to, boolean lost, String fields, Optional<Place> received) {}
 
-  /** An event on the way to the failure, with its label and the kinds of message that it sends. */
-  public record LeadUpEvent(Place place, String description) {}
+  /** An event, with its label and the kinds of message that it sends. */
+  public record DescribedEvent(Place place, String description) {}
 
   public Reason {
     sentences = List.copyOf(sentences);
@@ -94,7 +102,7 @@ public record Reason(
 
   /** The query must fit the run, and be true at the cut. */
   public static Reason of(Trace trace, Query query, ClockSkew skew, int[] witness) {
-    return new ReasonFinder(trace).find(query, skew, witness, SafePoint.ON_INTERRUPT);
+    return new Checker(trace).explainer(query, skew, SafePoint.ON_INTERRUPT).reasonAt(witness);
   }
 
   /** The reason that a verdict carries, whether it was made here or read from JSON. */

@@ -1,75 +1,182 @@
 package io.cutcheck.check;
 
+import io.cutcheck.check.LeadUpSearch.Parting;
+import io.cutcheck.check.Reason.DescribedEvent;
+import io.cutcheck.check.Reason.Place;
+import io.cutcheck.check.WitnessMinimizer.Witness;
 import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
-import io.cutcheck.query.meter.Meter;
-import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.run.TraceRun;
 import io.cutcheck.verify.witness.CutEvaluator;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
-/** Makes the {@link Reason}s of one run's failures. Safe to share between threads. */
+/** Makes one {@link Reason}: finds the deciding facts, the event to lead with, and those before. */
 final class ReasonFinder {
-  private static final long STEPS = 50_000_000;
-  private static final long STEPS_PER_EVENT = 100;
+  private static final int MOST_LEAD_UP = 12;
 
   private final Trace trace;
-  private final Run run;
+  private final Query query;
+  private final ClockSkew skew;
+  private final int[] cut;
   private final EventDescriptions descriptions;
+  private final DecidingFacts facts;
+  private final LeadUpSearch search;
+  private final Comparator<Integer> inOrder;
+  private final Optional<TippingEvent> tipping;
+  private final List<String> details;
 
-  ReasonFinder(Trace trace) {
-    this.trace = trace;
-    this.run = new TraceRun(trace);
-    this.descriptions = new EventDescriptions(trace);
+  /** For a total that is off at the end, an event without which it is right. */
+  private final Optional<TippingEvent> unbalancing;
+
+  /** The predicate must be true at the witness. */
+  ReasonFinder(WitnessExplainer explainer, Witness witness) {
+    trace = explainer.trace();
+    query = explainer.query();
+    skew = explainer.skew();
+    cut = witness.cut();
+    descriptions = new EventDescriptions(trace);
+    facts = new DecidingFacts(trace, cut);
+    search = new LeadUpSearch(trace, facts);
+    inOrder = Comparator.comparingInt(event -> trace.ranks()[event]);
+    CutEvaluator evaluator = explainer.evaluatorOfFacts(cut);
+    Optional<TippingEvent> last = TippingEvent.of(trace, witness, evaluator);
+    List<String> markers = last.map(it -> it.endMarkers(query.predicate())).orElse(List.of());
+    // What tips a question about the end is only that the run ends.
+    boolean aboutTheEnd =
+        !markers.isEmpty()
+            || mentionsEnded(query.predicate()) && Arrays.equals(cut, trace.events().fullCut());
+    var walk = new PredicateWalk(trace, query, evaluator, facts, last.filter(_ -> !aboutTheEnd));
+    details = walk.sentences();
+    unbalancing =
+        walk.imbalance()
+            .filter(_ -> aboutTheEnd)
+            .flatMap(test -> TippingEvent.of(trace, explainer.minimize(cut, test), evaluator));
+    unbalancing.ifPresent(it -> it.addChanges(query.predicate(), facts));
+    boolean hasOtherFacts =
+        facts
+                .variableReads()
+                .anyMatch(it -> it.since() > 0 && !markers.contains(it.history().name()))
+            || !facts.fields.isEmpty();
+    facts.forget(hasOtherFacts ? markers : List.of());
+    tipping = last.filter(_ -> !aboutTheEnd || !hasOtherFacts && !markers.isEmpty());
   }
 
-  Reason find(Query query, ClockSkew skew, int[] cut, SafePoint safePoint) {
-    return find(query, skew, cut, safePoint, true);
+  private static boolean mentionsEnded(Expr expr) {
+    return expr instanceof Expr.Ended
+        || expr.children().stream().anyMatch(ReasonFinder::mentionsEnded);
   }
 
-  /** The same without the closing sentence, which speaks of a verdict. */
-  Reason factsAt(Query query, ClockSkew skew, int[] cut, SafePoint safePoint) {
-    return find(query, skew, cut, safePoint, false);
+  /** Why a verdict is {@code held}. */
+  Reason ofVerdict() {
+    Optional<Parting> parting = search.parting();
+    Optional<Integer> parted =
+        unbalancing
+            .map(TippingEvent::event)
+            .or(() -> parting.flatMap(it -> it.events().stream().min(inOrder)));
+    Optional<Culprit> culprit =
+        tipping
+            .map(TippingEvent::event)
+            .or(() -> parted)
+            .or(() -> facts.keyedEvents().max(inOrder))
+            .or(() -> facts.events().stream().max(inOrder))
+            .map(event -> new Culprit(trace, facts, descriptions, event));
+    String opening =
+        tipping.isPresent()
+            ? "It becomes true at "
+            : parted.isPresent()
+                ? "The deciding values part at "
+                : "The deciding values last change at ";
+    List<String> sentences = new ArrayList<>();
+    culprit.ifPresent(it -> sentences.add(opening + it.inWords()));
+    sentences.addAll(details);
+    parting.ifPresent(it -> sentences.add(inWords(it)));
+    closing(sentences.isEmpty()).ifPresent(sentences::add);
+    return reason(sentences, culprit);
   }
 
-  private Reason find(
-      Query query, ClockSkew skew, int[] cut, SafePoint safePoint, boolean isVerdict) {
-    long size = (long) trace.events().count() + trace.messages().count();
-    Meter meter = Meter.of(STEPS + STEPS_PER_EVENT * size, safePoint);
-    var evaluator = new CutEvaluator(run, cut, skew, meter);
-    var facts = new DecidingFacts(trace, cut, descriptions);
-    List<String> sentences =
-        new ArrayList<>(new PredicateWalk(query, evaluator, facts).sentences());
-    if (isVerdict) {
-      conclude(query, skew, facts.currentProcesses(), sentences);
-    }
-    var cause = new FailureSignature(trace, facts, descriptions);
-    return new Reason(
-        cause.key(), sentences, facts.bindings(), facts.values(), facts.messages(), cause.leadUp());
+  /** The facts alone, for a cut that is no witness, with an event to lead if there is one. */
+  Reason ofNearMiss(Optional<Integer> event) {
+    // An enclosing "any" and the comparison are true only as loosened, so they would mislead.
+    return reason(
+        details.stream()
+            .filter(it -> !it.startsWith("any(") && !it.startsWith("The comparison"))
+            .toList(),
+        event.map(it -> new Culprit(trace, facts, descriptions, it)));
   }
 
-  private static void conclude(
-      Query query, ClockSkew skew, List<String> current, List<String> sentences) {
+  private String inWords(Parting parting) {
+    List<String> places =
+        parting.events().stream().map(it -> Place.of(trace, it).inWords()).toList();
+    return "Both have had %s = %s, and no value in common since %s."
+        .formatted(parting.variable(), parting.shared(), String.join(" and ", places));
+  }
+
+  private Optional<String> closing(boolean nothingElse) {
+    List<String> current = facts.currentProcesses();
     if (query.modality() == Modality.DEFINITELY) {
-      sentences.add("Every schedule passes a cut at which the predicate is true; this is one.");
+      return Optional.of(
+          "Every schedule passes a cut at which the predicate is true; this is one.");
+    } else if (Arrays.stream(cut).allMatch(state -> state == 0)) {
+      return Optional.of("It is true from the start, before any event.");
+    } else if (Arrays.equals(cut, trace.events().fullCut())) {
+      return Optional.of("It is true at the end of the run.");
     } else if (current.size() > 1) {
-      sentences.add(
-          "No message orders these states of %s: they could all be current at once, %s."
+      return Optional.of(
+          "The messages allow these states of %s to be current at once, %s."
               .formatted(
                   AggregateSummary.inWords(current, current.size()),
                   skew.isBounded()
                       ? "even with a clock skew of at most " + skew
                       : "whatever the timestamps say"));
     }
-    if (sentences.isEmpty()) {
-      sentences.add(
-          current.isEmpty()
-              ? "The predicate is true whatever the processes do."
-              : "The state of " + current.getFirst() + " alone makes it true.");
-    }
+    return Optional.of("It is true at the witness.").filter(_ -> nothingElse);
+  }
+
+  private Reason reason(List<String> sentences, Optional<Culprit> culprit) {
+    SortedSet<Integer> leadUp = new TreeSet<>(inOrder);
+    Stream.of(search.changesBetweenReads(), search.interruptions(), search.commonSources())
+        .forEach(leadUp::addAll);
+    culprit.ifPresent(it -> leadUp.remove(it.event()));
+    // One line can tip a query after different bugs: a second vote, with or without a restart.
+    String after =
+        leadUp.reversed().stream()
+            .filter(search::isSolitary)
+            .flatMap(event -> descriptions.labelOf(event).stream())
+            .findFirst()
+            .map(label -> ", after " + label)
+            .orElse("");
+    leadUp.addAll(search.stepsOfKey());
+    search.parting().ifPresent(it -> leadUp.addAll(it.events()));
+    culprit.ifPresent(
+        it -> {
+          leadUp.addAll(search.triggers(it.event()));
+          it.duplicate().map(trace.messages()::sendEvent).ifPresent(leadUp::add);
+          it.duplicate().map(trace.messages()::receiveEvent).ifPresent(leadUp::add);
+          leadUp.remove(it.event());
+        });
+    return new Reason(
+        culprit.map(it -> it.key() + after).orElse("no event in particular"),
+        sentences,
+        culprit.map(it -> described(it.event())),
+        facts.bindings(),
+        facts.values(),
+        facts.messages(),
+        leadUp.stream()
+            .skip(Math.max(0, leadUp.size() - MOST_LEAD_UP))
+            .map(this::described)
+            .toList());
+  }
+
+  private DescribedEvent described(int event) {
+    return new DescribedEvent(Place.of(trace, event), descriptions.ofEvent(event));
   }
 }

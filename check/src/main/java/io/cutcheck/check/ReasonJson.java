@@ -2,7 +2,7 @@ package io.cutcheck.check;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.cutcheck.check.Reason.Binding;
-import io.cutcheck.check.Reason.LeadUpEvent;
+import io.cutcheck.check.Reason.DescribedEvent;
 import io.cutcheck.check.Reason.Message;
 import io.cutcheck.check.Reason.Place;
 import io.cutcheck.check.Reason.Value;
@@ -32,6 +32,11 @@ final class ReasonJson {
     json.writeStringField("key", reason.key());
     json.writeFieldName("sentences");
     json.writeArray(reason.sentences().toArray(String[]::new), 0, reason.sentences().size());
+    if (reason.culprit().isPresent()) {
+      json.writeObjectFieldStart("culprit");
+      write(reason.culprit().get(), json);
+      json.writeEndObject();
+    }
     writeList("bindings", reason.bindings(), json, it -> write(it, json));
     writeList("values", reason.values(), json, it -> write(it, json));
     writeList("messages", reason.messages(), json, it -> write(it, json));
@@ -78,7 +83,7 @@ final class ReasonJson {
     }
   }
 
-  private static void write(LeadUpEvent event, JsonGenerator json) throws IOException {
+  private static void write(DescribedEvent event, JsonGenerator json) throws IOException {
     write("", event.place(), json);
     json.writeStringField("description", event.description());
   }
@@ -101,18 +106,22 @@ final class ReasonJson {
             case "sentences" -> sentences.addAll(json.list(JsonReader::string));
             case "bindings", "values", "messages", "lead_up" ->
                 lists.put(key, json.list(entry -> entry.map(JsonReader::scalar)));
+            case "culprit" -> lists.put(key, List.of(json.map(JsonReader::scalar)));
             default -> scalars.put(key, json.scalar());
           }
         });
     return new Reason(
         json.required(scalars.get("key"), "key"),
         sentences,
+        lists.getOrDefault("culprit", List.of()).stream().map(ReasonJson::event).findFirst(),
         lists.getOrDefault("bindings", List.of()).stream().map(ReasonJson::binding).toList(),
         lists.getOrDefault("values", List.of()).stream().map(ReasonJson::value).toList(),
         lists.getOrDefault("messages", List.of()).stream().map(ReasonJson::message).toList(),
-        lists.getOrDefault("lead_up", List.of()).stream()
-            .map(keys -> new LeadUpEvent(place("", keys).orElseThrow(), keys.get("description")))
-            .toList());
+        lists.getOrDefault("lead_up", List.of()).stream().map(ReasonJson::event).toList());
+  }
+
+  private static DescribedEvent event(Map<String, String> keys) {
+    return new DescribedEvent(place("", keys).orElseThrow(), keys.get("description"));
   }
 
   private static Binding binding(Map<String, String> keys) {

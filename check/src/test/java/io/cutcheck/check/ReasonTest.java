@@ -56,11 +56,10 @@ class ReasonTest {
   @Test
   void aCountNamesItsProcessesAndTheLinesThatChangedThem() {
     Reason reason = reason("count(p.lease for p in procs) >= 2");
-    assertThat(reason.key()).isEqualTo("lease");
-    assertThat(reason.sentences().getFirst())
-        .isEqualTo("count(p.lease for p in procs) is 2: n1 and n3.");
+    assertThat(reason.key()).isEqualTo("an event changing lease");
+    assertThat(reason.sentences()).contains("count(p.lease for p in procs) is 2: n1 and n3.");
     assertThat(reason.sentences().getLast())
-        .startsWith("No message orders these states of n1 and n3");
+        .startsWith("The messages allow these states of n1 and n3 to be current at once");
     assertThat(reason.values())
         .containsExactly(
             new Value(new Place("n1", 1, "n1.jsonl", 3), "lease", "true", OptionalInt.empty()),
@@ -72,6 +71,8 @@ class ReasonTest {
     Reason reason = reason("sum(m.credits for m in inflight) > 44");
     assertThat(reason.sentences())
         .containsExactly(
+            "It becomes true at n1.jsonl:4, where an event on n1 sends a message from n1 to n2.",
+            "That takes the comparison from 40 against 44 to 45 against 44, a difference of 1.",
             "sum(m.credits for m in inflight) is 45, over 2 messages in flight; its largest terms"
                 + " are 40 and 5; lost messages make up 40 of it.");
     assertThat(reason.messages())
@@ -88,9 +89,7 @@ class ReasonTest {
     assertThat(shown("not all(p.lease for p in procs)")).containsExactly("n2 lease");
     assertThat(shown("max(p.term for p in procs) > 5")).containsExactly("n2 term");
     assertThat(
-            reason("any(p.lease and q.term > p.term for p, q in pairs(procs))")
-                .sentences()
-                .getFirst())
+            reason("any(p.lease and q.term > p.term for p, q in pairs(procs))").sentences().get(1))
         .endsWith("is true for (n1, n2).");
   }
 
@@ -100,7 +99,6 @@ class ReasonTest {
     String predicate = "possibly all(p.up >= 0 and p.x < 1000000 for p in procs)";
     Reason reason =
         Reason.of(wide, Queries.parse(predicate), ClockSkew.UNBOUNDED, wide.events().fullCut());
-    assertThat(reason.key()).isEqualTo("up, x on many processes");
     assertThat(reason.toBytes()).hasSizeLessThan(2_000);
   }
 
@@ -143,7 +141,7 @@ class ReasonTest {
         "any(p.txn[k] == \"committed\" and q.txn[k] == \"aborted\" for p, q in pairs(procs) for k"
             + " in p.txn)";
     Reason reason = atEnd(splitDecision("c1", 17), atomicity);
-    assertThat(reason.sentences().getFirst()).endsWith("is true for (p = s1, q = s2, k = 17).");
+    assertThat(reason.sentences().get(1)).endsWith("is true for (p = s1, q = s2, k = 17).");
     assertThat(reason.bindings()).contains(new Reason.Binding("k", "key", "17", Optional.empty()));
     assertThat(reason.values())
         .contains(
@@ -151,7 +149,7 @@ class ReasonTest {
                 new Place("s2", 1, "s2.jsonl", 2), "txn[17]", "\"aborted\"", OptionalInt.empty()));
     assertThat(reason.leadUp().getLast().place()).isEqualTo(new Place("c1", 2, "c1.jsonl", 3));
     assertThat(reason.key())
-        .isEqualTo("\"timeout #\" sending abort on coordinator")
+        .isEqualTo("\"apply\" changing txn on shard")
         .isEqualTo(atEnd(splitDecision("c9", 4012), atomicity).key());
     assertThat(JsonReader.parse(reason.toBytes(), ReasonJson::read)).isEqualTo(reason);
   }

@@ -21,13 +21,12 @@ final class ReasonText {
     Set<Place> quoted = new HashSet<>();
     for (PlacedFact fact : facts) {
       Place place = fact.place();
-      String where = place.event() == 0 ? "from the start" : place.file() + ":" + place.line();
       String excerpt =
           place.event() > 0 && quoted.add(place)
               ? excerpts.of(witness.processes().indexOf(place.process()), place.event())
               : "";
       lines.add(
-          ("  " + TextFormat.padded(fact.text(), width) + "  " + where + "  " + excerpt)
+          ("  " + TextFormat.padded(fact.text(), width) + "  " + place.inWords() + "  " + excerpt)
               .stripTrailing());
     }
     return lines;
@@ -55,7 +54,13 @@ final class ReasonText {
       facts.add(new PlacedFact(route + (message.lost() ? " (lost)" : "") + fields, message.sent()));
       message.received().ifPresent(place -> facts.add(new PlacedFact("  received", place)));
     }
-    for (Reason.LeadUpEvent event : reason.leadUp()) {
+    reason
+        .culprit()
+        .filter(it -> reason.values().stream().noneMatch(value -> value.since().equals(it.place())))
+        .filter(it -> reason.messages().stream().noneMatch(sent -> sent.sent().equals(it.place())))
+        .map(it -> new PlacedFact(it.place().process() + ": " + it.description(), it.place()))
+        .ifPresent(facts::addFirst);
+    for (Reason.DescribedEvent event : reason.leadUp()) {
       facts.add(
           new PlacedFact(
               "on the way, " + event.place().process() + ": " + event.description(),

@@ -68,6 +68,8 @@ final class VerdictText {
           List.of(
               query,
               "Some schedule never passes a cut where this is true; --json --proofs gives it.");
+      case Outcome.Incomplete incomplete when incomplete.suggestedBudget() == 0 ->
+          List.of(query, "Undecided, so this is NOT a pass. It covered " + incomplete.coverage());
       case Outcome.Incomplete incomplete ->
           List.of(
               query,

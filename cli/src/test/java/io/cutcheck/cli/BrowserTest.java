@@ -66,7 +66,7 @@ class BrowserTest {
     assertThat(browser.texts(".tile")).contains("3runs", "2failed", "0passed");
     assertThat(browser.texts(".tally h3").getFirst()).isEqualTo("two_leases");
     assertThat(browser.texts(".groups .badge"))
-        .contains("⊘1 rejected", "!1 invalid", "▲1 warned", "✕2 failed");
+        .contains("⊘1 rejected", "!1 invalid", "▲1 warned", "✕1 failed");
 
     browser.find("a[href$='leases/checks/suite/two_leases']").click();
     browser.find(".cut.witness");

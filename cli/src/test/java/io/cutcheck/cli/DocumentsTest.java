@@ -113,7 +113,7 @@ class DocumentsTest {
             .replace("7070", Integer.toString(FreePorts.freeBlock(3)));
     try {
       assertThat(bash(commands))
-          .contains("FAIL  two_leases", "\"run\":\"r1\"", "\"key\":\"holds_lease\"")
+          .contains("FAIL  two_leases", "\"run\":\"r1\"", "\"key\":\"grant changing holds_lease")
           .doesNotContain("\"status\":4", "\"status\":5", "running");
     } finally {
       LocalCluster.read(cluster).down();

@@ -92,14 +92,14 @@ class PageCallsTest {
     assertThat(hurried.get("failed").asInt()).isEqualTo(1);
     assertThat(hurried.get("ungrouped").asInt()).isEqualTo(1);
     assertThat(other.get(path).json().at("/queries/0/groups/0/key").asText())
-        .isEqualTo("holds_lease");
+        .isEqualTo("grant changing holds_lease");
     assertThat(other.get(path + "?wait=0").json().get("ungrouped").asInt()).isZero();
   }
 
   @Test
   void theDigestCommandLinksToThePage() {
     assertThat(cutcheck("digest", "night", "--server", cluster.url(0)).out())
-        .contains("**1 failed**", "`holds_lease`")
+        .contains("**1 failed**", "`grant changing holds_lease`")
         .contains("(" + cluster.url(0) + "/#/runs/leases/checks/suite/two_leases)");
     assertThat(cutcheck("digest", "none", "--server", cluster.url(0)).exit()).isEqualTo(2);
   }
@@ -115,7 +115,7 @@ class PageCallsTest {
     assertThat(same.exit()).as(same.err()).isZero();
     Ran other = submitNight(suite, "wed", "{\"x\":0,\"y\":2}");
     assertThat(other.exit()).isEqualTo(1);
-    assertThat(other.err()).contains("new failure of over, as in wed: y");
+    assertThat(other.err()).contains("new failure of over, as in wed: an event changing y");
     assertThat(submitNight(suite, "thu", "{\"x\":0,\"y\":2}", "{\"x\":\"text\"}").exit())
         .as("an old failure does not excuse an invalid query")
         .isEqualTo(2);

@@ -70,7 +70,7 @@ public final class Detector {
               Budget.DEFAULT_STEPS);
       case Conclusion.Open open -> search(query.modality(), open, budget, workers);
       case Conclusion.TooLarge _ ->
-          new Decision.Incomplete("search", "nothing: " + whyTooLarge(budget), budget.steps());
+          new Decision.Incomplete("search", "nothing: " + whyTooLarge(budget), 0);
     };
   }
 

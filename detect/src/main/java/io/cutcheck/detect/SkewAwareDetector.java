@@ -22,6 +22,7 @@ public final class SkewAwareDetector {
   /** The bound of the latest question that had one. A suite seldom has more than one. */
   private ClockSkew latestSkew = ClockSkew.UNBOUNDED;
 
+  private Trace latestTrace;
   private Detector latest;
 
   public SkewAwareDetector(Trace trace) {
@@ -47,10 +48,20 @@ public final class SkewAwareDetector {
 
   private synchronized Detector under(ClockSkew skew) {
     if (!skew.equals(latestSkew)) {
-      latest = new Detector(trace.withSkew(skew.bound().orElseThrow()));
+      latestTrace = trace.withSkew(skew.bound().orElseThrow());
+      latest = new Detector(latestTrace);
       latestSkew = skew;
     }
     return latest;
+  }
+
+  /** The run as it is searched under this bound: with ticks, if the bound orders any events. */
+  public synchronized Trace traceUnder(ClockSkew skew) {
+    if (!ordersEvents(skew)) {
+      return trace;
+    }
+    under(skew);
+    return latestTrace;
   }
 
   private Decision withoutTicks(Decision decision) {

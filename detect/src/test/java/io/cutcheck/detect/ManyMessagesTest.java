@@ -93,7 +93,11 @@ class ManyMessagesTest {
         "possibly sum(count(src(m) != name(p) for m in inflight) % 3 for p in procs) == 199";
     assertThat(detector.decide(Queries.parse(text), 1, Workers.inline()))
         .isInstanceOfSatisfying(
-            Decision.Incomplete.class, it -> assertThat(it.coverage()).contains("too large"));
+            Decision.Incomplete.class,
+            it -> {
+              assertThat(it.coverage()).contains("too large", "whatever the budget");
+              assertThat(it.suggestedBudget()).isZero();
+            });
   }
 
   /** Each event receives all that waits for its process, and sends a burst. */

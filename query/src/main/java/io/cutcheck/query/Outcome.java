@@ -36,6 +36,7 @@ public sealed interface Outcome {
   /** A peak: the expression has the value at the witness, and goes beyond it at no cut. */
   record Measured(String method, long value, Witness witness) implements Outcome {}
 
+  /** The suggested budget is 0 if none would help. */
   record Incomplete(String method, String coverage, long suggestedBudget) implements Outcome {}
 
   record Invalid(String message, Span span) implements Outcome {}

@@ -71,7 +71,9 @@ final class VerdictJson {
       }
       case Outcome.Incomplete incomplete -> {
         json.writeStringField("coverage", incomplete.coverage());
-        json.writeNumberField("suggested_budget", incomplete.suggestedBudget());
+        if (incomplete.suggestedBudget() > 0) {
+          json.writeNumberField("suggested_budget", incomplete.suggestedBudget());
+        }
       }
       case Outcome.Invalid(String message, Span span) -> {
         json.writeObjectFieldStart("error");

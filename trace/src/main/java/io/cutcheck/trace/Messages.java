@@ -139,6 +139,14 @@ public final class Messages {
     return (int) redeliveries[slot];
   }
 
+  /** The messages in the event's {@code recv_again}, by a scan of all the run's duplicates. */
+  public int[] redeliveredBy(int event) {
+    return Arrays.stream(redeliveries)
+        .filter(redelivery -> (int) redelivery == event)
+        .mapToInt(redelivery -> (int) (redelivery >>> 32))
+        .toArray();
+  }
+
   long memoryBytes() {
     return 18L * count() + 8L * redeliveries.length;
   }

@@ -3,7 +3,7 @@ package io.cutcheck.check.diagnosis;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
 import io.cutcheck.check.Reason;
-import io.cutcheck.query.Expectation;
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
@@ -14,6 +14,7 @@ import io.cutcheck.query.Schedule;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.query.fit.LeastSkew;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.trace.Timestamps;
@@ -26,11 +27,13 @@ import io.cutcheck.verify.witness.CutEvaluator;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Makes the {@link Diagnosis} of a run's failed verdicts. Every finding is the answer to a further
@@ -48,7 +51,7 @@ public final class Diagnoser {
   private final Checker checker;
   private final CheckOptions options;
   private final JoinChecker evaluator;
-  private Schedule timestampOrder;
+  private TimestampOrder timestampOrder;
   private volatile long startNanos;
   private volatile boolean patient;
 
@@ -115,21 +118,8 @@ public final class Diagnoser {
     }
     Meter meter = meter();
     timestampOrder = timestampOrder == null ? TimestampOrder.of(trace, meter) : timestampOrder;
-    Optional<Boolean> happened =
-        withinLimits(
-            () ->
-                Optional.of(
-                    evaluator
-                        .trueCutOn(CheckedPredicate.of(question), timestampOrder, meter)
-                        .isPresent()));
     List<String> sentences = new ArrayList<>();
-    happened.ifPresent(
-        did ->
-            sentences.add(
-                did
-                    ? "By the timestamps it did happen: it is true at some point in their order."
-                    : "By the timestamps it did not happen, but it could have: in their order it is"
-                        + " never true."));
+    Optional<Boolean> happened = withinLimits(() -> happened(question, meter, sentences));
     Optional<BigDecimal> margin =
         withMargin
             ? SkewMargin.of(
@@ -149,10 +139,44 @@ public final class Diagnoser {
     return new Diagnosis(sentences, happened, margin, Optional.empty());
   }
 
+  /** Nothing, unless the answer is the same however equal timestamps are ordered. */
+  private Optional<Boolean> happened(Question question, Meter meter, List<String> sentences) {
+    Schedule schedule = timestampOrder.schedule();
+    Optional<int[]> cut = evaluator.trueCutOn(CheckedPredicate.of(question), schedule, meter);
+    boolean certain;
+    if (cut.isPresent()) {
+      int size = Arrays.stream(cut.get()).sum();
+      var at = new CutEvaluator(new TraceRun(trace), cut.get(), question.skew(), meter);
+      certain =
+          IntStream.of(
+                  timestampOrder.certain().nextSetBit(size),
+                  timestampOrder.certain().previousSetBit(size))
+              .mapToObj(new ScheduleCuts(trace, schedule)::cutAt)
+              .anyMatch(near -> at.at(near).isTrue(question.query().predicate()));
+    } else {
+      // Every schedule that the clocks allow keeps to the least skew that the run does.
+      Question tightest = question.withBudget(0).withSkew(ClockSkew.of(LeastSkew.of(trace).skew()));
+      certain =
+          timestampOrder.isTheOnlyOne()
+              || ask(tightest, question.query(), options).status() == Status.NEVER_HELD;
+    }
+    sentences.add(
+        !certain
+            ? "It is %s true in one order that the timestamps allow, but they allow others too."
+                .formatted(cut.isPresent() ? "at some point" : "never")
+            : cut.isPresent()
+                ? "By the timestamps it did happen: it is true at some point in their order."
+                : "By the timestamps it did not happen, but it could have: in their order it is"
+                    + " never true.");
+    return Optional.of(cut.isPresent()).filter(_ -> certain);
+  }
+
   private Optional<Diagnosis.NearMiss> amongAllCuts(Question question, List<String> sentences) {
     return NearMissSearch.of(
             question.query().predicate(), predicate -> trueCut(question, predicate))
-        .map(found -> describe(question, found, "The nearest miss: ", sentences));
+        .map(
+            found ->
+                describe(question, found, Optional.empty(), "The nearest miss found: ", sentences));
   }
 
   private Optional<Diagnosis.NearMiss> ofAvoidable(Question question, List<String> sentences) {
@@ -180,39 +204,34 @@ public final class Diagnoser {
                 withinLimits(() -> evaluator.trueCutOn(bounded.apply(predicate), schedule, meter)))
         .map(
             found -> {
-              Diagnosis.NearMiss miss =
-                  describe(
-                      question,
-                      found,
-                      "Where a schedule that avoids it comes closest: ",
-                      sentences);
               Expr loosened = found.loosening().by(found.slack());
               var atMiss =
                   new CutEvaluator(new TraceRun(trace), found.cut(), question.skew(), meter);
-              withinLimits(
+              Optional<Integer> slip =
+                  withinLimits(
                       () ->
-                          Optional.of(
-                              new ScheduleCuts(trace, schedule)
-                                  .eventThatEnds(
-                                      found.cut(), cut -> atMiss.at(cut).isTrue(loosened))))
+                          new ScheduleCuts(trace, schedule)
+                              .eventThatEnds(found.cut(), cut -> atMiss.at(cut).isTrue(loosened)));
+              String opening = "Where a schedule that avoids it comes closest: ";
+              Diagnosis.NearMiss miss = describe(question, found, slip, opening, sentences);
+              miss.facts()
+                  .culprit()
+                  .map(Reason.DescribedEvent::place)
                   .ifPresent(
-                      slip ->
+                      place ->
                           sentences.add(
-                              slip.isPresent()
-                                  ? "It slips past when %s takes its step at %s:%d."
-                                      .formatted(
-                                          trace
-                                              .processNames()
-                                              .get(trace.events().processOf(slip.getAsInt())),
-                                          trace.fileOf(trace.events().processOf(slip.getAsInt())),
-                                          trace.lineOf(slip.getAsInt()))
-                                  : "It is no closer when the run ends."));
+                              "It slips past when %s takes its step at %s."
+                                  .formatted(place.process(), place.inWords())));
               return miss;
             });
   }
 
   private Diagnosis.NearMiss describe(
-      Question question, NearMissSearch.Found found, String opening, List<String> sentences) {
+      Question question,
+      NearMissSearch.Found found,
+      Optional<Integer> slip,
+      String opening,
+      List<String> sentences) {
     Loosening loosening = found.loosening();
     String part = question.query().quote(loosening.part().span());
     sentences.add(
@@ -220,23 +239,15 @@ public final class Diagnoser {
             + part
             + " "
             + loosening.inWords(found.slack())
-            + (loosening.part() == loosening.predicate() ? "." : ", and all the rest is true."));
+            + (loosening.leavesTheRestTrue() ? ", and all the rest is true." : "."));
     Query shortfall =
         question.query().asking(Modality.POSSIBLY, loosening.shortfall(found.slack()));
-    Reason facts = checker.factsAt(shortfall, question.skew(), found.cut(), options.safePoint());
-    // An enclosing "any" is true only as loosened, so what is said of it would mislead.
-    List<String> aboutParts =
-        facts.sentences().stream().filter(it -> !it.startsWith("any(")).toList();
     return new Diagnosis.NearMiss(
         part,
         Outcome.Witness.of(trace.processNames(), found.cut()),
-        new Reason(
-            facts.key(),
-            aboutParts,
-            facts.bindings(),
-            facts.values(),
-            facts.messages(),
-            facts.leadUp()));
+        checker
+            .explainer(shortfall, question.skew(), options.safePoint())
+            .factsAt(found.cut(), slip));
   }
 
   /** Only the fast methods are used, and a question that they leave open counts as a no. */
@@ -248,9 +259,8 @@ public final class Diagnoser {
         : Optional.empty();
   }
 
-  /** Expecting a witness spares the checker the work of giving its reason. */
   private Outcome ask(Question settings, Query query, CheckOptions how) {
-    return checker.check(settings.withQuery(query).withExpect(Expectation.HELD), how).outcome();
+    return checker.decide(settings.withQuery(query), how).outcome();
   }
 
   private Meter meter() {

@@ -15,7 +15,8 @@ import java.util.Optional;
  * on request, and no part of the verdict. Whatever could not be found out cheaply is left out.
  *
  * @param sentences all of it in words
- * @param happened for a {@code held}: whether the predicate is true at some cut in timestamp order
+ * @param happened for a {@code held}: whether the predicate is true at some cut in timestamp order;
+ *     empty if that may depend on how equal timestamps are ordered
  * @param margin for a {@code held}: the least bound on clock skew under which it is still held
  * @param nearest for a {@code never_held} or an {@code avoidable}: where it came closest
  */

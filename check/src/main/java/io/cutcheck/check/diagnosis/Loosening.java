@@ -44,6 +44,16 @@ record Loosening(Expr predicate, Expr part) {
                 || it.children().stream().anyMatch(Loosening::isPlainlyInteger));
   }
 
+  /** Whether there are other parts, and the loosened predicate needs them all. */
+  boolean leavesTheRestTrue() {
+    return part != predicate && !offersAChoice(predicate);
+  }
+
+  private static boolean offersAChoice(Expr expr) {
+    return expr instanceof Expr.Or
+        || isConnective(expr) && expr.children().stream().anyMatch(Loosening::offersAChoice);
+  }
+
   private boolean isAll() {
     return part instanceof Expr.Aggregate it && it.fold() == Expr.Fold.ALL;
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.check.diagnosis;
 
+import io.cutcheck.check.LeastValueSearch;
 import io.cutcheck.query.Expr;
 import java.util.Optional;
 import java.util.function.Function;

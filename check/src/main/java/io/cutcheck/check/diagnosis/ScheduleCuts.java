@@ -1,10 +1,10 @@
 package io.cutcheck.check.diagnosis;
 
+import io.cutcheck.check.LeastValueSearch;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Predicate;
 
 /** The cuts of one schedule, by how many events they have. */
@@ -24,17 +24,13 @@ record ScheduleCuts(Trace trace, Schedule schedule) {
    * An event after this cut that makes the test false, soon after if it was not true for long.
    * Nothing, if the test was true at each cut that was tried, the last included.
    */
-  OptionalInt eventThatEnds(int[] trueCut, Predicate<int[]> test) {
+  Optional<Integer> eventThatEnds(int[] trueCut, Predicate<int[]> test) {
     int start = Arrays.stream(trueCut).sum();
     return LeastValueSearch.upTo(
             trace.events().count() - start,
             more -> Optional.of(cutAt(start + (int) more)).filter(test.negate()))
         .filter(found -> found.value() > 0)
-        .map(
-            found ->
-                OptionalInt.of(
-                    lastEventOf(found.evidence(), cutAt(start + (int) found.value() - 1))))
-        .orElse(OptionalInt.empty());
+        .map(found -> lastEventOf(found.evidence(), cutAt(start + (int) found.value() - 1)));
   }
 
   private int lastEventOf(int[] cut, int[] before) {

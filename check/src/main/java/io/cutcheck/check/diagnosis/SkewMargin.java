@@ -1,5 +1,6 @@
 package io.cutcheck.check.diagnosis;
 
+import io.cutcheck.check.LeastValueSearch;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.fit.LeastSkew;

@@ -14,6 +14,7 @@ import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,30 @@ class DiagnoserTest {
     Diagnosis couldHave = diagnose("possibly proc(\"a\").on and proc(\"c\").on", Status.HELD);
     assertThat(couldHave.happened()).contains(false);
     assertThat(couldHave.margin()).contains(new BigDecimal("2.5"));
+  }
+
+  @Test
+  void whereEqualTimestampsDecideItIsNeitherSaidToHaveHappenedNorNot() throws Exception {
+    String first = "{\"ts\":5,\"set\":{\"on\":true}}\n{\"ts\":6,\"set\":{\"on\":false}}\n";
+    String second = "{\"ts\":6,\"set\":{\"on\":true}}\n";
+    Question question = Question.adHoc("possibly count(p.on for p in procs) == 2");
+    for (Map<String, String> logs :
+        List.of(
+            Map.of("a.jsonl", first, "b.jsonl", second),
+            Map.of("a.jsonl", second, "b.jsonl", first))) {
+      Trace trace = Traces.read(RunSource.ofLogs("run", logs));
+      Diagnosis diagnosis = diagnoser(trace).diagnose(question, Status.HELD, false);
+      assertThat(diagnosis.happened()).isEmpty();
+      assertThat(diagnosis.sentences()).singleElement().asString().contains("allow others too");
+    }
+  }
+
+  @Test
+  void theOtherSideOfAnOrIsNotCalledTrue() throws Exception {
+    assertThat(
+            diagnose("possibly proc(\"a\").load > 4 or proc(\"b\").load > 9", Status.NEVER_HELD)
+                .sentences())
+        .containsExactly("The nearest miss found: proc(\"a\").load > 4 misses by 1.");
   }
 
   @Test

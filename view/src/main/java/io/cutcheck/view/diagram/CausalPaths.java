@@ -1,5 +1,6 @@
 package io.cutcheck.view.diagram;
 
+import io.cutcheck.check.ValueHistory;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
@@ -15,9 +16,9 @@ import java.util.stream.IntStream;
 
 /**
  * Selects the few events that explain a verdict: those that its reason names, the messages that
- * triggered them, the paths back to where the deciding processes last had a process in common, and
- * the events that end the deciding states. The whole causal past would not do, since after a few
- * hops it is most of the run.
+ * triggered them, the paths back to where the deciding processes last had a process in common, what
+ * became of the deciding messages, and the events that change the deciding values. The whole causal
+ * past would not do, since after a few hops it is most of the run.
  */
 final class CausalPaths {
   /** Nothing is added beyond this, which is about what one screen holds. */
@@ -28,6 +29,8 @@ final class CausalPaths {
   private static final int MOST_JOINED = 4;
   private static final int LOOK_BACK_EVENTS = 200;
   private static final int MOST_IN_BETWEEN = 3;
+  private static final int MOST_CHANGES = 8;
+  private static final int MOST_FORWARDS = 4;
 
   /** How a search backwards reached a process: by this send, received on the way to the start. */
   private record Step(int event, int receive, Step next, int hops, int distance) {}
@@ -35,23 +38,25 @@ final class CausalPaths {
   private final Trace trace;
   private final Events events;
   private final Messages messages;
+  private final int[] cut;
   private final DiagramFocus focus;
   private final BitSet chosen = new BitSet();
 
   /** The last named event of each deciding process. */
   private final Map<Integer, Integer> ends = new LinkedHashMap<>();
 
-  private CausalPaths(Trace trace, DiagramFocus focus) {
+  private CausalPaths(Trace trace, int[] cut, DiagramFocus focus) {
+    this.cut = cut;
     this.trace = trace;
     this.events = trace.events();
     this.messages = trace.messages();
     this.focus = focus;
   }
 
-  static EventSelection of(Trace trace, DiagramFocus focus) {
+  static EventSelection of(Trace trace, int[] cut, DiagramFocus focus) {
     return focus.events().isEmpty()
         ? EventSelection.ALL
-        : new EventSelection("causes", new CausalPaths(trace, focus).select());
+        : new EventSelection("causes", new CausalPaths(trace, cut, focus).select());
   }
 
   private BitSet select() {
@@ -66,18 +71,54 @@ final class CausalPaths {
       for (int at = 1; at < last.size(); at++) {
         addCommonSource(last.get(at - 1), last.get(at));
       }
+      focus.messages().keySet().forEach(message -> addFate(message, MOST_FORWARDS));
       addUnusualEventsInBetween();
-      focus.endings().forEach(chosen::set);
     }
+    focus.deciding().forEach(this::addChanges);
+    focus.endings().forEach(chosen::set);
     return chosen;
+  }
+
+  /**
+   * The events up to the cut that change a process's deciding values. Of a value that changes
+   * often, as a counter does, only the latest of those that lie among the events already chosen.
+   */
+  private void addChanges(int process) {
+    int first = events.first(process);
+    int earliest = chosen.nextSetBit(first) < 0 ? cut[process] : chosen.nextSetBit(first) - first;
+    for (VariableTrack track : focus.decidingTracks(process)) {
+      ValueHistory history = track.histories().apply(process);
+      boolean few = history.changesBetween(0, cut[process]).skip(MOST_CHANGES).findAny().isEmpty();
+      history
+          .changesBetween(few ? 0 : earliest, cut[process])
+          .limit(MOST_CHANGES)
+          .forEach(number -> chosen.set(events.event(process, number)));
+    }
+  }
+
+  /** Follows a message for as long as it is just passed on, to the event at which it stops. */
+  private void addFate(int message, int forwards) {
+    int receive = messages.receiveEvent(message);
+    if (receive != Messages.LOST && hasRoom()) {
+      chosen.set(receive);
+      if (forwards > 0 && messages.firstSent(receive + 1) - messages.firstSent(receive) == 1) {
+        addFate(messages.firstSent(receive), forwards - 1);
+      }
+    }
   }
 
   private boolean hasRoom() {
     return chosen.cardinality() < MOST_EVENTS;
   }
 
-  /** The receives by which an event reaches a deciding process in time to matter. */
+  /**
+   * The receives by which an event reaches a deciding process in time to matter. If it sends only
+   * one message, that is followed anyway: the last step on the way may be a silent drop.
+   */
   private void addDeliveries(int event) {
+    if (messages.firstSent(event + 1) - messages.firstSent(event) == 1) {
+      addFate(messages.firstSent(event), 0);
+    }
     for (int sent = messages.firstSent(event); sent < messages.firstSent(event + 1); sent++) {
       int receive = messages.receiveEvent(sent);
       if (receive != Messages.LOST

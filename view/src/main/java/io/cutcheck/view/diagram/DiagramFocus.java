@@ -7,7 +7,9 @@ import io.cutcheck.trace.Field;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -37,6 +39,8 @@ final class DiagramFocus {
   private final Set<Integer> leadUp = new LinkedHashSet<>();
   private final Set<Read> reads = new HashSet<>();
   private final List<VariableTrack> tracks;
+  private final Map<Integer, Map<String, VariableTrack>> decidingTracks = new HashMap<>();
+  private int culprit = -1;
 
   /** A value that the query read in one state of a process. */
   private record Read(int process, String variable, int state) {}
@@ -44,22 +48,7 @@ final class DiagramFocus {
   DiagramFocus(Trace trace, int[] cut, Query query, Optional<Reason> reason) {
     this.trace = trace;
     this.cut = cut;
-    reason.ifPresent(
-        found -> {
-          found.values().forEach(value -> add(value));
-          found.bindings().stream()
-              .filter(binding -> binding.kind().equals("state"))
-              .forEach(binding -> binding.place().ifPresent(this::add));
-          found.leadUp().stream()
-              .map(Reason.LeadUpEvent::place)
-              .forEach(
-                  place ->
-                      leadUp.add(
-                          trace
-                              .events()
-                              .event(trace.processNamed(place.process()), place.event())));
-          found.messages().forEach(this::add);
-        });
+    reason.ifPresent(this::add);
     visit(query.predicate());
     tracks =
         variables.stream()
@@ -70,11 +59,42 @@ final class DiagramFocus {
             .toList();
   }
 
+  private void add(Reason reason) {
+    reason.values().forEach(this::add);
+    for (Reason.Binding binding : reason.bindings()) {
+      if (binding.kind().equals("state")) {
+        add(binding.place().orElseThrow());
+      } else if (binding.kind().equals("process")) {
+        deciding.add(trace.processNamed(binding.place().orElseThrow().process()));
+      }
+    }
+    reason.leadUp().forEach(event -> leadUp.add(eventAt(event.place())));
+    reason.messages().forEach(this::add);
+    reason
+        .culprit()
+        .map(Reason.DescribedEvent::place)
+        .ifPresent(
+            place -> {
+              add(place);
+              culprit = eventAt(place);
+            });
+  }
+
+  private int eventAt(Reason.Place place) {
+    return trace.events().event(trace.processNamed(place.process()), place.event());
+  }
+
   private void add(Reason.Value value) {
     add(value.since());
     variables.add(value.variable());
     int process = trace.processNamed(value.since().process());
-    String name = VariableTrack.named(trace, value.variable()).map(VariableTrack::name).orElse("");
+    Optional<VariableTrack> track = VariableTrack.named(trace, value.variable());
+    String name = track.map(VariableTrack::name).orElse("");
+    track
+        .filter(_ -> !(trace.variables().get(name) instanceof Variable one) || isAssigned(one))
+        .ifPresent(
+            it ->
+                decidingTracks.computeIfAbsent(process, _ -> new LinkedHashMap<>()).put(name, it));
     reads.add(new Read(process, name, value.state().orElse(cut[process])));
     reads.add(new Read(process, name, value.since().event()));
   }
@@ -91,10 +111,9 @@ final class DiagramFocus {
   }
 
   private void add(Reason.Place place) {
-    int process = trace.processNamed(place.process());
-    deciding.add(process);
+    deciding.add(trace.processNamed(place.process()));
     if (place.event() > 0) {
-      events.add(trace.events().event(process, place.event()));
+      events.add(eventAt(place));
     }
   }
 
@@ -103,8 +122,7 @@ final class DiagramFocus {
     message.received().ifPresent(this::add);
     int to = trace.processNamed(message.to());
     deciding.add(to);
-    int sender = trace.processNamed(message.sent().process());
-    int send = trace.events().event(sender, message.sent().event());
+    int send = eventAt(message.sent());
     IntStream.range(trace.messages().firstSent(send), trace.messages().firstSent(send + 1))
         .filter(sent -> trace.messages().destination(sent) == to)
         .filter(sent -> !messages.containsKey(sent) && hasFields(sent, message.fields()))
@@ -146,6 +164,16 @@ final class DiagramFocus {
     return tracks;
   }
 
+  /** Those of which the reason has a value on this process. */
+  Collection<VariableTrack> decidingTracks(int process) {
+    return decidingTracks.getOrDefault(process, Map.of()).values();
+  }
+
+  /** The event that the reason leads with, or -1. */
+  int culprit() {
+    return culprit;
+  }
+
   /** Whether the reason has the value that this variable has in this state. */
   boolean reads(int process, String variable, int state) {
     return reads.contains(new Read(process, variable, state));
@@ -157,7 +185,7 @@ final class DiagramFocus {
         .flatMapToInt(
             process -> {
               List<VariableTrack> read =
-                  tracks.stream()
+                  decidingTracks(process).stream()
                       .filter(track -> reads(process, track.name(), cut[process]))
                       .toList();
               return IntStream.rangeClosed(cut[process] + 1, trace.events().countOf(process))
@@ -179,8 +207,9 @@ final class DiagramFocus {
     return leadUp;
   }
 
-  boolean decides(int process) {
-    return deciding.contains(process);
+  /** The processes that the reason binds, reads, or has a message of. */
+  Set<Integer> deciding() {
+    return deciding;
   }
 
   /** The events that the reason names. */
@@ -206,7 +235,7 @@ final class DiagramFocus {
       lanes.retainAll(involved);
     }
     lanes.addAll(involved);
-    return lanes.stream().limit(MOST_LANES).toList();
+    return firstOf(lanes);
   }
 
   /** The deciding processes, those that the query names, and those that set its variables most. */
@@ -221,7 +250,14 @@ final class DiagramFocus {
     for (int at = 0; lanes.size() < wanted; at++) {
       lanes.add(others.get(at));
     }
-    return lanes.stream().limit(MOST_LANES).toList();
+    return firstOf(lanes);
+  }
+
+  /** No deciding process is left out for want of room. */
+  private List<Integer> firstOf(Set<Integer> lanes) {
+    return lanes.stream()
+        .limit(Math.clamp(deciding.size(), MOST_LANES, DiagramWindow.MOST_LANES))
+        .toList();
   }
 
   private static int assignments(List<Variable> variables, int process) {

@@ -93,6 +93,6 @@ public record DiagramWindow(
       String deciding,
       String fields) {}
 
-  /** An event that the reason names, with the start of its log line. */
-  public record Mark(String process, int event, double column, String text) {}
+  /** An event that the reason names, with the start of its log line. It leads with the culprit. */
+  public record Mark(String process, int event, double column, boolean culprit, String text) {}
 }

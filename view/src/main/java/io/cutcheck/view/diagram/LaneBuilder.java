@@ -56,7 +56,7 @@ record LaneBuilder(
     return new DiagramWindow.Lane(
         trace.processNames().get(process),
         trace.fileOf(process),
-        bands.focus().decides(process),
+        bands.focus().deciding().contains(process),
         bands.cut()[process],
         trace.events().countOf(process),
         values,
@@ -101,8 +101,8 @@ record LaneBuilder(
    * the events change more than once, as a voter's change its vote.
    */
   private Stream<VariableTrack> drawn(int process, int[] numbers, List<VariableTrack> variables) {
-    List<VariableTrack> tracks = new ArrayList<>();
-    if (selection.isAll() || bands.focus().decides(process)) {
+    List<VariableTrack> tracks = new ArrayList<>(bands.focus().decidingTracks(process));
+    if (selection.isAll() || tracks.isEmpty() && bands.focus().deciding().contains(process)) {
       tracks.addAll(bands.focus().tracks());
     }
     if (selection.scope().equals("causes")) {
@@ -125,9 +125,12 @@ record LaneBuilder(
             .count();
   }
 
-  private static Stream<VariableTrack> onProcess(int process, Stream<VariableTrack> tracks) {
+  private Stream<VariableTrack> onProcess(int process, Stream<VariableTrack> tracks) {
     Map<String, VariableTrack> byName = new LinkedHashMap<>();
-    tracks.filter(it -> it.isOn().test(process)).forEach(it -> byName.putIfAbsent(it.name(), it));
+    // That a process never has a key may be just what decides.
+    tracks
+        .filter(it -> it.isOn().test(process) || bands.focus().decidingTracks(process).contains(it))
+        .forEach(it -> byName.putIfAbsent(it.name(), it));
     return byName.values().stream();
   }
 
@@ -164,6 +167,7 @@ record LaneBuilder(
                 trace.processNames().get(process),
                 number,
                 bands.axis().of(event),
+                event == focus.culprit(),
                 Truncation.truncate(line.text(), LogLine.MOST_TEXT_BYTES / 4)));
       }
     }

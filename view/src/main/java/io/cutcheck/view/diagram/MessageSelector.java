@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Selects the messages that a window draws. If there are too many, those that decide the verdict
@@ -75,7 +76,7 @@ final class MessageSelector {
           .distinct()
           .limit(room(chosen))
           .forEach(chosen::add);
-      return chosen.stream().map(this::arrow).toList();
+      return arrows(chosen);
     }
     flying().filter(joinsLanes).filter(filter).limit(MOST_IN_FLIGHT).forEach(chosen::add);
     for (int event : shown) {
@@ -85,7 +86,7 @@ final class MessageSelector {
       long most = Math.min(MOST_FOLDED_AN_EVENT, room(chosen));
       messagesOf(event).filter(joinsLanes.negate()).filter(filter).limit(most).forEach(chosen::add);
     }
-    return chosen.stream().map(this::arrow).toList();
+    return arrows(chosen);
   }
 
   private boolean joinsShownEvents(int message) {
@@ -126,16 +127,30 @@ final class MessageSelector {
         + (open.get(messages.destination(message)) ? 1 : 0);
   }
 
-  private DiagramWindow.Arrow arrow(int message) {
+  /** With a second arrow for each message that the culprit receives again. */
+  private List<DiagramWindow.Arrow> arrows(Set<Integer> chosen) {
+    Stream<DiagramWindow.Arrow> duplicates =
+        IntStream.of(messages.redeliveredBy(focus.culprit()))
+            .filter(
+                message ->
+                    selection.has(messages.sendEvent(message)) && selection.has(focus.culprit()))
+            .mapToObj(message -> arrow(message, focus.culprit(), "duplicate delivery"));
+    return Stream.concat(
+            chosen.stream()
+                .map(it -> arrow(it, messages.receiveEvent(it), focus.messages().get(it))),
+            duplicates)
+        .toList();
+  }
+
+  private DiagramWindow.Arrow arrow(int message, int receive, String deciding) {
     int send = messages.sendEvent(message);
-    int receive = messages.receiveEvent(message);
     return new DiagramWindow.Arrow(
         trace.processNames().get(events.processOf(send)),
         trace.processNames().get(messages.destination(message)),
         columns.of(send),
         receive == Messages.LOST ? null : columns.of(receive),
         isInFlight(message),
-        focus.messages().get(message),
+        deciding,
         fields(message));
   }
 

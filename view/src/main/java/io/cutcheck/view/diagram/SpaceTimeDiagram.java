@@ -41,7 +41,7 @@ public final class SpaceTimeDiagram {
     this.cut = cut;
     this.times = times;
     this.focus = new DiagramFocus(trace, cut, query, reason);
-    this.causes = CausalPaths.of(trace, focus);
+    this.causes = CausalPaths.of(trace, cut, focus);
   }
 
   /** The verdict must be one on this trace. */

@@ -1,11 +1,12 @@
 package io.cutcheck.view.diagram;
 
-import io.cutcheck.check.Reason;
+import io.cutcheck.check.ValueHistory;
 import io.cutcheck.query.Json;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -14,12 +15,7 @@ import java.util.stream.IntStream;
  *
  * @param isOn whether a process ever has it
  */
-record VariableTrack(String name, IntPredicate isOn, Speller speller) {
-  /** Spells the value in one state of a process. */
-  interface Speller {
-    String valueAt(int process, int state);
-  }
-
+record VariableTrack(String name, IntPredicate isOn, IntFunction<ValueHistory> histories) {
   /** The track for {@code term}, {@code txn[17]} or {@code len(txn)}, if the run has that. */
   static Optional<VariableTrack> named(Trace trace, String name) {
     if (trace.variables().get(name) instanceof Variable variable) {
@@ -27,7 +23,12 @@ record VariableTrack(String name, IntPredicate isOn, Speller speller) {
     }
     if (name.startsWith("len(") && name.endsWith(")")) {
       return Optional.ofNullable(trace.maps().get(name.substring(4, name.length() - 1)))
-          .map(map -> of(trace, name, map.sizes()));
+          .map(
+              map ->
+                  new VariableTrack(
+                      name,
+                      isOn(map.sizes()),
+                      process -> ValueHistory.ofSize(trace, process, map.name())));
     }
     int bracket = name.indexOf('[');
     if (bracket > 0
@@ -42,9 +43,11 @@ record VariableTrack(String name, IntPredicate isOn, Speller speller) {
 
   static VariableTrack of(Trace trace, String name, Variable variable) {
     return new VariableTrack(
-        name,
-        process -> variable.first(process) < variable.first(process + 1),
-        (process, state) -> Reason.spell(trace, variable.valueAt(process, state), variable.type()));
+        name, isOn(variable), process -> ValueHistory.ofVariable(trace, process, name));
+  }
+
+  private static IntPredicate isOn(Variable variable) {
+    return process -> variable.first(process) < variable.first(process + 1);
   }
 
   static VariableTrack ofKey(Trace trace, MapVariable map, int key) {
@@ -54,10 +57,7 @@ record VariableTrack(String name, IntPredicate isOn, Speller speller) {
         process ->
             IntStream.range(map.firstOfKey(key), map.firstOfKey(key + 1))
                 .anyMatch(slot -> map.process(map.changeAt(slot)) == process),
-        (process, state) ->
-            map.contains(process, state, key)
-                ? Reason.spell(trace, map.valueAt(process, state, key), map.type())
-                : "absent");
+        process -> ValueHistory.ofEntry(trace, process, map.name(), map.keyText(key)));
   }
 
   static String unquoted(String text) {
@@ -65,6 +65,6 @@ record VariableTrack(String name, IntPredicate isOn, Speller speller) {
   }
 
   String valueAt(int process, int state) {
-    return speller.valueAt(process, state);
+    return histories.apply(process).valueAt(state);
   }
 }

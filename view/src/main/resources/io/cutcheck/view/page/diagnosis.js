@@ -16,12 +16,12 @@ export function diagnosisPanel(verdict, source, found) {
       : held ? 'Looking at the timestamps…' : 'Looking for the nearest miss…'));
     try {
       const diagnosis = await source(margin ? { margin } : {});
-      const timed = 'in_timestamp_order' in diagnosis;
+      const timed = held && diagnosis.sentences.some((sentence) => sentence.includes('timestamps'));
       refill(element, diagnosis.sentences.map((sentence, at, all) => html('p.sentence', sentence, ' ',
         at === all.length - 1 && timed && !margin && !saved
           && button('Find the margin', () => find(true), { class: 'plain', title: 'The least clock skew at which it can hold' }))),
       diagnosis.nearest_miss?.reason.sentences.map((sentence) => html('p.sentence', sentence)),
-      !held && !diagnosis.sentences.length && html('p.quiet', 'There is no nearest miss: no single part of it is enough.'));
+      !held && !diagnosis.sentences.length && html('p.quiet', 'No nearest miss was found.'));
       return diagnosis;
     } catch (error) {
       refill(element, !error.harmless && errorNote(error));

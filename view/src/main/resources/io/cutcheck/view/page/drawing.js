@@ -60,7 +60,7 @@ function dots(lane, row, shown, space, choose) {
     Object.entries(event.set).forEach(([name, value]) => values.set(name, value));
     const x = space.x(event.column);
     if (!space.shows(x)) return null;
-    const marked = shown.marks.some((one) => one.process === lane.process && one.event === event.number);
+    const marked = shown.marks.find((one) => one.process === lane.process && one.event === event.number);
     const later = hasCut(shown) && event.column >= 0;
     const previous = lane.events[index - 1];
     return [event.skipped > 0 && previous && withTooltip(
@@ -69,6 +69,7 @@ function dots(lane, row, shown, space, choose) {
     withTooltip(svg(`g.event.${marked ? 'deciding' : ''}.${later ? 'later' : ''}.${relation(lane, event)}`,
       { 'data-column': event.column, 'data-event': `${lane.process}:${event.number}`, onclick: () => choose(lane, event) },
       svg('circle.target', { cx: x, cy: y, r: Math.min(11, space.zoom / 2 + 1) }),
+      marked?.culprit && svg('circle.culprit', { cx: x, cy: y, r: 10 }),
       svg('circle.dot', { cx: x, cy: y, r: marked ? 6 : Math.min(4, space.zoom / 4 + 1) }),
       event.label && label(event, labelled[labelled.indexOf(event) + 1], row, space)),
     `${lane.process}, event ${number(event.number)} of ${number(lane.length)} (${lane.file}:${event.line})`,

@@ -19,6 +19,7 @@ function sentences(verdict) {
     case 'avoidable':
       return ['Some schedule never passes a cut where this is true.'];
     case 'incomplete':
+      if (!verdict.suggested_budget) return [`Undecided, so this is NOT a pass. It covered ${verdict.coverage}`];
       return [`The budget ran out, so this is NOT a pass: ${verdict.coverage}`,
         ...['at_least', 'at_most'].filter((bound) => bound in verdict)
           .map((bound) => `It is proved to be ${bound.replace('_', ' ')} ${number(verdict[bound])}.`),
@@ -34,17 +35,21 @@ function sentences(verdict) {
   }
 }
 
+const samePlace = (one, other) => one.process === other.process && one.event === other.event;
+
 /** The reason's facts, as the terminal has them. Each leads to its event once that is drawn. */
-function facts({ bindings = [], values, messages, lead_up: leadUp = [] }, marks = [], goTo) {
+function facts({ culprit, bindings = [], values, messages, lead_up: leadUp = [] }, marks = [], goTo) {
   const state = (value) => (value.state === undefined ? '' : ` #${value.state}`);
   const rows = [
+    ...[culprit].filter((event) => event && ![...values, ...messages].some((fact) => samePlace(fact, event)))
+      .map((event) => [`${event.process}: ${event.description}`, event]),
     ...bindings.filter(({ kind }) => kind === 'state').map((one) => [`${one.name} = ${one.value}`, one]),
     ...values.map((value) => [`${value.process}${state(value)}: ${value.variable} = ${value.value}`, value]),
     ...messages.map((sent) => [`${sent.process} -> ${sent.to}${sent.lost ? ' (lost)' : ''}`
       + (sent.fields && `: ${sent.fields}`), sent]),
     ...leadUp.map((event) => [`on the way, ${event.process}: ${event.description}`, event]),
   ].map(([fact, { process, event, file, line }]) => {
-    const mark = marks.find((one) => one.process === process && one.event === event);
+    const mark = marks.find((one) => samePlace(one, { process, event }));
     const place = event === 0 ? 'from the start' : `${file}:${line}`;
     return [html('code.fact', fact),
       mark ? button(place, () => goTo({ process, event, file, line }), { class: 'plain' }) : html('span.quiet', place),
@@ -76,6 +81,7 @@ export async function verdictScreen({ show, signal, options }, run, { suite, nam
         { source: source('diagram', atMiss && { miss: true }), run, reason, options, signal });
       refill(figure, element, other);
       if (reason) refill(evidence, facts(reason, marks, goTo));
+      if (!atMiss) body.querySelector('.guilty')?.replaceChildren(marks.find((mark) => mark.culprit)?.text ?? '');
     } catch (error) {
       refill(figure, errorNote(error));
     }
@@ -98,7 +104,9 @@ export async function verdictScreen({ show, signal, options }, run, { suite, nam
       html(`section.card.tally.reason.${kindOf(verdict)}`,
         description(verdict),
         html('pre.query', verdict.status === 'invalid' ? pointAt(verdict.query, verdict.error) : verdict.query),
-        sentences(verdict).map((sentence) => html(sentence.includes('\n') ? 'pre.query' : 'p.sentence', sentence)),
+        sentences(verdict).map((sentence, at) => (at === 0 && verdict.reason?.culprit
+          ? [html('p.sentence.lead', sentence), html('pre.guilty')]
+          : html(sentence.includes('\n') ? 'pre.query' : 'p.sentence', sentence))),
         verdict.expanded && html('details', html('summary', 'With its definitions written out'), html('pre.query', verdict.expanded)),
         !running && diagnosisPanel(verdict, source('diagnosis'), (found) => draw(figure, evidence, found?.nearest_miss))),
       partlyConfirmed(verdict) && html('p.note.warned', `The independent checker: ${verdict.certified}`),

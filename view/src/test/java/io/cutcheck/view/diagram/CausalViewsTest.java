@@ -69,6 +69,97 @@ class CausalViewsTest {
   }
 
   @Test
+  void aProcessThatIsBoundOnlyThroughItsKeysHasALane() throws Exception {
+    String owner = "{\"set\":{\"owns\":{\"k\":1}}}\n";
+    DiagramWindow window =
+        opening(
+            Map.of("a.jsonl", owner, "b.jsonl", owner),
+            "possibly any(k in q.owns for p, q in pairs(procs) for k in p.owns)");
+    assertThat(window.lanes())
+        .hasSize(2)
+        .allMatch(lane -> lane.deciding() && lane.events().size() == 1 && lane.bands().size() == 1);
+  }
+
+  @Test
+  void theRestartThatErasedAnEntryIsDrawn() throws Exception {
+    String log =
+        """
+        {"label":"append","set":{"log":{"7":1}}}
+        %s{"label":"restart","set":{"log":null}}
+        %1$s{"label":"append","set":{"log":{"7":2}}}
+        """
+            .formatted("{\"label\":\"restart\"}\n".repeat(30));
+    DiagramWindow window =
+        opening(Map.of("a.jsonl", log), "possibly any(p.log[7] == 2 for p in procs)");
+    assertThat(window.lanes().getFirst().events())
+        .extracting(DiagramWindow.Event::number)
+        .containsExactly(1, 32, 63);
+    assertThat(window.marks())
+        .filteredOn(DiagramWindow.Mark::culprit)
+        .extracting(DiagramWindow.Mark::event)
+        .containsExactly(63);
+  }
+
+  @Test
+  void aRequestIsFollowedToWhereItIsDropped() throws Exception {
+    DiagramWindow window =
+        opening(
+            Map.of(
+                "client.jsonl",
+                    "{\"send\":[{\"id\":\"1\",\"to\":\"proxy\",\"data\":{\"kind\":\"pay\"}}]}\n",
+                "proxy.jsonl",
+                    "{\"recv\":[\"1\"],\"send\":[{\"id\":\"2\",\"to\":\"shard\",\"data\":{\"kind\":\"forward\"}}]}\n",
+                "shard.jsonl", NOISE + "{\"label\":\"drop\",\"recv\":[\"2\"]}\n" + NOISE),
+            "possibly ended and any(not any(dst(r) == src(m) for r in received) for m in sent if"
+                + " m.kind == \"pay\")");
+    assertThat(labels(window, 2)).containsExactly("drop");
+  }
+
+  @Test
+  void anotherShardThatUsesTheSameIndexIsNotDrawn() throws Exception {
+    String replica =
+        """
+        {"init":{"shard":%d}}
+        {"set":{"log":{"7":%d}},"send":[{"id":"%2$d","to":"c","data":{"index":7}}]}
+        """;
+    DiagramWindow window =
+        opening(
+            Map.of(
+                "a.jsonl",
+                replica.formatted(1, 1),
+                "b.jsonl",
+                replica.formatted(1, 2),
+                "c.jsonl",
+                replica.formatted(2, 3)),
+            "possibly any(p.shard == q.shard and i in q.log and p.log[i] != q.log[i] for p, q in"
+                + " pairs(procs) for i in p.log)");
+    assertThat(window.lanes())
+        .extracting(DiagramWindow.Lane::process)
+        .containsExactlyInAnyOrder("a", "b");
+  }
+
+  @Test
+  void aDuplicateDeliveryHasAnArrowOfItsOwn() throws Exception {
+    DiagramWindow window =
+        opening(
+            Map.of(
+                "a.jsonl",
+                "{\"send\":[{\"id\":\"m\",\"to\":\"b\"}]}\n",
+                "b.jsonl",
+                "{\"recv\":[\"m\"],\"set\":{\"n\":1}}\n"
+                    + "{\"recv_again\":[\"m\"],\"set\":{\"n\":2}}\n"),
+            "possibly proc(\"b\").n > 1");
+    assertThat(window.messages())
+        .extracting(DiagramWindow.Arrow::deciding)
+        .containsExactly(null, "duplicate delivery");
+  }
+
+  private static DiagramWindow opening(Map<String, String> logs, String query) throws Exception {
+    RunSource run = RunSource.ofLogs("run", logs);
+    return diagram(Traces.read(run), query).window(DiagramRequest.OPENING, run, Limits.DEFAULT);
+  }
+
+  @Test
   void aTransactionShowsItsOwnEventsMessagesAndKey() throws Exception {
     DiagramWindow window = election(request("ballot = 2", "", List.of(), ""));
     assertThat(window.lanes())

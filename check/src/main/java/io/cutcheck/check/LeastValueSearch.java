@@ -1,17 +1,17 @@
-package io.cutcheck.check.diagnosis;
+package io.cutcheck.check;
 
 import java.util.Optional;
 import java.util.function.LongFunction;
 
 /** Finds the least number from 0 up that passes a test which all larger ones pass too. */
-final class LeastValueSearch {
+public final class LeastValueSearch {
   /** The number, and what the test gave for it. */
-  record Passing<T>(long value, T evidence) {}
+  public record Passing<T>(long value, T evidence) {}
 
   private LeastValueSearch() {}
 
   /** Multiplies by 4 until the test passes, and then bisects. Nothing if even the most fails. */
-  static <T> Optional<Passing<T>> upTo(long most, LongFunction<Optional<T>> test) {
+  public static <T> Optional<Passing<T>> upTo(long most, LongFunction<Optional<T>> test) {
     long failing = -1;
     long value = 0;
     Optional<T> evidence = test.apply(value);

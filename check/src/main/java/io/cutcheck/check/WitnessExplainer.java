@@ -1,0 +1,95 @@
+package io.cutcheck.check;
+
+import io.cutcheck.check.WitnessMinimizer.Witness;
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Modality;
+import io.cutcheck.query.Outcome;
+import io.cutcheck.query.Query;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.meter.SafePoint;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.run.TraceRun;
+import io.cutcheck.verify.term.CheckerLimitReached;
+import io.cutcheck.verify.witness.CutEvaluator;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Minimizes one query's witness and gives its {@link Reason}. Both take at most a number of steps
+ * that is in proportion to the run's size, so they are the same on every machine.
+ *
+ * @param ordered the trace, with the ticks of the bound on skew if there is one
+ */
+public record WitnessExplainer(
+    Trace trace, Trace ordered, Query query, ClockSkew skew, SafePoint safePoint) {
+  private static final long STEPS = 10_000_000;
+  private static final long STEPS_PER_EVENT = 25;
+
+  /** The facts take a few evaluations of parts of the predicate, and matter more than the rest. */
+  private static final int MORE_FOR_FACTS = 5;
+
+  /** The {@code held} verdict with a minimal witness and, if it is unexpected, with its reason. */
+  Verdict complete(Verdict verdict, Question question, Certifier certifier) {
+    var held = (Outcome.Held) verdict.outcome();
+    int[] found = held.witness().cut();
+    Witness witness = minimal(found);
+    try {
+      if (!Arrays.equals(witness.cut(), found)) {
+        Meter meter = certifier.meter(0, safePoint);
+        Optional<String> fault =
+            certifier.verifier().witnessFault(question, witness.cut(), List.of(), meter);
+        if (fault.isPresent()) {
+          throw new Unconfirmed(question, "minimizing the witness", fault.get());
+        }
+      }
+    } catch (OutOfSteps | CheckerLimitReached _) {
+      witness = new Witness(found, List.of());
+    }
+    Verdict minimized =
+        verdict.withOutcome(
+            new Outcome.Held(
+                held.method(), Outcome.Witness.of(trace.processNames(), witness.cut())));
+    return verdict.isUnexpected()
+        ? minimized.withDetail(Reason.DETAIL, new ReasonFinder(this, witness).ofVerdict())
+        : minimized;
+  }
+
+  /** The reason at just this cut, which need not be minimal. */
+  Reason reasonAt(int[] cut) {
+    Witness least = minimal(cut);
+    return new ReasonFinder(
+            this, Arrays.equals(least.cut(), cut) ? least : new Witness(cut, List.of()))
+        .ofVerdict();
+  }
+
+  /** The facts at a cut that is no verdict's witness, led by this event if there is one. */
+  public Reason factsAt(int[] cut, Optional<Integer> culprit) {
+    return new ReasonFinder(this, new Witness(cut, List.of())).ofNearMiss(culprit);
+  }
+
+  private Witness minimal(int[] cut) {
+    return query.modality() == Modality.POSSIBLY
+        ? minimize(cut, at -> at.isTrue(query.predicate()))
+        : new Witness(cut, List.of());
+  }
+
+  Witness minimize(int[] cut, Predicate<CutEvaluator> test) {
+    Meter meter = Meter.of(steps(), safePoint);
+    var evaluator = new CutEvaluator(new TraceRun(trace), cut, skew, meter);
+    return new WitnessMinimizer(ordered, it -> test.test(evaluator.at(it)), meter).minimize(cut);
+  }
+
+  CutEvaluator evaluatorOfFacts(int[] cut) {
+    return new CutEvaluator(
+        new TraceRun(trace), cut, skew, Meter.of(MORE_FOR_FACTS * steps(), safePoint));
+  }
+
+  private long steps() {
+    return STEPS + STEPS_PER_EVENT * trace.events().count();
+  }
+}
