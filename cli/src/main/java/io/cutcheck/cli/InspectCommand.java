@@ -1,13 +1,13 @@
 package io.cutcheck.cli;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.cutcheck.check.summary.RunSummary;
-import io.cutcheck.check.summary.RunSummaryJson;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
+import io.cutcheck.view.summary.RunSummary;
+import io.cutcheck.view.summary.RunSummaryJson;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -4,12 +4,12 @@ import static io.cutcheck.cli.TextFormat.count;
 import static io.cutcheck.cli.TextFormat.number;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import io.cutcheck.check.summary.RunSummary;
-import io.cutcheck.check.summary.RunSummary.ClockRange;
-import io.cutcheck.check.summary.RunSummary.MapUse;
-import io.cutcheck.check.summary.RunSummary.Role;
-import io.cutcheck.check.summary.RunSummary.VariableUse;
-import io.cutcheck.check.summary.ValueRange;
+import io.cutcheck.view.summary.RunSummary;
+import io.cutcheck.view.summary.RunSummary.ClockRange;
+import io.cutcheck.view.summary.RunSummary.MapUse;
+import io.cutcheck.view.summary.RunSummary.Role;
+import io.cutcheck.view.summary.RunSummary.VariableUse;
+import io.cutcheck.view.summary.ValueRange;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.cutcheck.view;
 
-import io.cutcheck.check.summary.RunSummary;
-import io.cutcheck.check.summary.ValueRange;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.view.summary.RunSummary;
+import io.cutcheck.view.summary.ValueRange;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;

@@ -1,8 +1,8 @@
-package io.cutcheck.check.summary;
+package io.cutcheck.view.summary;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.cutcheck.check.summary.RunSummary.ClockRange;
-import io.cutcheck.check.summary.RunSummary.VariableUse;
+import io.cutcheck.view.summary.RunSummary.ClockRange;
+import io.cutcheck.view.summary.RunSummary.VariableUse;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.cutcheck.check.summary;
+package io.cutcheck.view.summary;
 
 import io.cutcheck.trace.Strings;
 import io.cutcheck.trace.ValueType;

@@ -1,2 +1,2 @@
 /** Summarises what a run contains, for someone who is about to write a query on it. */
-package io.cutcheck.check.summary;
+package io.cutcheck.view.summary;

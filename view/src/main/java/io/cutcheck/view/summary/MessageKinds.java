@@ -1,11 +1,11 @@
-package io.cutcheck.check.summary;
+package io.cutcheck.view.summary;
 
-import io.cutcheck.check.summary.RunSummary.FieldUse;
-import io.cutcheck.check.summary.RunSummary.MessageKind;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
+import io.cutcheck.view.summary.RunSummary.FieldUse;
+import io.cutcheck.view.summary.RunSummary.MessageKind;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;

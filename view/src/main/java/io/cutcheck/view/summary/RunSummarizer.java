@@ -1,11 +1,5 @@
-package io.cutcheck.check.summary;
+package io.cutcheck.view.summary;
 
-import io.cutcheck.check.summary.RunSummary.ClockRange;
-import io.cutcheck.check.summary.RunSummary.ClockSpan;
-import io.cutcheck.check.summary.RunSummary.FieldUse;
-import io.cutcheck.check.summary.RunSummary.MapUse;
-import io.cutcheck.check.summary.RunSummary.Role;
-import io.cutcheck.check.summary.RunSummary.VariableUse;
 import io.cutcheck.query.fit.LeastSkew;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.Labels;
@@ -14,6 +8,12 @@ import io.cutcheck.trace.Timestamps;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
+import io.cutcheck.view.summary.RunSummary.ClockRange;
+import io.cutcheck.view.summary.RunSummary.ClockSpan;
+import io.cutcheck.view.summary.RunSummary.FieldUse;
+import io.cutcheck.view.summary.RunSummary.MapUse;
+import io.cutcheck.view.summary.RunSummary.Role;
+import io.cutcheck.view.summary.RunSummary.VariableUse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
