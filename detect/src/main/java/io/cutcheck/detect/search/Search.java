@@ -58,10 +58,11 @@ public final class Search {
             program.safePoint());
     try (WorkerSession session = workers.openSession(search)) {
       long walking = stepsForWalking(whole, ANNEALING_EFFORT, budget);
-      Optional<int[]> annealed =
+      Optional<SimulatedAnnealing.Found> annealed =
           walking == 0 ? Optional.empty() : SimulatedAnnealing.witness(whole, walking);
       if (annealed.isPresent()) {
-        return new Decision.Held(METHOD, annealed.get());
+        given.chargeSearch(annealed.get().steps());
+        return new Decision.Held(METHOD, annealed.get().cut());
       }
       UnitLedger.Result result = search.drive(session, budget - walking);
       given.chargeSearch(walking + search.ledger().tally().steps());

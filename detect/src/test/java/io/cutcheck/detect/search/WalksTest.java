@@ -44,6 +44,7 @@ class WalksTest {
         Optional<Decision> walked =
             possibly
                 ? SimulatedAnnealing.witness(program, STEPS)
+                    .map(SimulatedAnnealing.Found::cut)
                     .map(cut -> new Decision.Held("annealing", cut))
                 : BeamSearch.avoid(program.projected(), STEPS)
                     .map(schedule -> new Decision.Avoidable("beam", schedule));

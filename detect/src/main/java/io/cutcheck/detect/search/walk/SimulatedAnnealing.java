@@ -44,11 +44,16 @@ public final class SimulatedAnnealing {
     this.lanes = program.lanesWithEffects();
   }
 
-  public static Optional<int[]> witness(Program program, long budget) {
+  /** A true cut, and the steps that it took to find. */
+  public record Found(int[] cut, long steps) {}
+
+  public static Optional<Found> witness(Program program, long budget) {
     SimulatedAnnealing search = new SimulatedAnnealing(program);
-    return search.run(budget)
-        ? Optional.of(program.space().cutAt(search.walker.positions()))
-        : Optional.empty();
+    if (!search.run(budget)) {
+      return Optional.empty();
+    }
+    int[] cut = program.space().cutAt(search.walker.positions());
+    return Optional.of(new Found(cut, Math.min(budget, search.steps + search.walker.work())));
   }
 
   private boolean run(long budget) {
@@ -64,6 +69,7 @@ public final class SimulatedAnnealing {
       }
       distance.addPulls(pulls);
       jump(pulls);
+      steps += jumpSteps;
       distance.calibrate();
       // What the jump has missed counts for the next one, even if annealing mends it.
       distance.addPulls(pulls);
