@@ -47,7 +47,7 @@ the worst of three.
 | `q09`, as the lowest headroom | 2.2 | 2.8 |
 
 Thirteen other peaks of the payments run, written as they came to mind (spreads, latencies, the fullest inbox, the longest time in doubt), were
-all measured and confirmed in full with no search, in 0.05 to 6.6 s each.
+all measured and confirmed in full, in 0.05 to 6.6 s each.
 
 ## Smaller decisions
 

@@ -70,13 +70,7 @@ final class CheckCommand implements Callable<Integer> {
               + " checks only witnesses.")
   private boolean certify;
 
-  @Option(
-      names = "--budget",
-      paramLabel = "STEPS",
-      converter = StepCountConverter.class,
-      description =
-          "The limit on a query's work, for queries that give none (default: ${DEFAULT-VALUE}).")
-  private long budget = CheckOptions.DEFAULT_BUDGET;
+  @Mixin private BudgetOption budget;
 
   @Option(
       names = "--threads",
@@ -95,7 +89,7 @@ final class CheckCommand implements Callable<Integer> {
     List<RunSource> sources = runs.stream().map(InputFiles::run).toList();
     CheckOptions options =
         CheckOptions.DEFAULT
-            .withBudget(budget)
+            .withBudget(budget.steps())
             .withProofs(proofs)
             .withCertify(certify)
             .withWorkers(Workers.threads(threads));

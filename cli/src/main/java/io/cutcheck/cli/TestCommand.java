@@ -23,7 +23,6 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -45,13 +44,7 @@ final class TestCommand implements Callable<Integer> {
 
   @Mixin private SuiteOverrideOptions options;
 
-  @Option(
-      names = "--budget",
-      paramLabel = "STEPS",
-      converter = StepCountConverter.class,
-      description =
-          "The limit on a query's work, for queries that give none (default: ${DEFAULT-VALUE}).")
-  private long budget = CheckOptions.DEFAULT_BUDGET;
+  @Mixin private BudgetOption budget;
 
   @Mixin private LimitOptions limits;
 
@@ -94,7 +87,7 @@ final class TestCommand implements Callable<Integer> {
     }
     try {
       Checker checker = new Checker(Traces.read(RunSource.of(run), limits.limits()));
-      CheckOptions how = CheckOptions.DEFAULT.withBudget(budget);
+      CheckOptions how = CheckOptions.DEFAULT.withBudget(budget.steps());
       checker.report("", new Suite(questions), how).verdicts().forEach(it -> judge(it, run));
     } catch (RejectedRun e) {
       questions.forEach(it -> miss(it.name(), run, "its logs are rejected: " + e.getMessage()));

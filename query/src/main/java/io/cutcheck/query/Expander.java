@@ -203,7 +203,8 @@ final class Expander {
   }
 
   private void writeInParentheses(Stretch stretch) {
-    boolean needed = stretch.to - stretch.from > 1;
+    // A word in the place of a closing bracket could run into the next: "f(x)and y".
+    boolean needed = stretch.to - stretch.from > 1 || stretch.frame.use().text().endsWith(")");
     if (needed) {
       append("(", stretch.frame.use());
     }

@@ -56,7 +56,8 @@ class DefinitionsTest {
       textBlock =
           """
           credits > cap                                @ (sum(m.credits for m in inflight)) > 10000
-          3 * two - floor // cap == one()              @ 3 * (1 + 1) - (-5) // 10000 == 1
+          3 * two - floor // cap == one()              @ 3 * (1 + 1) - (-5) // 10000 == (1)
+          one()in[1]or cap>0                           @ (1)in[1]or 10000>0
           on and 1 in [cap, floor]                     @ true and 1 in [10000, (-5)]
           any(p[column] > 0 for p in procs(replicas))  @ any(p["committed"] > 0 for p in procs("r*"))
           boss.x > 0 and any(true for p, q in pairs(fleet)) @ (proc("r1")).x > 0 and any(true for p, q in pairs((procs("r*"))))
