@@ -11,6 +11,7 @@ import io.cutcheck.detect.join.scan.JoinExecution;
 import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.MovingCut;
+import io.cutcheck.detect.order.TickIndex;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
@@ -39,6 +40,7 @@ public final class JoinSolver {
   private final EventOrder order;
   private final ClusterClocks clusters;
   private final RunIndexes indexes;
+  private final TickIndex ticks;
 
   /** The order must be a whole run's, not a slice. */
   public JoinSolver(EventOrder order) {
@@ -49,6 +51,7 @@ public final class JoinSolver {
   public JoinSolver(ClusterClocks clusters) {
     this.order = clusters.order();
     this.clusters = clusters;
+    this.ticks = new TickIndex(order);
     this.indexes = new RunIndexes(order.trace());
   }
 
@@ -126,7 +129,7 @@ public final class JoinSolver {
       }
 
       CutBounds bounds =
-          new CutBounds(clusters, range.get().least(), range.get().greatest(), meter);
+          new CutBounds(clusters, ticks, range.get().least(), range.get().greatest(), meter);
       JoinContext context = new JoinContext(clusters, indexes, columns, bounds, meter);
       return resultOf(new JoinExecution(alternative, modality, context), query);
     } catch (OutOfSteps _) {

@@ -35,11 +35,7 @@ public final class GroupClocks {
       position[members[member]] = member;
     }
     sweepForward(order, position);
-    for (int member = 0; member < members.length; member++) {
-      for (int other = 0; other < members.length; other++) {
-        invert(member, other);
-      }
-    }
+    invert();
   }
 
   /** How many entries the clocks of such a group have. */
@@ -76,7 +72,9 @@ public final class GroupClocks {
     int width = members.length;
     int[] clocks = least[member];
     int row = (done[member] + 1) * width;
-    System.arraycopy(clocks, row - width, clocks, row, width);
+    for (int other = row; other < row + width; other++) {
+      clocks[other] = clocks[other - width];
+    }
     int event = events.first(members[member]) + done[member];
     for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
       int send = needs.target(edge);
@@ -95,15 +93,21 @@ public final class GroupClocks {
     return true;
   }
 
-  /** The other may go on for as long as it knows of no later state of the member. */
-  private void invert(int member, int other) {
-    int last = events.countOf(members[other]);
-    int reached = 0;
-    for (int state = 0; state <= events.countOf(members[member]); state++) {
-      while (reached < last && least(other, reached + 1, member) <= state) {
-        reached++;
+  /** Another may go on for as long as it knows of no later state of the member. */
+  private void invert() {
+    int width = members.length;
+    for (int other = 0; other < width; other++) {
+      int[] known = least[other];
+      for (int state = 0, row = 0; row < known.length; state++, row += width) {
+        for (int member = 0; member < width; member++) {
+          greatest[member][known[row + member] * width + other] = state;
+        }
       }
-      greatest[member][state * members.length + other] = reached;
+    }
+    for (int[] clocks : greatest) {
+      for (int entry = width; entry < clocks.length; entry++) {
+        clocks[entry] = Math.max(clocks[entry], clocks[entry - width]);
+      }
     }
   }
 }

@@ -52,6 +52,11 @@ public sealed interface Scalar {
       return List.of(state);
     }
 
+    /** The same entry's presence, or else its value. */
+    public OfEntry reading(boolean itsPresence) {
+      return new OfEntry(state, map, key, keyIsText, itsPresence);
+    }
+
     /** Whether both read the same entry of the same state. */
     public boolean isSameEntry(OfEntry other) {
       return state.equals(other.state)

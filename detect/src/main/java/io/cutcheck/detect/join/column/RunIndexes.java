@@ -3,8 +3,10 @@ package io.cutcheck.detect.join.column;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -15,6 +17,7 @@ public final class RunIndexes {
   private final Trace trace;
   private final int[] origins;
   private final Map<MapVariable, EntryIndex> entries = new ConcurrentHashMap<>();
+  private final Map<List<MapVariable>, int[]> keyNumbers = new ConcurrentHashMap<>();
   private volatile Boolean timestampsNeverFall;
 
   public RunIndexes(Trace trace) {
@@ -34,6 +37,21 @@ public final class RunIndexes {
 
   public EntryIndex entriesOf(MapVariable map) {
     return entries.computeIfAbsent(map, _ -> new EntryIndex(map, origins));
+  }
+
+  /** Takes the number of a key of one map to its number in another, which may be negative. */
+  public IntUnaryOperator keyNumbers(MapVariable from, MapVariable to) {
+    if (from == to) {
+      return key -> key;
+    }
+    int[] numbers =
+        keyNumbers.computeIfAbsent(
+            List.of(from, to),
+            _ ->
+                IntStream.range(0, from.keyCount())
+                    .map(it -> to.keyOfCode(from.keyCode(it)))
+                    .toArray());
+    return key -> numbers[key];
   }
 
   /** Whether no process's {@code ts} is ever less than in its state before. */

@@ -3,6 +3,7 @@ package io.cutcheck.detect.join.interval;
 import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.GroupClocks;
+import io.cutcheck.detect.order.TickIndex;
 import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
@@ -18,7 +19,7 @@ public final class CutBounds {
   /** Clocks cost a pass over their cluster, which a few cases do not repay. */
   private static final int EVENTS_PER_REQUEST = 128;
 
-  private static final int STEPS_PER_SEARCH = 12;
+  private static final int STEPS_PER_SEARCH = 8;
 
   private final EventOrder order;
   private final Events events;
@@ -38,13 +39,11 @@ public final class CutBounds {
 
   public final int[] lastTick = new int[Batch.CAPACITY];
 
-  /** By process, where the last search of the timeline ended. The next is mostly near there. */
-  private final int[] lastFrom;
-
-  private final int[] lastTo;
+  private final TickIndex ticks;
 
   /** Both bounds must be consistent cuts of the order. */
-  public CutBounds(ClusterClocks clusters, int[] least, int[] greatest, Meter meter) {
+  public CutBounds(
+      ClusterClocks clusters, TickIndex ticks, int[] least, int[] greatest, Meter meter) {
     this.order = clusters.order();
     this.events = order.events();
     this.clusters = clusters;
@@ -54,8 +53,7 @@ public final class CutBounds {
     this.singleCut = Arrays.equals(least, greatest);
     this.clocks = new GroupClocks[least.length];
     this.requests = new int[least.length];
-    this.lastFrom = new int[least.length];
-    this.lastTo = new int[least.length];
+    this.ticks = ticks;
   }
 
   /** The process's least state in any case. */
@@ -82,7 +80,9 @@ public final class CutBounds {
     int size = batch.size();
     allStates(process, from, to, size);
     if (!singleCut) {
-      narrowByClocks(batch, process, from, to);
+      for (int window : batch.windows()) {
+        narrowByWindow(batch, window, process, from, to, true);
+      }
       if (findTicks(batch)) {
         narrowByTicks(process, from, to, size);
       }
@@ -92,17 +92,10 @@ public final class CutBounds {
     }
   }
 
-  /** Narrows ranges by each window on the same process or cluster. They may end up empty. */
-  public void narrowByClocks(Batch batch, int[] process, int[] from, int[] to) {
-    for (int window : batch.windows()) {
-      if (batch.column(window) != process) {
-        narrowByWindow(batch, window, process, from, to);
-        meter.charge(batch.size());
-      }
-    }
-  }
-
-  private void narrowByWindow(Batch batch, int window, int[] process, int[] from, int[] to) {
+  /** Narrows ranges by a window on the same process or cluster. They may end up empty. */
+  public void narrowByWindow(
+      Batch batch, int window, int[] process, int[] from, int[] to, boolean byClocks) {
+    meter.charge(batch.size());
     int[] other = batch.column(window);
     int[] otherFrom = batch.column(window + 1);
     int[] otherTo = batch.column(window + 2);
@@ -110,7 +103,9 @@ public final class CutBounds {
       if (other[row] == process[row]) {
         from[row] = Math.max(from[row], otherFrom[row]);
         to[row] = Math.min(to[row], otherTo[row]);
-      } else if (clusters.areClustered(other[row], process[row]) && hasClocks(other[row])) {
+      } else if (byClocks
+          && clusters.areClustered(other[row], process[row])
+          && hasClocks(other[row])) {
         GroupClocks group = clocks[other[row]];
         int member = clusters.positionOf(other[row]);
         int place = clusters.positionOf(process[row]);
@@ -161,16 +156,11 @@ public final class CutBounds {
       int own = process[row];
       int first = events.first(own);
       if (from[row] < to[row] && timeline.until(first + from[row]) < firstTick[row]) {
-        lastFrom[own] =
-            timeline.firstUndoneAt(
-                firstTick[row], first + from[row], first + to[row], lastFrom[own]);
-        from[row] = lastFrom[own] - first;
+        from[row] = ticks.leastState(timeline, own, firstTick[row], from[row], to[row]);
         searches++;
       }
       if (from[row] < to[row] && timeline.since(first + to[row] - 1) > lastTick[row]) {
-        lastTo[own] =
-            timeline.firstBeyond(lastTick[row], first + from[row], first + to[row], lastTo[own]);
-        to[row] = lastTo[own] - first;
+        to[row] = ticks.greatestState(timeline, own, lastTick[row], from[row], to[row]);
         searches++;
       }
     }

@@ -5,12 +5,14 @@ import io.cutcheck.detect.join.column.EntryIndex;
 import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.join.column.Steps;
 import io.cutcheck.trace.ValueType;
+import java.util.function.LongToIntFunction;
 
 /** Reads a map's value at a key, or whether it has the key, over ranges of states. */
 public final class EntryNode extends Node {
   private final Scalar.OfEntry entry;
   private final StateRange state;
   private final Node key;
+  private final LongToIntFunction numberOf;
   private final EntryIndex index;
   private final Steps steps;
   private final int[] origins;
@@ -27,11 +29,18 @@ public final class EntryNode extends Node {
   private int keyEnd;
   private int lastOffset;
 
-  public EntryNode(Scalar.OfEntry entry, StateRange state, Node key, RunIndexes indexes) {
+  /** {@code numberOf} takes a value of the key to its number in the map, or a negative one. */
+  public EntryNode(
+      Scalar.OfEntry entry,
+      StateRange state,
+      Node key,
+      LongToIntFunction numberOf,
+      RunIndexes indexes) {
     super(state.isSingle() && key.isExact());
     this.entry = entry;
     this.state = state;
     this.key = key;
+    this.numberOf = numberOf;
     this.index = indexes.entriesOf(entry.map());
     this.steps = index.steps();
     this.origins = indexes.origins();
@@ -57,7 +66,7 @@ public final class EntryNode extends Node {
   }
 
   private void seek(long value) {
-    int number = entry.keyIsText() ? entry.map().keyOfCode(value) : entry.map().keyOfInteger(value);
+    int number = numberOf.applyAsInt(value);
     keyValue = value;
     keyStart = number < 0 ? 0 : index.firstOfKey(number);
     keyEnd = number < 0 ? 0 : index.firstOfKey(number + 1);
@@ -74,13 +83,13 @@ public final class EntryNode extends Node {
     firstSlots[row] = first;
     lastSlots[row] = last;
     boolean startsUnset = first < keyStart || steps.start(first) < origin;
-    if (startsUnset && first == last) {
-      low[row] = 0;
-      high[row] = 0;
+    if (first == last) {
+      low[row] = startsUnset ? 0 : valueIn(first);
+      high[row] = low[row];
     } else if (entry.presence()) {
       // Two removals never follow each other, so of several slots one has the key.
       low[row] = startsUnset || index.hasRemoval(first, last) ? 0 : 1;
-      high[row] = first < last ? 1 : low[row];
+      high[row] = 1;
     } else if (startsUnset) {
       steps.bound(first + 1, last, low, high, row);
       low[row] = Math.min(low[row], 0);
@@ -88,6 +97,10 @@ public final class EntryNode extends Node {
     } else {
       steps.bound(first, last, low, high, row);
     }
+  }
+
+  private long valueIn(int slot) {
+    return !entry.presence() ? steps.value(slot) : index.isRemoval(slot) ? 0 : 1;
   }
 
   @Override

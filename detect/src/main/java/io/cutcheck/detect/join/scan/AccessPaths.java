@@ -103,8 +103,7 @@ final class AccessPaths {
     Table table =
         new TableBuilder(scope.context, List.of(state.name(), key), restated)
             .holders(
-                entry.map(),
-                state.stepsBack(),
+                new Scalar.OfEntry(state, entry.map(), ownKey, entry.keyIsText(), false),
                 knownState ? counts : isCounted(real),
                 sidesOf(restated, Set.of(real, key)));
     return new Source(table, restated);

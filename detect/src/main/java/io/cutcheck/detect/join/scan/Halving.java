@@ -41,8 +41,13 @@ final class Halving implements Stage {
 
   private static final int MOST_SPLIT_WINDOWS = 20;
 
-  /** A first batch is small, so that one deep case is followed to its end before many others. */
-  private static final int FIRST_BATCH = 8;
+  /**
+   * Batches start small, and stay so if their rows are dear. Then a deep case is followed to its
+   * end before many others are begun.
+   */
+  private static final int FIRST_BATCH = 2;
+
+  private static final long MOST_STEPS_PER_BATCH = 64L * Batch.CAPACITY;
 
   /** The parts that are made at one depth. */
   private static final class Round {
@@ -66,6 +71,9 @@ final class Halving implements Stage {
   private final Splits scratch = new Splits();
   private final int[] open = new int[Batch.CAPACITY];
   private final int[] closed = new int[Batch.CAPACITY];
+
+  /** What the last test cost. */
+  private long stepsPerRow = 1;
 
   Halving(Scope scope, Goal goal, Sink sink) {
     this.context = scope.context;
@@ -108,11 +116,14 @@ final class Halving implements Stage {
 
   private boolean test(Batch batch) {
     goal.narrowing().push(batch);
-    if (!goal.conditions().apply(batch)) {
-      return false;
+    long before = context.meter.used();
+    int rows = Math.max(1, batch.size());
+    if (goal.conditions().apply(batch)) {
+      goal.values().forEach(value -> value.evaluate(batch));
     }
-    goal.values().forEach(value -> value.evaluate(batch));
-    return true;
+    // What a batch costs whatever its size is no reason to keep batches small.
+    stepsPerRow = Math.max(1, (context.meter.used() - before - MOST_STEPS_PER_BATCH / 16) / rows);
+    return batch.size() > 0;
   }
 
   private void settle(Batch batch, int depth) {
@@ -196,7 +207,9 @@ final class Halving implements Stage {
       round.to[round.size] = next - 1;
       from = next;
       if (++round.size == round.limit) {
-        round.limit = Math.min(2 * round.limit, Batch.CAPACITY);
+        round.limit =
+            Math.clamp(
+                MOST_STEPS_PER_BATCH / stepsPerRow, 1, Math.min(2 * round.limit, Batch.CAPACITY));
         flush(batch, round, depth);
       }
     }

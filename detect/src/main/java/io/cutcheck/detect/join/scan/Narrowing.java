@@ -36,7 +36,7 @@ final class Narrowing implements Stage {
     }
     matches.dropLaterCases(batch);
     if (batch.windows().length > 1) {
-      byClocks(batch);
+      byWindows(batch, true);
       if (filter.apply(batch) && bounds.findTicks(batch)) {
         byTicks(batch);
       }
@@ -50,18 +50,40 @@ final class Narrowing implements Stage {
     }
   }
 
-  private void byClocks(Batch batch) {
+  /** A message often names the process of a state, and then that alone may settle the case. */
+  void byMessages(Batch batch) {
+    if (Arrays.stream(batch.windows()).anyMatch(this::isOfMessage)
+        && !Arrays.stream(batch.windows()).allMatch(this::isOfMessage)) {
+      byWindows(batch, false);
+    }
+  }
+
+  /** Nothing reads a message's window, so it only has to meet each other one once. */
+  private void byWindows(Batch batch, boolean byClocks) {
     for (int window : batch.windows()) {
-      bounds.narrowByClocks(
-          batch, batch.column(window), batch.column(window + 1), batch.column(window + 2));
+      for (int other : batch.windows()) {
+        if (isOfMessage(window) ? isOfMessage(other) && other > window : other != window) {
+          bounds.narrowByWindow(
+              batch,
+              other,
+              batch.column(window),
+              batch.column(window + 1),
+              batch.column(window + 2),
+              byClocks);
+        }
+      }
     }
     Arrays.fill(empty, 0, batch.size(), 0);
     dropEmpty(batch);
   }
 
+  private boolean isOfMessage(int window) {
+    return context.windowAt(window) == JoinContext.Window.MESSAGE;
+  }
+
   private void byTicks(Batch batch) {
     for (int window : batch.windows()) {
-      if (context.windowAt(window) != JoinContext.Window.MESSAGE) {
+      if (!isOfMessage(window)) {
         bounds.narrowByTicks(
             batch.column(window), batch.column(window + 1), batch.column(window + 2), batch.size());
       }

@@ -55,8 +55,8 @@ final class Pipeline {
       if (place < paths.size() - 1) {
         stage = then(new Narrowing(scope, knownAfter(place), matches), stage);
       }
-      stage = new Filter(scope, completedBy(place)).before(stage);
-      Stage narrowing = new Narrowing(scope, List.of(), matches);
+      Narrowing narrowing = new Narrowing(scope, List.of(), matches);
+      stage = then(narrowing::byMessages, new Filter(scope, completedBy(place)).before(stage));
       stage = probe(place, Nest.OUTERMOST, Optional.of(narrowing), stage, probes);
     }
     scope.context.loops.add(probes.reversed());

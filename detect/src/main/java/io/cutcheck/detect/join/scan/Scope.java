@@ -20,6 +20,7 @@ import io.cutcheck.detect.join.interval.ReachedStateNode;
 import io.cutcheck.detect.join.interval.StateRange;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.trace.Events;
+import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Messages;
 import java.util.Collection;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongToIntFunction;
 
 /** Some names with their slots. It compiles the scalars that read them to {@link Node}s. */
 final class Scope {
@@ -106,8 +108,7 @@ final class Scope {
       case Scalar.OfMessage read -> attribute(read);
       case Scalar.OfKey(BoundName key, boolean asText) ->
           new MemberNode(slots.get(key), asText ? key.map()::keyCode : key.map()::keyInteger);
-      case Scalar.OfEntry read ->
-          new EntryNode(read, range(read.state()), compile(read.key()), context.indexes);
+      case Scalar.OfEntry read -> entry(read);
       case Scalar.HappensBefore it ->
           new HappensBeforeNode(range(it.earlier()), range(it.later()), context.reachability);
       case Scalar.AtFullCut _ -> compile(Scalars.allDone(context.trace.processNames().size()));
@@ -144,6 +145,19 @@ final class Scope {
 
   private StateRange range(StateTerm state) {
     return new StateRange(state, slots.get(state.name()), context.trace);
+  }
+
+  /** A name's key has a number already, so it needs no lookup by its text. */
+  private Node entry(Scalar.OfEntry read) {
+    MapVariable map = read.map();
+    StateRange state = range(read.state());
+    if (read.key() instanceof Scalar.OfKey(BoundName name, _)) {
+      IntUnaryOperator numbers = context.indexes.keyNumbers(name.map(), map);
+      Node key = new MemberNode(slots.get(name), number -> number);
+      return new EntryNode(read, state, key, it -> numbers.applyAsInt((int) it), context.indexes);
+    }
+    LongToIntFunction lookUp = read.keyIsText() ? map::keyOfCode : map::keyOfInteger;
+    return new EntryNode(read, state, compile(read.key()), lookUp, context.indexes);
   }
 
   private Node inCut(BoundName name, StateTerm.Anchor anchor) {

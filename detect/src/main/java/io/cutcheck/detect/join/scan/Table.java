@@ -92,6 +92,10 @@ final class Table {
     met.add(condition);
   }
 
+  void markAsSingle(Scalar scalar) {
+    singleValued.put(scalar, true);
+  }
+
   /** Whether the scalar has one value in each row, so that the rows can be hashed by it. */
   boolean hasSingleValues(Scalar scalar) {
     return determines(scalar) && singleValued.computeIfAbsent(scalar, this::testSingleValues);
@@ -196,7 +200,7 @@ final class Table {
   void append(Batch rows) {
     for (int i = 0; i < slots.length; i++) {
       if (size + rows.size() > columns[i].length) {
-        columns[i] = Arrays.copyOf(columns[i], 4 * columns[i].length);
+        columns[i] = Arrays.copyOf(columns[i], 2 * columns[i].length);
       }
       System.arraycopy(rows.column(slots[i]), 0, columns[i], size, rows.size());
     }
@@ -234,7 +238,9 @@ final class Table {
       read.evaluate(rowsFrom(start));
       splits.reset(0);
       read.proposeSplits(batch, Batch.ALL_ROWS, batch.size(), splits);
+      int before = parts.size;
       parts.appendParts(batch, splits);
+      scope.context.meter.charge(2L * (parts.size - before));
     }
     System.arraycopy(parts.columns, 0, columns, 0, columns.length);
     size = parts.size;
@@ -247,7 +253,6 @@ final class Table {
     int[] to = rows.column(slots[2]);
     for (int row = 0; row < rows.size(); row++) {
       int changes = splits.has(row) ? splits.changeCount(row) : 0;
-      scope.context.meter.charge(2L * changes);
       int first = from[row];
       for (int change = 0; change <= changes; change++) {
         int next = change == changes ? to[row] + 1 : splits.stateAfter(row, change);
@@ -259,7 +264,7 @@ final class Table {
 
   private void appendRange(int process, int from, int to, int key) {
     if (size == columns[0].length) {
-      Arrays.setAll(columns, i -> Arrays.copyOf(columns[i], 4 * size));
+      Arrays.setAll(columns, i -> Arrays.copyOf(columns[i], 2 * size));
     }
     columns[names.size() == 1 ? 0 : 3][size] = key;
     columns[0][size] = process;

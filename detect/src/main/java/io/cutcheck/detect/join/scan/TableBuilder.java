@@ -15,6 +15,7 @@ import io.cutcheck.trace.Messages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -70,12 +71,22 @@ final class TableBuilder {
     return table;
   }
 
-  /** The stretches in which a process has a key of the map, so many states before the name's. */
-  Table holders(MapVariable map, int stepsBack, boolean oneRowEach, List<Scalar> sides) {
-    fill(() -> addEntries(map, stepsBack));
-    table.joinRanges(oneRowEach);
+  /** The stretches in which a process has the entry, which is of the table's state and key. */
+  Table holders(Scalar.OfEntry entry, boolean oneRowEach, List<Scalar> sides) {
+    Scalar present = entry.reading(true);
+    Scalar value = entry.reading(false);
+    conditions.removeIf(present::equals);
+    table.markAsMet(present);
+    fill(() -> addEntries(entry.map(), entry.state().stepsBack()));
+    if (!oneRowEach && sides.contains(value)) {
+      table.markAsSingle(value);
+    } else {
+      table.joinRanges(oneRowEach);
+    }
     if (!oneRowEach) {
-      sides.stream().filter(table::determines).forEach(side -> cutAt(side, false));
+      sides.stream()
+          .filter(side -> table.determines(side) && !side.equals(value))
+          .forEach(side -> cutAt(side, false));
     }
     return table;
   }
@@ -114,7 +125,10 @@ final class TableBuilder {
   private void addMessages() {
     Messages messages = context.trace.messages();
     Events events = context.trace.events();
-    boolean all = name.sort() == BoundName.Sort.SENT_MESSAGE;
+    boolean all =
+        name.sort() == BoundName.Sort.SENT_MESSAGE
+            || name.sort() == BoundName.Sort.IN_FLIGHT_MESSAGE
+                && Arrays.stream(name.processes()).allMatch(it -> bounds.least(it) == 0);
     for (int process : name.processes()) {
       int first = events.first(process);
       int end = messages.firstSent(first + bounds.greatest(process));
@@ -147,12 +161,12 @@ final class TableBuilder {
   private void addEntries(MapVariable map, int stepsBack) {
     EntryIndex index = context.indexes.entriesOf(map);
     int[] origins = context.indexes.origins();
-    MapVariable named = table.key().map();
+    IntUnaryOperator ownKeys = context.indexes.keyNumbers(map, table.key().map());
     int[] keys = batch.column(scope.slotOf(table.key()));
     boolean[] inDomain = new boolean[origins.length];
     Arrays.stream(name.processes()).forEach(process -> inDomain[process] = true);
     for (int key = 0; key < map.keyCount(); key++) {
-      int ownKey = named == map ? key : named.keyOfCode(map.keyCode(key));
+      int ownKey = ownKeys.applyAsInt(key);
       int end = ownKey < 0 ? 0 : index.firstOfKey(key + 1);
       for (int slot = index.firstOfKey(key); slot < end; slot++) {
         int process = index.process(slot);
