@@ -208,7 +208,8 @@ public final class Checker {
     String method = decision.method();
     return switch (decision) {
       case Decision.Held held -> {
-        Optional<String> fault = verifier.witnessFault(question, held.witness(), List.of(), meter);
+        Optional<String> fault =
+            verifier.witnessFault(question, held.witness(), held.tuple(), meter);
         if (fault.isPresent()) {
           throw new Unconfirmed(question, method, fault.get());
         }

@@ -1,7 +1,9 @@
 package io.cutcheck.detect;
 
 import io.cutcheck.query.Schedule;
+import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Derivation;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -15,10 +17,13 @@ public sealed interface Decision {
     return Optional.empty();
   }
 
-  /** There is a derivation exactly for {@code definitely}. */
-  record Held(String method, int[] witness, Optional<Derivation> derivation) implements Decision {
+  /**
+   * There is a derivation exactly for {@code definitely}. The tuple spares the checker a search.
+   */
+  record Held(String method, int[] witness, Optional<Derivation> derivation, List<Binding> tuple)
+      implements Decision {
     public Held(String method, int[] witness) {
-      this(method, witness, Optional.empty());
+      this(method, witness, Optional.empty(), List.of());
     }
   }
 

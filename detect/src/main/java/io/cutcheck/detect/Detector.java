@@ -55,13 +55,14 @@ public final class Detector {
     Plan plan = planner.plan(query, budget.planning());
     String method = describe(plan, RuleEntry::name, "+");
     return switch (plan.conclusion()) {
-      case Conclusion.Witness(int[] cut) -> new Decision.Held(method, cut);
+      case Conclusion.Witness it ->
+          new Decision.Held(method, it.cut(), Optional.empty(), it.tuple());
       case Conclusion.Refuted(Derivation derivation) -> {
         String coverage = "all cuts: " + describe(plan, it -> it.name() + " " + it.summary(), "; ");
         yield new Decision.NeverHeld(method, coverage, derivation);
       }
       case Conclusion.Unavoidable it ->
-          new Decision.Held(method, it.cut(), Optional.of(it.derivation()));
+          new Decision.Held(method, it.cut(), Optional.of(it.derivation()), List.of());
       case Conclusion.Avoided it -> new Decision.Avoidable(method, it.schedule(), it.neverTrue());
       case Conclusion.Open _, Conclusion.TooLarge _ when budget.stoppedPlanning() ->
           new Decision.Incomplete(

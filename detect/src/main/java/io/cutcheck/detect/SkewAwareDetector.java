@@ -69,7 +69,10 @@ public final class SkewAwareDetector {
     return switch (decision) {
       case Decision.Held held ->
           new Decision.Held(
-              held.method(), Arrays.copyOf(held.witness(), processes), held.derivation());
+              held.method(),
+              Arrays.copyOf(held.witness(), processes),
+              held.derivation(),
+              held.tuple());
       case Decision.Avoidable avoidable ->
           new Decision.Avoidable(
               avoidable.method(),

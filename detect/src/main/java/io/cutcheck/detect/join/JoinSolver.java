@@ -139,13 +139,14 @@ public final class JoinSolver {
 
   private JoinResult resultOf(JoinExecution execution, JoinQuery query) {
     if (execution.match().isPresent()) {
-      int[] needed = execution.match().get().leastStates();
+      JoinExecution.Match match = execution.match().get();
+      int[] needed = match.leastStates();
       MovingCut closure = order.rising();
       for (int process = 0; process < needed.length; process++) {
         closure.moveTo(process, needed[process]);
       }
       closure.settle();
-      return new JoinResult.Match(closure.cut(), needed, execution.match().get().greatestStates());
+      return new JoinResult.Match(closure.cut(), needed, match.greatestStates(), match.tuple());
     }
     return execution.isComplete()
         ? noMatch(execution.loops(query.spans()))

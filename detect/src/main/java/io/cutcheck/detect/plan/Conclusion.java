@@ -3,15 +3,17 @@ package io.cutcheck.detect.plan;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Schedule;
+import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Derivation;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** What a rule has found out about a goal. */
 public sealed interface Conclusion {
-  /** For {@code possibly}: the predicate is true at this cut. */
-  record Witness(int[] cut) implements Conclusion {}
+  /** For {@code possibly}: the predicate is true at this cut, and of this tuple if there is one. */
+  record Witness(int[] cut, List<Binding> tuple) implements Conclusion {}
 
   /** For {@code possibly}: the predicate is false at every cut. */
   record Refuted(Derivation derivation) implements Conclusion {}
@@ -41,7 +43,7 @@ public sealed interface Conclusion {
   record TooLarge() implements Conclusion {}
 
   static Conclusion witness(int[] cut) {
-    return new Witness(cut);
+    return new Witness(cut, List.of());
   }
 
   static Conclusion refuted(Derivation derivation) {

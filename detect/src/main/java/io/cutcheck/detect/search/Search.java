@@ -16,6 +16,7 @@ import io.cutcheck.detect.search.walk.WitnessSweeps;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -108,7 +109,8 @@ public final class Search {
                 Optional.of(
                     new Derivation.SchedulesSearched(
                         IntStream.range(0, order.events().processCount()).toArray(),
-                        levels.steps())));
+                        levels.steps())),
+                List.of());
         case LevelSearch.Avoided avoided -> new Decision.Avoidable(METHOD, avoided.schedule());
         case LevelSearch.OutOfBudget(int done, int all, long cuts) ->
             incomplete(

@@ -85,7 +85,7 @@ class JoinSolverTest {
                     solver.solve(
                         JoinQuery.of(query.predicate(), trace).orElseThrow(), Meter.unlimited());
                 String where = run + ": " + query.text();
-                if (result instanceof JoinResult.Match(int[] cut, _, _)) {
+                if (result instanceof JoinResult.Match(int[] cut, _, _, _)) {
                   assertThat(truth.isWitness(query, cut)).as(where).isTrue();
                   matches.incrementAndGet();
                 } else {

@@ -9,6 +9,7 @@ import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.JoinPlan;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,16 +21,21 @@ import java.util.stream.Stream;
 /** One run of a {@link ConjunctiveQuery} over the cuts of a context. */
 public final class JoinExecution {
   /** The query is true at every consistent cut between these states, and there is such a cut. */
-  public record Match(int[] leastStates, int[] greatestStates) {}
+  public record Match(int[] leastStates, int[] greatestStates, List<Binding> tuple) {}
 
   private final JoinContext context;
+  private final Scope scope;
   private final Matches matches;
   private boolean complete;
 
   /** For {@code definitely}, every schedule must also pass through a match. */
   public JoinExecution(ConjunctiveQuery query, Modality modality, JoinContext context) {
     this.context = context;
-    this.matches = new Matches(context);
+    this.scope =
+        Scope.of(
+            context,
+            Stream.concat(query.namedProcesses().stream(), query.names().stream()).toList());
+    this.matches = new Matches(scope, query.names());
     try {
       run(query, modality);
       complete = true;
@@ -63,8 +69,7 @@ public final class JoinExecution {
 
   private void run(ConjunctiveQuery query, Modality modality) {
     Set<BoundName> named = query.namedProcesses();
-    Scope scope = Scope.of(context, Stream.concat(named.stream(), query.names().stream()).toList());
-    Batch start = firstCase(scope, named);
+    Batch start = firstCase(named);
     List<Scalar> conditions = new ArrayList<>();
     for (Scalar condition : query.conditions()) {
       boolean closed = named.containsAll(Scalars.freeNames(condition));
@@ -77,13 +82,11 @@ public final class JoinExecution {
       }
     }
     Pipeline pipeline = new Pipeline(scope, query.names(), conditions, conditions);
-    pipeline
-        .asJoin(matches, lastStage(scope, pipeline.remainingConditions(), modality))
-        .push(start);
+    pipeline.asJoin(matches, lastStage(pipeline.remainingConditions(), modality)).push(start);
   }
 
   /** One row, in which each process that the query names may be in any of its states. */
-  private Batch firstCase(Scope scope, Set<BoundName> named) {
+  private Batch firstCase(Set<BoundName> named) {
     Batch batch = new Batch();
     batch.setSize(1);
     for (BoundName name : named) {
@@ -98,7 +101,7 @@ public final class JoinExecution {
   }
 
   /** Splitting a range more finely than need be could make an unavoidable case avoidable. */
-  private Stage lastStage(Scope scope, List<Scalar> conditions, Modality modality) {
+  private Stage lastStage(List<Scalar> conditions, Modality modality) {
     List<Scalar> cheap = conditions.stream().filter(it -> !Scalars.hasAggregate(it)).toList();
     Narrowing narrowing = new Narrowing(scope, cheap, matches);
     Stage onlyUnavoidable =

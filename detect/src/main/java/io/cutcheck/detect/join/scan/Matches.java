@@ -1,8 +1,12 @@
 package io.cutcheck.detect.join.scan;
 
+import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.CutBounds;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.proof.Binding;
+import io.cutcheck.query.proof.JoinPlan;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -16,6 +20,8 @@ final class Matches {
   private static final int LEAST_STEPS_FOR_EARLIER = 1 << 20;
   private static final int STEPS_PER_PAIR = 4;
 
+  private final Scope scope;
+  private final List<BoundName> names;
   private final JoinContext context;
   private final CutBounds bounds;
   private final int[] ranks;
@@ -23,8 +29,10 @@ final class Matches {
   private int earliestRank = Integer.MAX_VALUE;
   private JoinExecution.Match earliest;
 
-  Matches(JoinContext context) {
-    this.context = context;
+  Matches(Scope scope, List<BoundName> names) {
+    this.scope = scope;
+    this.names = names;
+    this.context = scope.context;
     this.bounds = context.bounds;
     this.ranks = context.order.ranks();
   }
@@ -129,6 +137,14 @@ final class Matches {
       greatest[process] = Math.min(greatest[process], batch.column(window + 2)[row]);
     }
     context.meter.poll(processes);
-    return new JoinExecution.Match(least, greatest);
+    return new JoinExecution.Match(
+        least, greatest, names.stream().map(name -> bindingOf(name, batch, row)).toList());
+  }
+
+  private Binding bindingOf(BoundName name, Batch batch, int row) {
+    JoinPlan.Name written = name.asWritten().orElseThrow();
+    int slot = scope.slotOf(name);
+    int state = name.sort() == BoundName.Sort.PAST_STATE ? batch.column(slot + 1)[row] : 0;
+    return new Binding(written.domain(), written.text(), batch.column(slot)[row], state);
   }
 }

@@ -113,7 +113,7 @@ final class BottleneckTester {
       if (conclusion instanceof Conclusion.Refuted(Derivation derivation)) {
         return Optional.of(derivation);
       }
-      if (conclusion instanceof Conclusion.Witness(int[] cut) && !isTrue.test(cut)) {
+      if (conclusion instanceof Conclusion.Witness(int[] cut, _) && !isTrue.test(cut)) {
         falseCuts.add(cut);
         break;
       }

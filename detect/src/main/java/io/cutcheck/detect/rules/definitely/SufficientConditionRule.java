@@ -30,7 +30,7 @@ public final class SufficientConditionRule implements Rule<DefinitelyGoal> {
             part -> implied(conditions.atBest(part), goal, context))
         .or(
             () ->
-                goal.possibly() instanceof Conclusion.Witness(int[] cut)
+                goal.possibly() instanceof Conclusion.Witness(int[] cut, _)
                     ? asAt.apply(cut)
                     : Optional.empty())
         .or(() -> goal.trials().witness().flatMap(asAt));

@@ -23,7 +23,8 @@ public final class JoinRule implements Rule<JoinGoal> {
     boolean possibly = goal.modality() == Modality.POSSIBLY;
     return switch (context.joins().solve(goal.query(), context.meter())) {
       case JoinResult.Match match ->
-          Optional.of(Conclusion.witness(match.cut())).filter(_ -> possibly);
+          Optional.<Conclusion>of(new Conclusion.Witness(match.cut(), match.tuple()))
+              .filter(_ -> possibly);
       case JoinResult.NoMatch(JoinPlan plan) -> {
         Derivation empty =
             new Derivation.Join(

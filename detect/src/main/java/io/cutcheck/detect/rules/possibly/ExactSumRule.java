@@ -33,7 +33,7 @@ public final class ExactSumRule implements Rule<ConjunctionGoal> {
       if (half instanceof Conclusion.Refuted) {
         return Optional.of(half);
       }
-      if (half instanceof Conclusion.Witness(int[] cut)) {
+      if (half instanceof Conclusion.Witness(int[] cut, _)) {
         cuts.add(cut);
       }
     }

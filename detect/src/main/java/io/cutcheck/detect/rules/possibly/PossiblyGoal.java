@@ -41,7 +41,7 @@ public record PossiblyGoal(EventOrder order, Formula formula, boolean mayPivot, 
    */
   boolean isSettledBy(Conclusion weaker, PlanningContext context) {
     return weaker instanceof Conclusion.Refuted
-        || weaker instanceof Conclusion.Witness(int[] cut) && context.isTrue(formula, cut);
+        || weaker instanceof Conclusion.Witness(int[] cut, _) && context.isTrue(formula, cut);
   }
 
   @Override
