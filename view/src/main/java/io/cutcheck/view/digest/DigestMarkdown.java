@@ -26,7 +26,7 @@ record DigestMarkdown(BatchDigest digest, String site) {
     long unreached = digest.queries().stream().filter(BatchDigest.Row::unreached).count();
     if (unreached > 0) {
       text.append(
-          "\n**The batch fails**: no run reached %d of the states that some run must.\n"
+          "\n**The batch fails**: of the queries that are expected to hold sometimes, %d never did.\n"
               .formatted(unreached));
     }
     if (digest.ungrouped() > 0) {

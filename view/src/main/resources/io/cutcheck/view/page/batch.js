@@ -19,14 +19,14 @@ function queryCard(row, digest, expand) {
   const warned = row.groups.reduce((sum, g) => sum + (g.kind === 'warned' ? g.count : 0), 0);
   const parts = Object.entries(row.counts)
     .map(([status, count]) => {
-      const kind = kindOf({ status, expect: row.expect });
+      const kind = row.unreached ? 'failed' : kindOf({ status, expect: row.expect });
       return [kind, status === row.expect ? count - warned : count, status];
     })
     .concat([['warned', warned, `${row.expect === 'sometimes' ? 'of them' : row.expect} with a warning`]])
     .filter(([, count]) => count > 0)
     .sort(([a], [b]) => severity(a) - severity(b));
   const target = (run) => link('runs', run, 'checks', digest.suite, row.name);
-  return html(`section.card.tally.${row.unreached ? 'failed' : parts[0]?.[0] ?? 'unchecked'}`,
+  return html(`section.card.tally.${parts[0]?.[0] ?? 'unchecked'}`,
     html('div.top', html('h3', row.name),
       html('span.counts', parts.map(([kind, count, words]) =>
         html(`span.${kind}`, `${number(count)} ${words}`))), bar(parts)),

@@ -12,17 +12,17 @@ const colour = (element, name) => () => getComputedStyle(element.querySelector(n
 
 const percent = (part, whole) => (whole ? (100 * part) / whole : null);
 const percentTick = (tick) => `${Number(tick.toPrecision(3))}%`;
-const fromZero = (_, __, most) => [0, most * 1.1 || 1];
+const withZero = (_, least, most) => [Math.min(0, least * 1.1), Math.max(0, most * 1.1) || 1];
 const worst = ({ peak }) => (peak ? peak[peak.of === 'highest' ? 'max' : 'min'] : null);
 
 /** What is plotted of a query's results in one batch: a line for each of `values`, the first in bold. */
 const FAILURES = {
-  title: 'Failures', tick: percentTick, range: fromZero, isBad: ({ failed }) => failed,
+  title: 'Failures', tick: percentTick, isBad: ({ failed }) => failed,
   values: [({ failed, decided }) => percent(failed, decided)],
   words: ({ failed, decided }) => `${number(failed)} of ${number(decided)}`,
 };
 const COVERAGE = {
-  title: 'Coverage', tick: percentTick, range: fromZero, isBad: ({ unreached }) => unreached,
+  title: 'Coverage', tick: percentTick, isBad: ({ unreached }) => unreached,
   values: [({ reached = 0, decided }) => percent(reached, decided)],
   words: ({ reached, decided }) => `${number(reached ?? 0)} of ${number(decided)}`,
 };
@@ -48,7 +48,7 @@ function plotCard(name, measure, batches, plots) {
     const plot = new uPlot({
       width: area.clientWidth, height: HEIGHT, legend: { show: false }, padding: [8, 12, 0, 0],
       cursor: { y: false, drag: { x: false } },
-      scales: { x: { time: false }, y: measure.range ? { range: measure.range } : {} },
+      scales: { x: { time: false }, y: { range: withZero } },
       series: [{}, ...measure.values.map(line)],
       axes: [{ size: 8, values: (_, ticks) => ticks.map(() => ''), grid: { show: false }, ticks: { show: false } }, {
         size: 46, space: 28, stroke: colour(card, '.quiet'), grid: { stroke: '#8883', width: 1 }, ticks: { show: false },
