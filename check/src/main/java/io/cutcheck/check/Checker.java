@@ -20,7 +20,7 @@ import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Verifier;
-import io.cutcheck.verify.term.CheckerLimitReached;
+import io.cutcheck.verify.limits.CheckerLimitReached;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

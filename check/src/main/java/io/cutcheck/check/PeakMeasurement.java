@@ -14,7 +14,7 @@ import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.verify.Verifier;
-import io.cutcheck.verify.term.CheckerLimitReached;
+import io.cutcheck.verify.limits.CheckerLimitReached;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

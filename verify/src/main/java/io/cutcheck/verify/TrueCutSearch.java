@@ -10,14 +10,17 @@ import io.cutcheck.query.Span;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.verify.ground.QueryRelaxation;
 import io.cutcheck.verify.join.CheckedPredicate;
 import io.cutcheck.verify.join.JoinChecker;
+import io.cutcheck.verify.limits.CheckerLimitReached;
+import io.cutcheck.verify.order.CutBox;
 import io.cutcheck.verify.rules.GroundChecker;
-import io.cutcheck.verify.term.CheckerLimitReached;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Looks for a cut at which a predicate is true, in the hope that there is none. It replays the
@@ -53,15 +56,37 @@ record TrueCutSearch(JoinChecker joins, GroundChecker ground, ClockSkew skew, Me
           anywhere(QueryRelaxation.of(predicate, it), it.rest())
               .flatMap(_ -> anywhere(predicate, Optional.empty()));
       default -> {
-        List<Span> order = step instanceof Derivation.Join join ? join.order() : List.of();
+        JoinPlan plan =
+            step instanceof Derivation.Join join ? planOf(join, predicate) : JoinPlan.AS_WRITTEN;
+        CutBox whole = CutBox.whole(joins.clocks().run());
         Attempt joining =
-            share -> joins.trueCut(new CheckedPredicate(predicate, skew), order, share);
+            share -> joins.trueCut(new CheckedPredicate(predicate, skew), whole, plan, share);
         Attempt grounding = share -> ground.trueCut(predicate, step, share);
         yield step instanceof Derivation.Join
             ? either(joining, grounding)
             : either(grounding, joining);
       }
     };
+  }
+
+  /** A step without a plan still has an order of domains. */
+  private static JoinPlan planOf(Derivation.Join join, Expr predicate) {
+    List<JoinPlan.Step> steps =
+        join.order().stream()
+            .flatMap(span -> namesAt(span, predicate))
+            .<JoinPlan.Step>map(it -> new JoinPlan.Members(it, List.of(), JoinPlan.Pruning.ZONES))
+            .toList();
+    return join.plan().loops().isEmpty() ? new JoinPlan(List.of(steps), List.of()) : join.plan();
+  }
+
+  private static Stream<JoinPlan.Name> namesAt(Span span, Expr expr) {
+    List<Expr.Clause> clauses = expr instanceof Expr.Aggregate it ? it.clauses() : List.of();
+    return Stream.concat(
+        clauses.stream()
+            .filter(it -> it.domain().span().equals(span))
+            .flatMap(it -> it.domain().names().stream())
+            .map(name -> new JoinPlan.Name(name, span)),
+        expr.children().stream().flatMap(child -> namesAt(span, child)));
   }
 
   /** Among the cuts of a schedule that is known to be one of this run. */

@@ -7,16 +7,17 @@ import io.cutcheck.query.Schedule;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.verify.join.CheckedPredicate;
 import io.cutcheck.verify.join.JoinChecker;
+import io.cutcheck.verify.limits.CheckerLimitReached;
+import io.cutcheck.verify.limits.InvalidStep;
+import io.cutcheck.verify.order.CutBox;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.rules.GroundChecker;
-import io.cutcheck.verify.rules.InvalidStep;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.CheckerLimitReached;
 import io.cutcheck.verify.witness.CutEvaluator;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -154,8 +155,8 @@ final class VerdictCheck {
     return at(new int[run.processes()]).isTrue(predicate.expr())
         || at(run.fullCut()).isTrue(predicate.expr())
         || steps instanceof Derivation.Bottleneck it
-            && it.inside() instanceof Derivation.Join
-            && isTrueThroughout(ground.inside(it, meter))
+            && it.inside() instanceof Derivation.Join join
+            && isTrueThroughout(ground.inside(it, meter), join.plan())
         || ground.isUnavoidable(predicate.expr(), steps, meter);
   }
 
@@ -163,10 +164,8 @@ final class VerdictCheck {
     return new CutEvaluator(run, cut, predicate.skew(), meter);
   }
 
-  private boolean isTrueThroughout(CutInterval cuts) {
-    int[] lower = Arrays.copyOf(cuts.lower(), run.processes());
-    int[] upper = Arrays.copyOf(cuts.upper(), run.processes());
-    return joins.trueCutIn(predicate.negated(), lower, upper, meter).isEmpty();
+  private boolean isTrueThroughout(CutInterval cuts, JoinPlan plan) {
+    return joins.trueCut(predicate.negated(), CutBox.of(cuts), plan, meter).isEmpty();
   }
 
   /** No verdict is called false on the word of the rewriting alone. */

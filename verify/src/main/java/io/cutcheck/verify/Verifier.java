@@ -21,8 +21,7 @@ import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.ground.GroundingCache;
 import io.cutcheck.verify.join.JoinChecker;
-import io.cutcheck.verify.order.HappenedBefore;
-import io.cutcheck.verify.order.MeteredCache;
+import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.rules.GroundChecker;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.TraceRun;
@@ -56,7 +55,7 @@ public final class Verifier {
 
   private final Run run;
   private final JoinChecker joins;
-  private final GroundingCache columns;
+  private final GroundingCache groundings;
   private final MeteredCache<ClockSkew, GroundChecker> bySkew = new MeteredCache<>(2);
   private final long steps;
   private final long freeSteps;
@@ -71,7 +70,7 @@ public final class Verifier {
   Verifier(Run run, long steps) {
     this.run = run;
     this.joins = new JoinChecker(run);
-    this.columns = new GroundingCache(run);
+    this.groundings = new GroundingCache(run);
     this.steps = Math.min(steps, Long.MAX_VALUE / 4);
     this.freeSteps =
         Math.min(steps, FREE_STEPS) + FREE_STEPS_AN_EVENT * ((long) run.events() + run.messages());
@@ -220,11 +219,7 @@ public final class Verifier {
         bySkew.get(
             skew,
             Meter.unlimited(),
-            _ ->
-                new GroundChecker(
-                    new HappenedBefore(run, skew.bound().map(joins::ticks)),
-                    columns,
-                    joins.clocks()));
+            _ -> new GroundChecker(joins.clocks().order(skew), groundings, joins.clocks()));
     return new VerdictCheck(run, joins, ground, UnsetKeys.resolved(question, run), proof, meter)
         .of(outcome);
   }

@@ -4,6 +4,7 @@ import static io.cutcheck.verify.Finding.Level.IN_FULL;
 import static io.cutcheck.verify.Finding.Level.IN_PART;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
@@ -11,11 +12,15 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
+import io.cutcheck.verify.join.CheckedPredicate;
+import io.cutcheck.verify.join.JoinChecker;
+import io.cutcheck.verify.order.CutBox;
 import io.cutcheck.verify.run.LogFiles;
 import io.cutcheck.verify.run.TraceRun;
 import java.nio.file.Path;
@@ -88,6 +93,32 @@ class PastFailuresTest {
             .formatted(condition);
     assertThat(certify(trace, table, Verdicts.held(trace, new int[] {1, 0}), Proof.UNAIDED))
         .isEqualTo(IN_FULL);
+  }
+
+  /** The product passes 64 bits only for a process and itself, which is no pair. */
+  @ParameterizedTest
+  @ValueSource(strings = {"s.y == p.y", "s.y >= p.y", "true"})
+  void arithmeticMayOverflowForBindingsThatAreRuledOut(String condition) throws Exception {
+    Trace trace =
+        run(
+                "{'init':{'x':1099511627776,'y':0}}\n{'set':{'y':1}}",
+                "{'init':{'x':1}}\n{'set':{'y':1}}")
+            .trace();
+    String some =
+        "any(p.x * s.x < 0 and " + condition + " for p, q in pairs(procs) for s in history(q))";
+    Outcome held = Verdicts.held(trace, new int[2]);
+    assertThat(certify(trace, "query = 'possibly not " + some + "'", held, Proof.UNAIDED))
+        .isEqualTo(IN_FULL);
+    Query query = Queries.parse("possibly " + some);
+    var run = new TraceRun(trace);
+    assertThat(
+            new JoinChecker(run)
+                .trueCut(
+                    new CheckedPredicate(query.predicate(), ClockSkew.UNBOUNDED),
+                    CutBox.whole(run),
+                    JoinPlan.AS_WRITTEN,
+                    Meter.unlimited()))
+        .isEmpty();
   }
 
   @Test

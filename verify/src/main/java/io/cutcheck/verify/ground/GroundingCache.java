@@ -2,7 +2,7 @@ package io.cutcheck.verify.ground;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.verify.order.MeteredCache;
+import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.StepFunctions;

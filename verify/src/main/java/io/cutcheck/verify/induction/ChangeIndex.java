@@ -1,8 +1,8 @@
 package io.cutcheck.verify.induction;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.term.CheckerLimitReached;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Traffic;

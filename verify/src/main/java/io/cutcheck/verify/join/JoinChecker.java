@@ -1,140 +1,95 @@
 package io.cutcheck.verify.join;
 
-import io.cutcheck.query.Expr;
 import io.cutcheck.query.Schedule;
-import io.cutcheck.query.Span;
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.verify.clock.ChainLabels;
-import io.cutcheck.verify.clock.EventPrecedence;
-import io.cutcheck.verify.clock.OrderedBox;
-import io.cutcheck.verify.clock.RunClocks;
-import io.cutcheck.verify.interval.CaseContext;
-import io.cutcheck.verify.interval.QuantifiedName;
-import io.cutcheck.verify.join.ExistentialBlock.DeclaredName;
+import io.cutcheck.query.proof.JoinPlan;
+import io.cutcheck.verify.batch.BlockContext;
+import io.cutcheck.verify.column.RunColumns;
+import io.cutcheck.verify.formula.Block;
+import io.cutcheck.verify.formula.BlockExpander;
+import io.cutcheck.verify.formula.FormulaBuilder;
+import io.cutcheck.verify.limits.InvalidStep;
+import io.cutcheck.verify.order.ChainLabels;
+import io.cutcheck.verify.order.CutBox;
+import io.cutcheck.verify.order.CutOrder;
+import io.cutcheck.verify.order.EventPrecedence;
+import io.cutcheck.verify.order.RunClocks;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.run.Ticks;
-import io.cutcheck.verify.witness.CutEvaluator;
-import java.math.BigDecimal;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Settles claims about any predicate of the language, for one run. Given steps enough, every answer
- * is exact. Each method may throw {@link io.cutcheck.query.meter.OutOfSteps}, {@link
- * io.cutcheck.verify.term.CheckerLimitReached} or, on overflow, {@link ArithmeticException}. Safe
- * to share between threads.
+ * Settles claims about any predicate of the language that fits one run. Given steps enough, every
+ * answer is exact, whatever the plan. Each method may throw {@link
+ * io.cutcheck.query.meter.OutOfSteps}, {@link io.cutcheck.verify.limits.CheckerLimitReached} or, on
+ * overflow, {@link ArithmeticException}. Safe to share between threads.
  */
-public final class JoinChecker {
-  private final Run run;
-  private final RunClocks clocks;
-
+public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Sizes sizes) {
   public JoinChecker(Run run) {
-    this.run = run;
-    this.clocks = new RunClocks(run);
-  }
-
-  /** The run's clocks, which the ground rules share. */
-  public RunClocks clocks() {
-    return clocks;
-  }
-
-  /** The ticks of a bound on skew, shared with this checker. */
-  public Ticks ticks(BigDecimal skew) {
-    return clocks.ticks(skew);
+    this(new RunColumns(run), new RunClocks(run), BlockContext.Sizes.USUAL);
   }
 
   /**
-   * A consistent cut at which the predicate is true, or nothing if there is none.
+   * A cut of the box at which the predicate is true, or nothing if there is none. The box's ends
+   * must be consistent cuts.
    *
-   * @param order the domains of the names, in the order in which to bind them. It may be empty
+   * @throws InvalidStep if the plan's groups are malformed
    */
-  public Optional<int[]> trueCut(CheckedPredicate predicate, List<Span> order, Meter meter) {
-    return search(predicate, order, null, new int[run.processes()], run.fullCut(), meter);
+  public Optional<int[]> trueCut(
+      CheckedPredicate predicate, CutBox box, JoinPlan plan, Meter meter) {
+    return search(predicate, box, Optional.empty(), plan, meter);
   }
 
-  /** The same, among the cuts from one consistent cut to another. */
-  public Optional<int[]> trueCutIn(
-      CheckedPredicate predicate, int[] lower, int[] upper, Meter meter) {
-    return search(predicate, List.of(), null, lower, upper, meter);
-  }
-
-  /** The same, among the cuts of a schedule that is known to be one of this run, under the skew. */
+  /** The same, among the cuts of a schedule that is known to be one of this run. */
   public Optional<int[]> trueCutOn(CheckedPredicate predicate, Schedule schedule, Meter meter) {
+    Run run = clocks.run();
     meter.charge(run.events());
-    ChainLabels positions = ChainLabels.ofSchedule(run, schedule);
-    return search(predicate, List.of(), positions, new int[run.processes()], run.fullCut(), meter);
+    Optional<ChainLabels> positions = Optional.of(ChainLabels.ofSchedule(run, schedule));
+    return search(predicate, CutBox.whole(run), positions, JoinPlan.AS_WRITTEN, meter);
   }
 
   private Optional<int[]> search(
       CheckedPredicate predicate,
-      List<Span> order,
-      ChainLabels schedule,
-      int[] lower,
-      int[] upper,
+      CutBox box,
+      Optional<ChainLabels> schedule,
+      JoinPlan plan,
       Meter meter) {
-    CaseContext context = context(predicate, schedule, lower, upper, meter);
-    OrderedBox whole = context.box;
-    var compiler = new NodeCompiler(context);
-    var expander = new BlockExpander(compiler, compiler.domains, order);
-    Expr expr = predicate.expr();
-    for (Expr disjunct : expr instanceof Expr.Or or ? or.operands() : List.of(expr)) {
-      if (CutTrend.isStable(run, disjunct)) {
-        var atEnd =
-            new NodeCompiler(context(predicate, null, upper, upper, meter))
-                .compile(disjunct, NameScope.EMPTY);
-        atEnd.evaluate();
-        if (atEnd.min != 0) {
-          return Optional.of(upper);
-        }
-        continue;
-      }
-      for (ExistentialBlock block : expander.expand(disjunct, true, NameScope.EMPTY)) {
-        context.box = whole.start();
-        Optional<int[]> cut = new CounterexampleSearch(context, plan(context, block, order)).run();
-        if (cut.isPresent()) {
-          requireWitness(predicate, cut.get(), meter);
-          return cut;
-        }
+    requireWellFormed(plan.groups());
+    var events =
+        new EventPrecedence(
+            clocks,
+            predicate.skew(),
+            plan.groups().isEmpty() ? clocks.clusters() : plan.groups(),
+            meter);
+    var order = new CutOrder(events, schedule, meter);
+    var formulas = new FormulaBuilder(clocks.run(), columns, meter);
+    for (Block block : new BlockExpander(meter).of(formulas.of(predicate.expr()))) {
+      var context = new BlockContext(columns, events, order, sizes, formulas::newNumber, meter);
+      context.box = box;
+      context.box = BoxRestriction.of(context, block).orElse(null);
+      Optional<int[]> cut =
+          context.box == null ? Optional.empty() : OuterNest.trueCut(context, plan, block);
+      if (cut.isPresent()) {
+        return cut;
       }
     }
     return Optional.empty();
   }
 
-  /** No verdict is called false before the cut that shows it has been checked by itself. */
-  private void requireWitness(CheckedPredicate predicate, int[] cut, Meter meter) {
-    Optional<String> fault =
-        new CutEvaluator(run, cut, predicate.skew(), meter).witnessFault(predicate.expr());
-    if (fault.isPresent()) {
-      throw new IllegalStateException("the checker disagrees with itself: " + fault.get());
+  private void requireWellFormed(List<int[]> groups) {
+    BitSet seen = new BitSet();
+    for (int[] group : groups) {
+      for (int member = 0; member < group.length; member++) {
+        int process = group[member];
+        if (process <= (member == 0 ? -1 : group[member - 1])
+            || process >= clocks.run().processes()
+            || seen.get(process)) {
+          throw new InvalidStep(
+              "the plan's groups are not disjoint, ascending sets of the run's processes");
+        }
+        seen.set(process);
+      }
     }
-  }
-
-  private static BindingPlan plan(CaseContext context, ExistentialBlock block, List<Span> order) {
-    boolean suggested = block.declared().stream().allMatch(it -> order.contains(it.domain()));
-    List<QuantifiedName> names =
-        block.declared().stream()
-            .sorted(Comparator.comparingInt(it -> suggested ? place(it, block, order) : 0))
-            .map(DeclaredName::name)
-            .toList();
-    return new BindingPlan(context, names, block.compile(), true, suggested);
-  }
-
-  /** Of the two names of a pair, the first takes its domain's first mention, the other its last. */
-  private static int place(DeclaredName name, ExistentialBlock block, List<Span> order) {
-    boolean first =
-        block.declared().stream()
-                .filter(it -> it.domain().equals(name.domain()))
-                .findFirst()
-                .orElseThrow()
-            == name;
-    return first ? order.indexOf(name.domain()) : order.lastIndexOf(name.domain());
-  }
-
-  private CaseContext context(
-      CheckedPredicate predicate, ChainLabels schedule, int[] lower, int[] upper, Meter meter) {
-    var precedence = new EventPrecedence(clocks, predicate.skew(), meter);
-    return new CaseContext(
-        run, precedence, new OrderedBox(precedence, schedule, lower, upper, meter), meter);
   }
 }

@@ -1,7 +1,6 @@
 package io.cutcheck.verify.order;
 
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.verify.clock.ChainLabels;
 import io.cutcheck.verify.run.Run;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,5 +1,6 @@
 package io.cutcheck.verify.order;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.Ticks;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ public final class HappenedBefore {
 
   private final Run run;
   private final int[] first;
+  private ChainLabels tickLabels;
   private volatile Links receipts;
   private volatile Links sends;
   private volatile int[] receivedMessages;
@@ -114,6 +116,17 @@ public final class HappenedBefore {
   /** The first tick that must follow an event of the run, or one beyond the last. */
   public int firstTickAfter(int event) {
     return hasTicks() ? firstTickAfter[event] : 1;
+  }
+
+  /** Labels against the chain of ticks, which must have some. */
+  synchronized ChainLabels tickLabels(Meter meter) {
+    if (tickLabels == null) {
+      int[] future = firstTickAfter.clone();
+      int beyond = first[processes()] - first[tickProcess()] + 1;
+      Arrays.setAll(future, event -> future[event] == beyond ? ChainLabels.NEVER : future[event]);
+      tickLabels = ChainLabels.spread(run, lastTickBefore.clone(), future, meter);
+    }
+    return tickLabels;
   }
 
   /** From each receive to its sends. */

@@ -1,6 +1,5 @@
 package io.cutcheck.verify.order;
 
-import io.cutcheck.verify.clock.ChainLabels;
 import io.cutcheck.verify.run.Run;
 
 /**

@@ -1,7 +1,7 @@
 package io.cutcheck.verify.order;
 
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.verify.clock.RunClocks;
+import io.cutcheck.verify.limits.MeteredCache;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

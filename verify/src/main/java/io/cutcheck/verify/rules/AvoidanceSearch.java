@@ -1,10 +1,10 @@
 package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.PastCursor;
-import io.cutcheck.verify.term.CheckerLimitReached;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.NearbyEvaluator;
 import io.cutcheck.verify.term.RelevantEvents;

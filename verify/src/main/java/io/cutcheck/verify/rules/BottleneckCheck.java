@@ -2,6 +2,7 @@ package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.verify.limits.InvalidStep;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
 import java.util.stream.IntStream;

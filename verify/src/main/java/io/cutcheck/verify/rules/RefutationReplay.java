@@ -5,6 +5,7 @@ import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.Flow;
 import io.cutcheck.query.proof.SumBound;
 import io.cutcheck.verify.induction.InvariantCheck;
+import io.cutcheck.verify.limits.InvalidStep;
 import io.cutcheck.verify.order.ChainWindows;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.DirectWindows;

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.term;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.term.GroundTerm.Binary;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Extreme;

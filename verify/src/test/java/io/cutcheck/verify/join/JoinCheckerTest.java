@@ -3,31 +3,30 @@ package io.cutcheck.verify.join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.query.ClockSkew;
-import io.cutcheck.query.Expr;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Schedule;
-import io.cutcheck.query.Span;
 import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomHistoryQueries;
 import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.order.CutBox;
 import io.cutcheck.verify.run.LogFiles;
+import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.TraceRun;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,9 +43,15 @@ class JoinCheckerTest {
       BruteForce truth,
       Query query,
       CheckedPredicate predicate,
+      RandomPlans plans,
       Random random) {
     boolean isTrue(int[] cut) {
       return truth.isTrue(query, cut);
+    }
+
+    Optional<int[]> trueCut(int[] lower, int[] upper) {
+      JoinPlan plan = plans.plan(query.predicate(), lower.length);
+      return checker.trueCut(predicate, new CutBox(lower, upper), plan, Meter.unlimited());
     }
 
     int[] anyCut() {
@@ -68,15 +73,12 @@ class JoinCheckerTest {
   }
 
   @Test
-  void findsATrueCutExactlyWhenThereIsOneInAnyOrderOfBinding() throws Exception {
+  void findsATrueCutExactlyWhenThereIsOneWhateverThePlan() throws Exception {
     forAll(
         trial -> {
-          List<Span> order = new ArrayList<>(domains(trial.query.predicate()).toList());
-          Collections.shuffle(order, trial.random);
-          for (List<Span> given : List.of(List.<Span>of(), order)) {
-            trial.expect(
-                trial.truth.cuts(),
-                trial.checker.trueCut(trial.predicate, given, Meter.unlimited()));
+          List<int[]> cuts = trial.truth.cuts();
+          for (int plan = 0; plan < 2; plan++) {
+            trial.expect(cuts, trial.trueCut(cuts.getFirst(), cuts.getLast()));
           }
         });
   }
@@ -95,7 +97,7 @@ class JoinCheckerTest {
               trial.truth.cuts().stream()
                   .filter(cut -> isWithin(lower, cut) && isWithin(cut, upper))
                   .toList(),
-              trial.checker.trueCutIn(trial.predicate, lower, upper, Meter.unlimited()));
+              trial.trueCut(lower, upper));
         });
   }
 
@@ -123,25 +125,17 @@ class JoinCheckerTest {
     return IntStream.range(0, cut.length).allMatch(process -> cut[process] <= greater[process]);
   }
 
-  private static Stream<Span> domains(Expr expr) {
-    Stream<Span> own =
-        expr instanceof Expr.Aggregate it
-            ? it.clauses().stream().map(clause -> clause.domain().span())
-            : Stream.empty();
-    return Stream.concat(own, expr.children().stream().flatMap(JoinCheckerTest::domains));
-  }
-
-  /** Some runs are long enough for slices. Half are read by the checker's own reader. */
+  /** Some runs are long enough for trees of zones. Half are read by the checker's own reader. */
   private void forAll(Check check) throws Exception {
     for (int seed = SEED; seed < SEED + RUNS; seed++) {
       RandomRun run =
           seed % 15 == 0 ? RandomRuns.withHistory(seed, 2, 50) : RandomRuns.withHistory(seed);
       Trace trace = run.trace();
-      var checker =
-          new JoinChecker(
-              seed % 2 == 0
-                  ? new TraceRun(trace)
-                  : LogFiles.read(run.writeTo(scratch.resolve("run" + seed))));
+      Run view =
+          seed % 2 == 0
+              ? new TraceRun(trace)
+              : LogFiles.read(run.writeTo(scratch.resolve("run" + seed)));
+      var usual = new JoinChecker(view);
       var fitter = new Fitter(trace);
       var queries = new RandomHistoryQueries(seed);
       var older = new RandomQueries(seed);
@@ -153,9 +147,12 @@ class JoinCheckerTest {
                 random.nextBoolean() ? "possibly " + text : "possibly not (" + text + ")");
         ClockSkew skew = queries.skew();
         if (fitter.fit(query, Map.of(), skew).error().isEmpty()) {
+          var plans = new RandomPlans(random);
+          JoinChecker checker = plans.checker(usual);
           var predicate = new CheckedPredicate(query.predicate(), skew);
           try {
-            check.on(new Trial(checker, new BruteForce(trace, skew), query, predicate, random));
+            check.on(
+                new Trial(checker, new BruteForce(trace, skew), query, predicate, plans, random));
           } catch (AssertionError | RuntimeException e) {
             throw new AssertionError(
                 "%s, with skew %s, on %s".formatted(query.text(), skew, run), e);

@@ -9,11 +9,12 @@ import io.cutcheck.query.Query;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.meter.SafePoint;
+import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.order.CutBox;
 import io.cutcheck.verify.run.TraceRun;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What tiny runs never reach: slices of large buckets, groups of processes, and limits on work. */
+/** What tiny runs never reach: zones of large buckets, groups of processes, and limits on work. */
 class LargeBucketsTest {
   private static final int SEEDS = Integer.getInteger("runs", 3);
   private static final int MESSAGES = 100_000;
@@ -81,7 +82,11 @@ class LargeBucketsTest {
     var predicate =
         new CheckedPredicate(Queries.parse("possibly " + text).predicate(), ClockSkew.UNBOUNDED);
     return new JoinChecker(new TraceRun(LOST))
-        .trueCutIn(predicate.negated(), LOST.events().fullCut(), LOST.events().fullCut(), meter);
+        .trueCut(
+            predicate.negated(),
+            new CutBox(LOST.events().fullCut(), LOST.events().fullCut()),
+            JoinPlan.AS_WRITTEN,
+            meter);
   }
 
   /**
@@ -117,7 +122,9 @@ class LargeBucketsTest {
     for (int seed = 0; seed < SEEDS; seed++) {
       Trace trace = tokenRun(seed);
       ClockSkew skew = ClockSkew.parse(seed % 3 == 2 ? "12" : "inf");
-      var checker = new JoinChecker(new TraceRun(trace));
+      var run = new TraceRun(trace);
+      var usual = new JoinChecker(run);
+      var plans = new RandomPlans(new Random(seed));
       var truth = new BruteForce(trace, skew);
       int reached = -1_000;
       int beyond = 2_000;
@@ -125,8 +132,13 @@ class LargeBucketsTest {
         int threshold = (reached + beyond) >> 1;
         Query query = Queries.parse("possibly " + template.formatted(threshold));
         Optional<int[]> cut =
-            checker.trueCut(
-                new CheckedPredicate(query.predicate(), skew), List.of(), Meter.unlimited());
+            plans
+                .checker(usual)
+                .trueCut(
+                    new CheckedPredicate(query.predicate(), skew),
+                    CutBox.whole(run),
+                    plans.plan(query.predicate(), run.processes()),
+                    Meter.unlimited());
         assertThat(cut.stream().allMatch(it -> truth.isWitness(query, it)))
             .as("seed %d", seed)
             .isTrue();

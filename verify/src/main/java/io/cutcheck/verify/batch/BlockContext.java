@@ -1,0 +1,98 @@
+package io.cutcheck.verify.batch;
+
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.column.RunColumns;
+import io.cutcheck.verify.formula.Name;
+import io.cutcheck.verify.limits.CheckerLimitReached;
+import io.cutcheck.verify.limits.CheckerLimits;
+import io.cutcheck.verify.order.CutBox;
+import io.cutcheck.verify.order.CutOrder;
+import io.cutcheck.verify.order.EventPrecedence;
+import io.cutcheck.verify.run.Run;
+import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+
+/** What all the operators of one block's join share. For one thread. */
+public final class BlockContext {
+  /** What a call costs beyond its rows. */
+  private static final int STEPS_PER_CALL = 8;
+
+  public final Run run;
+  public final RunColumns columns;
+  public final EventPrecedence events;
+  public final CutOrder order;
+  public final Meter meter;
+  public final Sizes sizes;
+
+  /** By process, its first event. */
+  public final int[] first;
+
+  /** All cases lie in this box, whose ends are cuts under the order. */
+  public CutBox box;
+
+  /** The names of the outermost block. */
+  public List<Name> outerNames = List.of();
+
+  private final IntSupplier numbers;
+  private int operators;
+
+  /**
+   * Any sizes from 2 on give the same answers. Tests lower them, so that small runs reach all code.
+   *
+   * @param batch the most rows in a batch
+   * @param zone the most rows in a zone that is not divided, and the most parts of one that is
+   */
+  public record Sizes(int batch, int zone) {
+    private static final int BATCH_ROWS = 512;
+    private static final int MOST_ZONE_PARTS = 8;
+    public static final Sizes USUAL = new Sizes(BATCH_ROWS, MOST_ZONE_PARTS);
+  }
+
+  /**
+   * @param numbers gives numbers that no name has
+   */
+  public BlockContext(
+      RunColumns columns,
+      EventPrecedence events,
+      CutOrder order,
+      Sizes sizes,
+      IntSupplier numbers,
+      Meter meter) {
+    this.run = columns.run();
+    this.columns = columns;
+    this.events = events;
+    this.order = order;
+    this.sizes = sizes;
+    this.numbers = numbers;
+    this.meter = meter;
+    this.first = IntStream.rangeClosed(0, run.processes()).map(run::first).toArray();
+  }
+
+  /** A slot, or the number of a name, that nothing else has. */
+  public int newSlot() {
+    return numbers.getAsInt();
+  }
+
+  public RowBatch newBatch() {
+    return new RowBatch(sizes.batch);
+  }
+
+  /** A batch of one case, which binds nothing and has all the cuts of the box. */
+  public RowBatch unit() {
+    RowBatch unit = newBatch();
+    unit.size = 1;
+    return unit;
+  }
+
+  /** Counts the work of one loop over a batch. */
+  public void charge(long steps) {
+    meter.charge(STEPS_PER_CALL + steps);
+  }
+
+  void countOperator() {
+    if (++operators > CheckerLimits.JOIN_OPERATORS) {
+      throw new CheckerLimitReached("the query is too large for the checker to join");
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package io.cutcheck.verify.batch;
+
+import io.cutcheck.verify.order.ChainLabels;
+import io.cutcheck.verify.order.CutOrder;
+
+/**
+ * What the {@link RangeSlot}s of a batch's rows say of their cuts, by the order of events. Unless
+ * the batch is {@link RowBatch#ordered}, a range only tells of its own process.
+ *
+ * <p>The box's ends are cuts. So a row has a cut unless the first state of one of its ranges needs
+ * the state after the last of another (Garg and Waldecker 1994).
+ */
+public final class CaseCuts {
+  private static final int STEPS_PER_RANGE = 3;
+
+  private final BlockContext context;
+  private final CutOrder order;
+  private final int[] kept;
+  private int[] lower;
+  private int[] upper;
+  private boolean ordered;
+
+  // By range and row. A range that sets no upper limit has null for its ends.
+  private int[][] processes;
+  private int[][] from;
+  private int[][] to;
+
+  public CaseCuts(BlockContext context) {
+    this.context = context;
+    this.order = context.order;
+    this.kept = new int[context.sizes.batch()];
+  }
+
+  /** The other methods are then about this batch. */
+  public void load(RowBatch batch) {
+    int count = batch.ranges.size();
+    lower = context.box.lower();
+    upper = context.box.upper();
+    ordered = batch.ordered;
+    processes = new int[count][];
+    from = new int[count][];
+    to = new int[count][];
+    for (int index = 0; index < count; index++) {
+      RangeSlot range = batch.ranges.get(index);
+      processes[index] = batch.members(range.slot());
+      from[index] = batch.from(range.slot());
+      to[index] = range.kind() == RangeSlot.Kind.PAST ? null : batch.to(range.slot());
+    }
+    context.charge((long) STEPS_PER_RANGE * count * batch.size);
+  }
+
+  private boolean raises(int range, int row) {
+    return from[range][row] > lower[processes[range][row]];
+  }
+
+  private boolean caps(int range, int row) {
+    return to[range] != null && to[range][row] < upper[processes[range][row]];
+  }
+
+  /** Whether the quick tests show that all of the row's cuts have got as far as the state. */
+  boolean has(int row, int process, int state) {
+    boolean has = state <= lower[process];
+    for (int range = 0; range < from.length && !has && state <= upper[process]; range++) {
+      has = raises(range, row) && needs(processes[range][row], from[range][row], process, state);
+    }
+    return has;
+  }
+
+  /** Whether they show that none has. */
+  boolean lacks(int row, int process, int state) {
+    boolean lacks = state > upper[process];
+    for (int range = 0; range < from.length && !lacks && state > lower[process]; range++) {
+      lacks = caps(range, row) && needs(process, state, processes[range][row], to[range][row] + 1);
+    }
+    return lacks;
+  }
+
+  private boolean needs(int process, int state, int other, int otherState) {
+    return process == other
+        ? state >= otherState
+        : ordered && order.surelyNeeds(process, state, other, otherState);
+  }
+
+  /** The last position of the chain that the ranges put in all of the row's cuts. */
+  int floor(int row, ChainLabels chain) {
+    int floor = 0;
+    for (int range = 0; range < from.length; range++) {
+      floor = Math.max(floor, order.past(chain, processes[range][row], from[range][row]));
+    }
+    return floor;
+  }
+
+  /** The first position that they put in none. */
+  int ceiling(int row, ChainLabels chain) {
+    int ceiling = ChainLabels.NEVER;
+    for (int range = 0; range < from.length; range++) {
+      if (to[range] != null) {
+        ceiling = Math.min(ceiling, order.future(chain, processes[range][row], to[range][row] + 1));
+      }
+    }
+    return ceiling;
+  }
+
+  /** False if the row has no cut. If the test is exact, true only if it has one. */
+  public boolean mayHaveCut(int row, boolean exactly) {
+    for (int one = 0; one < from.length; one++) {
+      for (int other = 0; other < from.length && raises(one, row); other++) {
+        if (other != one && caps(other, row)) {
+          int process = processes[one][row];
+          int capped = processes[other][row];
+          if (exactly && process != capped
+              ? order.needs(process, from[one][row], capped, to[other][row] + 1)
+              : needs(process, from[one][row], capped, to[other][row] + 1)) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  /** The states that the row's cuts have got to at least. They need not be a cut. */
+  public int[] leastStates(int row) {
+    int[] states = lower.clone();
+    for (int range = 0; range < from.length; range++) {
+      int process = processes[range][row];
+      states[process] = Math.max(states[process], from[range][row]);
+    }
+    return states;
+  }
+
+  /**
+   * Narrows a name for states at the cut to those that its row's cuts can have, and drops the rows
+   * in which none is left.
+   */
+  public void narrow(RowBatch batch, int slot) {
+    load(batch);
+    int[] process = batch.members(slot);
+    int[] least = batch.from(slot);
+    int[] greatest = batch.to(slot);
+    int count = 0;
+    for (int row = 0; row < batch.size; row++) {
+      if (narrowByClocks(row, process[row], least, greatest) && least[row] <= greatest[row]) {
+        narrowByChains(row, process[row], least, greatest);
+      }
+      kept[count] = row;
+      count += least[row] <= greatest[row] ? 1 : 0;
+    }
+    batch.keep(kept, count);
+  }
+
+  /** Returns whether the chains may add to it. */
+  private boolean narrowByClocks(int row, int process, int[] least, int[] greatest) {
+    boolean isLoose = false;
+    for (int range = 0; range < from.length && least[row] <= greatest[row]; range++) {
+      int other = processes[range][row];
+      if (other == process) {
+        least[row] = Math.max(least[row], from[range][row]);
+        greatest[row] = Math.min(greatest[row], to[range] == null ? greatest[row] : to[range][row]);
+      } else if (ordered && (raises(range, row) || caps(range, row))) {
+        isLoose |= !order.areGrouped(process, other);
+        least[row] = Math.max(least[row], order.leastBeside(other, from[range][row], process));
+        if (caps(range, row) && least[row] <= greatest[row]) {
+          greatest[row] =
+              order.greatestBeside(other, to[range][row], process, least[row], greatest[row]);
+        }
+      }
+    }
+    return isLoose;
+  }
+
+  private void narrowByChains(int row, int process, int[] least, int[] greatest) {
+    for (ChainLabels chain : order.chains()) {
+      least[row] = order.leastWith(chain, floor(row, chain), process, least[row], greatest[row]);
+      greatest[row] =
+          order.greatestWithout(chain, ceiling(row, chain), process, least[row], greatest[row]);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.cutcheck.verify.batch;
+
+import io.cutcheck.verify.formula.JoinFormula.Apply;
+import io.cutcheck.verify.formula.JoinFormula.Attribute;
+import io.cutcheck.verify.formula.JoinFormula.Axis;
+import io.cutcheck.verify.formula.JoinFormula.Position;
+import io.cutcheck.verify.formula.JoinFormula.Time;
+import io.cutcheck.verify.order.ChainLabels;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongUnaryOperator;
+
+/** The evaluators that only look something up. */
+final class SimpleEvaluators {
+  private SimpleEvaluators() {}
+
+  static Evaluator of(BlockContext context, Attribute attribute) {
+    IntToLongFunction function = attribute.function();
+    return new Evaluator(context) {
+      @Override
+      public void evaluate(RowBatch batch) {
+        int[] members = batch.members(attribute.name().number());
+        for (int row = 0; row < batch.size; row++) {
+          low[row] = function.applyAsLong(members[row]);
+        }
+        System.arraycopy(low, 0, high, 0, batch.size);
+        context.charge(batch.size);
+      }
+    };
+  }
+
+  static Evaluator of(BlockContext context, Position position) {
+    var state = new StateLocator(context, position.state());
+    return new Evaluator(context) {
+      @Override
+      public void evaluate(RowBatch batch) {
+        state.locate(batch);
+        int[] from = position.axis() == Axis.PROCESS ? state.processes : state.from;
+        int[] to = position.axis() == Axis.PROCESS ? state.processes : state.to;
+        for (int row = 0; row < batch.size; row++) {
+          int width = to[row] - from[row];
+          long hint = width == 0 ? 0 : state.hint(row, to[row] - width / 2, width, false);
+          set(row, from[row], to[row], hint);
+        }
+        context.charge(batch.size);
+      }
+    };
+  }
+
+  static Evaluator of(BlockContext context, Time time) {
+    var state = new StateLocator(context, time.state());
+    return new Evaluator(context) {
+      @Override
+      public void evaluate(RowBatch batch) {
+        state.locate(batch);
+        ChainLabels chain = time.chain().get();
+        for (int row = 0; row < batch.size; row++) {
+          low[row] = context.order.past(chain, state.processes[row], state.from[row]);
+          high[row] = context.order.future(chain, state.processes[row], state.to[row]);
+        }
+        context.charge(2L * batch.size);
+      }
+    };
+  }
+
+  /** Neighbouring rows often have the same operand, for which the function is called once. */
+  static Evaluator of(BlockContext context, Apply apply, Evaluator operand) {
+    LongUnaryOperator function = apply.function();
+    return new Evaluator(context) {
+      @Override
+      public void evaluate(RowBatch batch) {
+        operand.evaluate(batch);
+        for (int row = 0, known = -1; row < batch.size; row++) {
+          long value = operand.low[row];
+          if (value != operand.high[row]) {
+            set(row, apply.least(), apply.greatest(), operand.hints[row]);
+          } else {
+            boolean repeats = known >= 0 && operand.low[known] == value;
+            long result = repeats ? low[known] : function.applyAsLong(value);
+            set(row, result, result, SplitHint.NONE);
+            known = row;
+          }
+        }
+        context.charge(batch.size);
+      }
+    };
+  }
+}

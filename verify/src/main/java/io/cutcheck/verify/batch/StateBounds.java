@@ -1,0 +1,53 @@
+package io.cutcheck.verify.batch;
+
+import io.cutcheck.verify.formula.JoinFormula.Axis;
+import io.cutcheck.verify.formula.JoinFormula.Position;
+import io.cutcheck.verify.formula.JoinFormula.Time;
+import io.cutcheck.verify.formula.StatePath;
+import io.cutcheck.verify.order.ChainLabels;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Where the states that a term means lie in the order of events. For a bound name they are a range
+ * on one process. For a zone of a table they may be on many, and then only their times are known.
+ *
+ * @param times for each of some chains, an evaluator of {@link JoinFormula.Time}
+ */
+record StateBounds(Evaluator process, Evaluator state, List<Evaluator> times) {
+  static StateBounds of(
+      StatePath term, List<Supplier<ChainLabels>> chains, EvaluatorCompiler compiler) {
+    return new StateBounds(
+        compiler.compile(new Position(term, Axis.PROCESS)),
+        compiler.compile(new Position(term, Axis.STATE)),
+        chains.stream().map(chain -> compiler.compile(new Time(term, chain))).toList());
+  }
+
+  /** Returns whether some row is on several processes, so that times will be needed. */
+  boolean locate(RowBatch batch) {
+    process.evaluate(batch);
+    state.evaluate(batch);
+    return !Arrays.equals(process.low, 0, batch.size, process.high, 0, batch.size);
+  }
+
+  void date(RowBatch batch) {
+    times.forEach(time -> time.evaluate(batch));
+  }
+
+  boolean isOnOneProcess(int row) {
+    return process.low[row] == process.high[row];
+  }
+
+  int process(int row) {
+    return (int) process.low[row];
+  }
+
+  int from(int row) {
+    return (int) state.low[row];
+  }
+
+  int to(int row) {
+    return (int) state.high[row];
+  }
+}

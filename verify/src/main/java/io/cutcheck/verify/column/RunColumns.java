@@ -1,0 +1,137 @@
+package io.cutcheck.verify.column;
+
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.limits.CheckerLimits;
+import io.cutcheck.verify.limits.MeteredCache;
+import io.cutcheck.verify.run.MapChanges;
+import io.cutcheck.verify.run.Run;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * The {@link StepTable}s of one run. Each is made when it is first read, and the most recently used
+ * are kept for later questions. Whatever the run lacks is always 0. Safe to share between threads.
+ */
+public final class RunColumns {
+  private static final int STEPS_PER_CHANGE = 4;
+
+  private final Run run;
+  private final MeteredCache<String, StepTable> tables =
+      new MeteredCache<>(CheckerLimits.CACHED_CHANGES, StepTable::steps);
+
+  public RunColumns(Run run) {
+    this.run = run;
+  }
+
+  public Run run() {
+    return run;
+  }
+
+  public StepTable variable(String name, Meter meter) {
+    return tables.get(
+        "variable " + name, meter, own -> assigned(p -> run.assignments(name, p), own));
+  }
+
+  /** The number of keys in a map that the run has. */
+  public StepTable size(String map, Meter meter) {
+    return tables.get(
+        "size " + map, meter, own -> assigned(run.map(map).orElseThrow()::sizes, own));
+  }
+
+  public StepTable property(Expr.Property property, Meter meter) {
+    return tables.get("property " + property, meter, own -> ofEvents(property, own));
+  }
+
+  /** The values of a map that the run has; or with {@code presence}, 1 where it has the key. */
+  public StepTable entries(String map, boolean presence, Meter meter) {
+    return tables.get(
+        (presence ? "keys " : "values ") + map,
+        meter,
+        own -> byKey(run.map(map).orElseThrow(), presence, own));
+  }
+
+  /** Reads a part of the envelope from a message. */
+  public static IntToLongFunction envelope(Run run, Expr.Envelope part) {
+    long[] names = run.names().stream().mapToLong(run::code).toArray();
+    return switch (part) {
+      case SRC -> message -> names[run.processOf(run.send(message))];
+      case DST -> message -> names[run.destination(message)];
+      case LOST -> message -> run.receive(message) == Run.LOST ? 1 : 0;
+      case DELIVERIES -> run::deliveries;
+    };
+  }
+
+  private StepTable assigned(IntFunction<Run.Assignments> source, Meter meter) {
+    int total = IntStream.range(0, run.processes()).map(p -> source.apply(p).size() + 1).sum();
+    meter.charge(total);
+    var builder = new StepTableBuilder(true, 1, total);
+    for (int process = 0; process < run.processes(); process++) {
+      builder.start(0, process);
+      copy(source.apply(process), builder);
+    }
+    return builder.build();
+  }
+
+  private static void copy(Run.Assignments assignments, StepTableBuilder builder) {
+    for (int i = 0, size = assignments.size(); i < size; i++) {
+      builder.set(assignments.state(i), assignments.value(i));
+    }
+  }
+
+  private StepTable ofEvents(Expr.Property property, Meter meter) {
+    var builder = new StepTableBuilder(true, 1, run.events() + run.processes());
+    for (int process = 0; process < run.processes(); process++) {
+      meter.charge(run.length(process));
+      builder.start(0, process);
+      copy(property, run.first(process), run.length(process), builder);
+    }
+    return builder.build();
+  }
+
+  private void copy(Expr.Property property, int first, int length, StepTableBuilder builder) {
+    for (int state = 1, event = first; state <= length; state++, event++) {
+      if (property != Expr.Property.TS) {
+        builder.set(state, property == Expr.Property.SEQ ? state : run.label(event));
+      } else if (run.hasTimestamp(event)) {
+        builder.set(state, run.timestampFloor(event));
+      }
+    }
+  }
+
+  /** A counting sort of the map's changes, which come by process and state. */
+  private StepTable byKey(MapChanges map, boolean presence, Meter meter) {
+    int count = map.first(run.processes());
+    meter.charge((long) STEPS_PER_CHANGE * count);
+    int[] next = new int[map.keyCount() + 1];
+    for (int change = 0; change < count; change++) {
+      next[map.key(change) + 1]++;
+    }
+    for (int key = 1; key < next.length; key++) {
+      next[key] += next[key - 1];
+    }
+    char[] processes = new char[count];
+    int[] states = new int[count];
+    long[] values = new long[count];
+    for (int process = 0; process < run.processes(); process++) {
+      for (int change = map.first(process), end = map.first(process + 1); change < end; change++) {
+        int place = next[map.key(change)]++;
+        processes[place] = (char) process;
+        states[place] = map.state(change);
+        values[place] = !presence ? map.value(change) : map.isRemoval(change) ? 0 : 1;
+      }
+    }
+    var builder = new StepTableBuilder(false, map.keyCount(), count);
+    for (int key = 0, place = 0; place < count; key++) {
+      for (int process = -1; place < next[key]; place++) {
+        if (processes[place] != process) {
+          process = processes[place];
+          builder.start(key, process);
+        }
+        builder.set(states[place], values[place]);
+      }
+    }
+    return builder.build();
+  }
+}

@@ -1,0 +1,166 @@
+package io.cutcheck.verify.column;
+
+import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Step functions of a process's state, one <em>series</em> for each key and each process that has
+ * it. A series is 0 before its first step, and where there is no series the value is always 0. A
+ * map has its own keys. A variable has the one key 0, and every process's series starts at state 0.
+ *
+ * <p>Series are numbered by key and then by process, and steps by series and then by state. The
+ * arrays are shared: only read them. Safe to share between threads.
+ */
+public final class StepTable {
+  public static final int NO_SERIES = -1;
+
+  /** By key, its first series; and at the end the total. */
+  public final int[] firstSeries;
+
+  /** By series, its process. */
+  public final char[] processes;
+
+  /** By series, its first step; and at the end the total. */
+  public final int[] firstStep;
+
+  /** By step, the state from which it holds, and its value. */
+  public final int[] states;
+
+  public final long[] values;
+
+  /** Bounds on all values, 0 included. */
+  public final long least;
+
+  public final long greatest;
+
+  private final boolean isVariable;
+  private final boolean[] rising;
+  private RangeExtremes extremes;
+
+  StepTable(
+      boolean isVariable,
+      int[] firstSeries,
+      char[] processes,
+      int[] firstStep,
+      int[] states,
+      long[] values) {
+    this.isVariable = isVariable;
+    this.firstSeries = firstSeries;
+    this.processes = processes;
+    this.firstStep = firstStep;
+    this.states = states;
+    this.values = values;
+    this.rising = new boolean[processes.length];
+    long min = 0;
+    long max = 0;
+    for (int series = 0; series < rising.length; series++) {
+      boolean rises = true;
+      long last = Long.MIN_VALUE;
+      for (int step = firstStep[series]; step < firstStep[series + 1]; step++) {
+        rises &= values[step] >= last;
+        last = values[step];
+        min = Math.min(min, last);
+        max = Math.max(max, last);
+      }
+      rising[series] = rises;
+    }
+    this.least = min;
+    this.greatest = max;
+  }
+
+  public int keys() {
+    return firstSeries.length - 1;
+  }
+
+  public int steps() {
+    return firstStep[processes.length];
+  }
+
+  /** The series of this key and process. The key may be negative. The guess only saves time. */
+  public int series(int key, int process, int guess) {
+    if (isVariable) {
+      return process;
+    }
+    if (key < 0) {
+      return NO_SERIES;
+    }
+    int start = firstSeries[key];
+    int end = firstSeries[key + 1];
+    for (int near = Math.max(start, guess); near < end && near <= guess + 1; near++) {
+      if (processes[near] == process) {
+        return near;
+      }
+    }
+    return Math.max(NO_SERIES, Arrays.binarySearch(processes, start, end, (char) process));
+  }
+
+  /**
+   * The series' last step at or before the state; or else the one before its first. It gallops from
+   * the guess, which may be any number.
+   */
+  public int stepAt(int series, int state, int guess) {
+    int start = firstStep[series];
+    int end = firstStep[series + 1];
+    int low = Math.clamp(guess, start, end - 1);
+    int high = low + 1;
+    for (int stride = 1; low >= start && states[low] > state; stride *= 2) {
+      high = low;
+      low = Math.max(start - 1, low - stride);
+    }
+    for (int stride = 1; high < end && states[high] <= state; stride *= 2) {
+      low = high;
+      high = Math.min(end, high + stride);
+    }
+    while (high - low > 1) {
+      int middle = (low + high) >>> 1;
+      if (states[middle] <= state) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** The greatest or least value of some steps of the series, both ends included. */
+  public long extreme(boolean isGreatest, int series, int first, int last) {
+    if (rising[series]) {
+      return values[isGreatest ? last : first];
+    }
+    RangeExtremes known = extremes;
+    if (known == null) {
+      // Two threads may both build it; its fields are final, so either is whole when seen.
+      known = new RangeExtremes(values, steps());
+      extremes = known;
+    }
+    return known.extreme(isGreatest, first, last + 1);
+  }
+
+  /** Whether this is a variable that never changes on these processes. */
+  public boolean isSteadyOn(int[] some) {
+    return isVariable && IntStream.of(some).allMatch(p -> firstStep[p + 1] == firstStep[p] + 1);
+  }
+
+  /** A function of each value. For a map it must take 0 to 0. */
+  public StepTable mapped(LongUnaryOperator function) {
+    var builder = new StepTableBuilder(isVariable, keys(), 0);
+    for (int key = 0; key < keys(); key++) {
+      for (int series = firstSeries[key]; series < firstSeries[key + 1]; series++) {
+        builder.start(key, processes[series]);
+        for (int step = firstStep[series], end = firstStep[series + 1]; step < end; step++) {
+          builder.set(states[step], function.applyAsLong(values[step]));
+        }
+      }
+    }
+    return builder.build();
+  }
+
+  /** The table that is always 1 where this one has a series. */
+  public StepTable everHeld() {
+    int[] ownStep = IntStream.rangeClosed(0, processes.length).toArray();
+    long[] ones = new long[processes.length];
+    Arrays.fill(ones, 1);
+    return new StepTable(isVariable, firstSeries, processes, ownStep, new int[ones.length], ones);
+  }
+}

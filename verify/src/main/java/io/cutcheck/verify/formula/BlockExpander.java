@@ -1,0 +1,110 @@
+package io.cutcheck.verify.formula;
+
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.formula.JoinFormula.Aggregate;
+import io.cutcheck.verify.formula.JoinFormula.Fold;
+import io.cutcheck.verify.formula.JoinFormula.Operation;
+import io.cutcheck.verify.formula.JoinFormula.Operator;
+import io.cutcheck.verify.formula.JoinFormula.Read;
+import io.cutcheck.verify.limits.CheckerLimits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Rewrites a condition as an {@code or} of blocks, each "some binding of these names meets these
+ * conjuncts". It pulls quantifiers out, and distributes an {@code or} whose operands lead to
+ * different joins. What it leaves stays whole, as a conjunct.
+ */
+public record BlockExpander(Meter meter) {
+  /** How many minima and maxima may be pulled out of one comparison. */
+  private static final int MOST_EXTREMES = 2;
+
+  private static final int STEPS_PER_CONDITION = 100;
+
+  /** Each operand of an outermost {@code or} has blocks of its own. */
+  public List<Block> of(JoinFormula predicate) {
+    return predicate.parts(Operator.OR).stream()
+        .flatMap(disjunct -> expand(disjunct, MOST_EXTREMES).stream())
+        .toList();
+  }
+
+  /** The blocks whose members are between them those of this one, which may now repeat. */
+  public List<Block> of(Block block) {
+    List<Block> blocks = List.of(new Block(block.names(), List.of()));
+    for (JoinFormula conjunct : block.conjuncts()) {
+      List<Block> expanded = product(blocks, expand(conjunct, MOST_EXTREMES));
+      boolean fits =
+          expanded.size() <= CheckerLimits.BLOCKS
+              && expanded.stream().allMatch(it -> it.names().size() <= CheckerLimits.BLOCK_NAMES);
+      blocks = fits ? expanded : product(blocks, List.of(Block.of(conjunct)));
+    }
+    return blocks;
+  }
+
+  private List<Block> expand(JoinFormula condition, int extremes) {
+    meter.charge(STEPS_PER_CONDITION);
+    if (condition instanceof Aggregate it && it.fold() == Fold.ANY) {
+      return of(it.members());
+    }
+    if (!(condition instanceof Operation(Operator operator, List<JoinFormula> operands))) {
+      return List.of(Block.of(condition));
+    }
+    if (operator == Operator.AND) {
+      return of(Block.of(condition));
+    }
+    if (operator == Operator.OR) {
+      List<Block> blocks = operands.stream().flatMap(it -> expand(it, extremes).stream()).toList();
+      return blocks.stream().anyMatch(BlockExpander::isJoin)
+          ? blocks
+          : List.of(Block.of(condition));
+    }
+    if (extremes > 0 && (operator == Operator.LESS || operator == Operator.AT_MOST)) {
+      Optional<Aggregate> extreme =
+          helpfulExtreme(operands.getLast(), true)
+              .or(() -> helpfulExtreme(operands.getFirst(), false));
+      if (extreme.isPresent()) {
+        return someMember(extreme.get(), condition, extremes - 1);
+      }
+    }
+    return List.of(Block.of(condition));
+  }
+
+  /** Whether the block has names of its own, or a conjunct by which a table can be hashed. */
+  private static boolean isJoin(Block block) {
+    return !block.names().isEmpty()
+        || block.conjuncts().stream()
+            .filter(
+                it ->
+                    it instanceof Read
+                        || it instanceof Operation operation
+                            && operation.operator() == Operator.EQUAL)
+            .anyMatch(link -> link.names().size() > 1);
+  }
+
+  /** A maximum that makes the sum large, or a minimum that makes it small, if that is wanted. */
+  private static Optional<Aggregate> helpfulExtreme(JoinFormula sum, boolean large) {
+    if (sum instanceof Operation(Operator operator, List<JoinFormula> operands)
+        && (operator == Operator.ADD || operator == Operator.SUBTRACT)) {
+      return helpfulExtreme(operands.getFirst(), large)
+          .or(() -> helpfulExtreme(operands.getLast(), large == (operator == Operator.ADD)));
+    }
+    return sum instanceof Aggregate it && it.fold() == (large ? Fold.MAX : Fold.MIN)
+        ? Optional.of(it)
+        : Optional.empty();
+  }
+
+  /** The comparison is true of such an extreme if it is of some member; or of 0, with no member. */
+  private List<Block> someMember(Aggregate extreme, JoinFormula comparison, int extremes) {
+    JoinFormula ofMember = comparison.rewritten(it -> it == extreme ? extreme.value() : it);
+    JoinFormula ofZero = comparison.rewritten(it -> it == extreme ? JoinFormula.FALSE : it);
+    Block none = Block.of(JoinFormula.any(extreme.members()).negated());
+    List<Block> blocks = new ArrayList<>(product(List.of(none), expand(ofZero, extremes)));
+    blocks.addAll(product(of(extreme.members()), expand(ofMember, extremes)));
+    return blocks;
+  }
+
+  private static List<Block> product(List<Block> left, List<Block> right) {
+    return left.stream().flatMap(one -> right.stream().map(one::and)).toList();
+  }
+}

@@ -1,0 +1,121 @@
+package io.cutcheck.verify.join;
+
+import io.cutcheck.query.Glob;
+import io.cutcheck.verify.batch.BlockContext;
+import io.cutcheck.verify.formula.JoinFormula;
+import io.cutcheck.verify.formula.JoinFormula.Axis;
+import io.cutcheck.verify.formula.JoinFormula.Operator;
+import io.cutcheck.verify.formula.JoinFormula.Read;
+import io.cutcheck.verify.formula.Name;
+import io.cutcheck.verify.formula.StatePath;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/**
+ * Where the candidates for the next one or two names come from: all members of a domain, or the
+ * processes and keys that a map ever has together. If only one of those two is still to be bound,
+ * the table has a <em>twin</em> of the other, which must match it.
+ *
+ * @param names those of the table, twins included, and a state before its key
+ * @param inTable writes a formula in terms of those names
+ * @param links equalities between the table's names and the known ones, which hold for all bindings
+ * @param guards other such conditions
+ * @param proves whether what is true in terms of the table is true of the binding. It is not for a
+ *     state's twin, whose range only overlaps the state's
+ * @param restriction a condition on the bindings, which the table does not see to
+ */
+record Access(
+    List<Name> names,
+    UnaryOperator<Sink> scan,
+    UnaryOperator<JoinFormula> inTable,
+    List<JoinFormula> links,
+    List<JoinFormula> guards,
+    boolean proves,
+    JoinFormula restriction) {
+
+  static Access members(BlockContext context, Name name) {
+    return of(
+        List.of(name), next -> Scans.members(context, name, next), it -> it, JoinFormula.TRUE);
+  }
+
+  private static Access of(
+      List<Name> names,
+      UnaryOperator<Sink> scan,
+      UnaryOperator<JoinFormula> inTable,
+      JoinFormula only) {
+    return new Access(names, scan, inTable, List.of(), List.of(), true, only);
+  }
+
+  /** The entry's state and key together. It is a conjunct, so it is not 0 in any binding. */
+  static Access entries(BlockContext context, Read entry, Name key, boolean canSplit) {
+    var state = (Name.States) entry.state().name();
+    boolean trimmed = canSplit && entry.state().back() == 0;
+    return of(
+        List.of(state, key),
+        next -> Scans.holders(context, entry.table(), state, key, trimmed, next),
+        it -> it,
+        JoinFormula.TRUE);
+  }
+
+  /** The keys at which the entry, a conjunct, is ever true on the process of its known state. */
+  static Access keysOf(BlockContext context, Read entry, Name key) {
+    int[] all = context.run.matching(Glob.ALL);
+    var twin = new Name.States(context.newSlot(), null, Name.Tense.HISTORY, all);
+    StatePath term = StatePath.of(twin);
+    return new Access(
+        List.of(twin, key),
+        next -> Scans.holders(context, entry.table(), twin, key, true, next),
+        formula ->
+            formula.rewritten(
+                it ->
+                    it instanceof Read read
+                            && read.state().equals(entry.state())
+                            && read.key().names().equals(Set.of(key))
+                        ? new Read(term, read.table(), read.key())
+                        : it),
+        List.of(JoinFormula.compare(Operator.EQUAL, Axis.PROCESS, term, entry.state())),
+        List.of(JoinFormula.compare(Operator.EQUAL, Axis.STATE, term, entry.state())),
+        false,
+        JoinFormula.TRUE);
+  }
+
+  /**
+   * The states of the processes on which the entry, whose key is known, is ever other than 0.
+   *
+   * @param trimmed whether it may leave out states in which the entry is 0
+   */
+  static Access holders(BlockContext context, Read entry, boolean trimmed) {
+    var state = (Name.States) entry.state().name();
+    Name twin = new Name.Keys(context.newSlot(), null, null);
+    JoinFormula key = JoinFormula.member(twin);
+    return new Access(
+        List.of(state, twin),
+        next -> Scans.holders(context, entry.table(), state, twin, trimmed, next),
+        formula ->
+            formula.rewritten(
+                it ->
+                    it instanceof Read read
+                            && read.state().name().equals(state)
+                            && read.key().contains(entry.key()::equals)
+                        ? new Read(
+                            read.state(),
+                            read.table(),
+                            read.key().rewritten(part -> part.equals(entry.key()) ? key : part))
+                        : it),
+        List.of(JoinFormula.of(Operator.EQUAL, key, entry.key())),
+        List.of(),
+        true,
+        JoinFormula.TRUE);
+  }
+
+  /** The states of all other processes, in which the entry is always 0. */
+  static Access nonHolders(BlockContext context, Read entry) {
+    Name state = entry.state().name();
+    return of(
+        List.of(state),
+        next -> Scans.members(context, state, next),
+        formula -> formula.rewritten(it -> it.equals(entry) ? JoinFormula.FALSE : it),
+        new Read(entry.state(), entry.table().everHeld(), entry.key()).negated());
+  }
+}

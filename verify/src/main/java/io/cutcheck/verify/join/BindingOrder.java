@@ -1,0 +1,93 @@
+package io.cutcheck.verify.join;
+
+import io.cutcheck.query.proof.JoinPlan;
+import io.cutcheck.verify.formula.Block;
+import io.cutcheck.verify.formula.JoinFormula;
+import io.cutcheck.verify.formula.JoinFormula.Read;
+import io.cutcheck.verify.formula.Name;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Reads from a plan the order in which to bind a block's names. */
+final class BindingOrder {
+  private BindingOrder() {}
+
+  /**
+   * The names of the plan's loop that has most of them come first. The others come as written,
+   * except that a key follows the state whose keys it ranges over.
+   */
+  static List<Name> of(Block block, JoinPlan plan) {
+    List<JoinPlan.Name> wanted = block.names().stream().map(Name::written).toList();
+    List<JoinPlan.Name> loop =
+        plan.loops().stream()
+            .map(steps -> steps.stream().flatMap(BindingOrder::names).toList())
+            .max(
+                Comparator.<List<JoinPlan.Name>>comparingLong(
+                        names ->
+                            wanted.stream().filter(it -> it != null && names.contains(it)).count())
+                    .thenComparing(List::size, Comparator.reverseOrder()))
+            .orElse(List.of());
+    Predicate<Name> isPlanned = name -> name.written() != null && loop.contains(name.written());
+    List<Name> order =
+        block.names().stream()
+            .filter(isPlanned)
+            .sorted(Comparator.comparingInt(name -> loop.indexOf(name.written())))
+            .collect(Collectors.toCollection(ArrayList::new));
+    for (Name name : block.names().stream().filter(isPlanned.negate()).toList()) {
+      int place = 0;
+      while (place < order.size() && neededEntry(order.get(place), name, block).isEmpty()) {
+        place++;
+      }
+      order.add(Math.min(place + 1, order.size()), name);
+    }
+    return order;
+  }
+
+  private static Stream<JoinPlan.Name> names(JoinPlan.Step step) {
+    return switch (step) {
+      case JoinPlan.Members it -> Stream.of(it.name());
+      case JoinPlan.Holders it -> it.names().stream();
+    };
+  }
+
+  /**
+   * Adds the processes that the block names outright, as early as they can come without making the
+   * first scan a second one.
+   */
+  static List<Name> withNamedProcesses(Block block, List<Name> given) {
+    List<Name> order = new ArrayList<>(given);
+    for (Name named : JoinFormula.any(block).names()) {
+      boolean isFirst = order.isEmpty() || neededEntry(named, order.getFirst(), block).isPresent();
+      boolean pairs = order.size() > 1 && pairing(order.get(0), order.get(1), block).isPresent();
+      order.add(isFirst && !pairs ? 0 : pairs ? 2 : 1, named);
+    }
+    return order;
+  }
+
+  /** A conjunct by which two names, a state and a key in either order, are bound together. */
+  static Optional<Read> pairing(Name one, Name other, Block block) {
+    return neededEntry(one, other, block).or(() -> neededEntry(other, one, block));
+  }
+
+  private static Optional<Read> neededEntry(Name state, Name key, Block block) {
+    return rarestEntry(
+        block,
+        it ->
+            state instanceof Name.States
+                && it.state().name().equals(state)
+                && it.key().equals(JoinFormula.member(key)));
+  }
+
+  /** Of the conjuncts that are a map's entry and pass the test, the one with the fewest holders. */
+  static Optional<Read> rarestEntry(Block block, Predicate<Read> test) {
+    return block.conjuncts().stream()
+        .filter(it -> it instanceof Read read && read.isEntry() && test.test(read))
+        .map(Read.class::cast)
+        .min(Comparator.comparingInt(it -> it.table().processes.length));
+  }
+}

@@ -1,0 +1,200 @@
+package io.cutcheck.verify.join;
+
+import io.cutcheck.query.proof.JoinPlan;
+import io.cutcheck.verify.batch.BlockContext;
+import io.cutcheck.verify.batch.Evaluator;
+import io.cutcheck.verify.batch.EvaluatorCompiler;
+import io.cutcheck.verify.batch.RowBatch;
+import io.cutcheck.verify.batch.SplitHint;
+import io.cutcheck.verify.formula.Block;
+import io.cutcheck.verify.formula.JoinFormula;
+import io.cutcheck.verify.formula.JoinFormula.Aggregate;
+import io.cutcheck.verify.formula.JoinFormula.Fold;
+import io.cutcheck.verify.formula.JoinFormula.Reached;
+import io.cutcheck.verify.formula.Name;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * Finds an aggregate's members for each case of a batch, and adds each to that case's total once.
+ * It leaves the cases as they are: whether the cut has a member is one more conjunct, a process is
+ * one member whatever its states, and only its own ranges of past states are divided.
+ */
+final class InnerNest extends Nest {
+  private final Fold fold;
+  private final JoinFormula value;
+  private final Totals totals;
+  private final List<Name> pastNames;
+
+  /** The mask of the conjuncts that say that the cut has a member. */
+  private final int presence;
+
+  private final ConjunctFilter filter;
+  private final Evaluator values;
+  private final RowBatch cases;
+  private final int[] kept;
+  private final Sink pipeline;
+
+  InnerNest(
+      BlockContext context, JoinPlan plan, Aggregate aggregate, Block members, Totals totals) {
+    super(context, plan, withPresence(members));
+    this.fold = aggregate.fold();
+    this.value = aggregate.value();
+    this.totals = totals;
+    this.pastNames =
+        members.names().stream()
+            .filter(it -> it instanceof Name.States s && !s.isCurrent())
+            .toList();
+    this.presence =
+        Conjunct.mask(
+            conjuncts.stream()
+                .filter(
+                    it ->
+                        it.formula() instanceof Reached
+                            || it.formula().negated() instanceof Reached)
+                .toList());
+    this.filter = newFilter(conjuncts);
+    this.values = compiler.compile(value);
+    this.cases = context.newBatch();
+    this.kept = new int[cases.capacity];
+    this.pipeline =
+        pipeline(BindingOrder.of(block, plan), value, new Bisection(context, this::examine));
+  }
+
+  private static Block withPresence(Block members) {
+    List<JoinFormula> present =
+        members.names().stream()
+            .filter(name -> !(name instanceof Name.States it && it.isCurrent()))
+            .flatMap(name -> Presence.of(name).stream())
+            .toList();
+    return members.and(new Block(List.of(), present));
+  }
+
+  void addMembers(RowBatch batch) {
+    Arrays.setAll(kept, row -> row);
+    cases.gather(batch, kept, batch.size);
+    System.arraycopy(kept, 0, owners(cases), 0, batch.size);
+    pipeline.push(start(cases));
+  }
+
+  /** By row, the case that it is a member for. */
+  private int[] owners(RowBatch batch) {
+    return batch.column(slot, 1);
+  }
+
+  private long[] examine(RowBatch batch) {
+    filter.accept(batch);
+    values.evaluate(batch);
+    long[] hints = filter.hints;
+    int[] open = batch.members(slot);
+    int[] owners = owners(batch);
+    int count = 0;
+    for (int row = 0; row < batch.size; row++) {
+      long hint = Math.max(hints[row], values.hints[row]);
+      if (totals.ignores(owners[row], values.low[row], values.high[row])) {
+        continue;
+      }
+      if (isOwn(SplitHint.slot(hint))) {
+        hints[count] = hint;
+        kept[count++] = row;
+      } else {
+        long members = fold == Fold.SUM ? Totals.multiplicity(pastNames, batch, row) : 1;
+        totals.add(owners[row], open[row] == 0, values.low[row], values.high[row], members, hint);
+      }
+    }
+    context.charge(2L * batch.size);
+    batch.keep(kept, count);
+    return hints;
+  }
+
+  private boolean isOwn(int number) {
+    for (int i = 0; number >= 0 && i < pastNames.size(); i++) {
+      if (pastNames.get(i).number() == number) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  boolean isOutermost() {
+    return false;
+  }
+
+  @Override
+  boolean canSplit(Name name) {
+    return pastNames.contains(name);
+  }
+
+  @Override
+  void keyVaries(RowBatch batch, int row, long hint) {
+    totals.addUnknown(owners(batch)[row], hint);
+  }
+
+  /** Skips the zones that can't change a total, and adds at once those whose rows all count. */
+  @Override
+  Consumer<RowBatch> zonePruner(
+      TableSpec spec,
+      EvaluatorCompiler zones,
+      BiFunction<JoinFormula, Summary.Rollup, Evaluator> rollups) {
+    Access access = spec.access();
+    JoinFormula inTable = access.inTable().apply(value);
+    if (!spec.isLast()) {
+      return _ -> {};
+    }
+    boolean hasRollup =
+        access.proves()
+            && access.restriction().equals(JoinFormula.TRUE)
+            && access.names().containsAll(inTable.names())
+            && access.names().containsAll(pastNames)
+            && !inTable.readsCut();
+    Evaluator hull = zones.compile(inTable);
+    Evaluator rollup =
+        !hasRollup
+            ? null
+            : fold == Fold.ANY ? hull : rollups.apply(inTable, Summary.Rollup.valueOf(fold.name()));
+    int[] rows = new int[kept.length];
+    return batch -> pruneZones(batch, hull, rollup, rows);
+  }
+
+  private void pruneZones(RowBatch batch, Evaluator hull, Evaluator rollup, int[] rows) {
+    // Without the order, a closer look could hardly tell which members the cut has.
+    int tolerated = batch.ordered ? 0 : presence;
+    int[] open = batch.members(slot);
+    int[] owners = owners(batch);
+    boolean isRolledUp = false;
+    int count = 0;
+    hull.evaluate(batch);
+    for (int row = 0; row < batch.size; row++) {
+      boolean isDone = totals.ignores(owners[row], hull.low[row], hull.high[row]);
+      if (!isDone && rollup != null && (open[row] & ~tolerated) == 0) {
+        if (!isRolledUp) {
+          rollup.evaluate(batch);
+          isRolledUp = true;
+        }
+        isDone = addZone(owners[row], open[row] == 0, !batch.ordered, hull, rollup, row);
+      }
+      rows[count] = row;
+      count += isDone ? 0 : 1;
+    }
+    batch.keep(rows, count);
+  }
+
+  /**
+   * Returns whether it has added the zone. It gives no hint, so an interval that is more than one
+   * value will only do for a first look.
+   */
+  private boolean addZone(
+      int owner, boolean sure, boolean isFirstLook, Evaluator hull, Evaluator rollup, int row) {
+    Evaluator total = sure || fold == Fold.SUM ? rollup : hull;
+    boolean hasOneSign = hull.low[row] >= 0 || hull.high[row] <= 0;
+    boolean fits =
+        isFirstLook ? sure || fold != Fold.SUM || hasOneSign : total.low[row] == total.high[row];
+    if (fits) {
+      totals.add(owner, sure, total.low[row], total.high[row], 1, SplitHint.NONE);
+    }
+    return fits;
+  }
+}

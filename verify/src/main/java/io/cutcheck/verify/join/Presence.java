@@ -1,0 +1,85 @@
+package io.cutcheck.verify.join;
+
+import io.cutcheck.verify.batch.BlockContext;
+import io.cutcheck.verify.batch.RangeSlot;
+import io.cutcheck.verify.formula.JoinFormula;
+import io.cutcheck.verify.formula.JoinFormula.Reached;
+import io.cutcheck.verify.formula.Name;
+import io.cutcheck.verify.formula.StatePath;
+import io.cutcheck.verify.run.Run;
+import java.util.List;
+
+/** When a cut has what a name is bound to. */
+final class Presence {
+  private Presence() {}
+
+  /** The conditions for that. A state is there from its own event until the next one. */
+  static List<JoinFormula> of(Name name) {
+    return switch (name) {
+      case Name.Keys _ -> List.of();
+      case Name.States it ->
+          switch (it.tense()) {
+            case HISTORY -> List.of();
+            case EVENT -> List.of(new Reached(StatePath.of(it)));
+            case CURRENT ->
+                List.of(
+                    new Reached(StatePath.of(it)),
+                    new Reached(StatePath.of(it).shifted(-1)).negated());
+          };
+      case Name.Messages it -> {
+        JoinFormula sent = new Reached(new StatePath(it, StatePath.Source.SENDER, 0));
+        JoinFormula received = new Reached(new StatePath(it, StatePath.Source.RECEIVER, 0));
+        yield switch (it.stage()) {
+          case SENT -> List.of(sent);
+          case RECEIVED -> List.of(received);
+          case IN_FLIGHT -> List.of(sent, received.negated());
+        };
+      }
+    };
+  }
+
+  /** The operator that keeps each case to those cuts, by giving it ranges. */
+  static Sink assume(BlockContext context, Name name, Sink next) {
+    return switch (name) {
+      case Name.Keys _ -> next;
+      case Name.States it when it.tense() == Name.Tense.HISTORY -> next;
+      case Name.States it -> {
+        var range =
+            new RangeSlot(it.number(), it.isCurrent() ? RangeSlot.Kind.NAME : RangeSlot.Kind.PAST);
+        yield Sink.of(batch -> batch.addRange(range), next);
+      }
+      case Name.Messages it ->
+          switch (it.stage()) {
+            case SENT -> limit(context, it, true, true, next);
+            case RECEIVED -> limit(context, it, false, true, next);
+            case IN_FLIGHT ->
+                limit(context, it, true, true, limit(context, it, false, false, next));
+          };
+    };
+  }
+
+  /** Keeps the cuts that have, or lack, the message's send or its receive. */
+  private static Sink limit(
+      BlockContext context, Name message, boolean isSend, boolean inside, Sink next) {
+    Run run = context.run;
+    var range = new RangeSlot(context.newSlot(), RangeSlot.Kind.LIMIT);
+    var buffer =
+        new RowBuffer(context, range.slot(), true, Sink.of(batch -> batch.addRange(range), next));
+    return buffer.filledBy(
+        batch -> {
+          int[] messages = batch.members(message.number());
+          int[] lower = context.box.lower();
+          int[] upper = context.box.upper();
+          for (int row = 0; row < batch.size; row++) {
+            int event = isSend ? run.send(messages[row]) : run.receive(messages[row]);
+            int process = isSend ? run.processOf(event) : run.destination(messages[row]);
+            int state = event == Run.LOST ? Integer.MAX_VALUE : event - context.first[process] + 1;
+            buffer.add(
+                row,
+                process,
+                inside ? Math.max(lower[process], state) : lower[process],
+                inside ? upper[process] : Math.min(upper[process], state - 1));
+          }
+        });
+  }
+}

@@ -1,0 +1,195 @@
+package io.cutcheck.verify.join;
+
+import io.cutcheck.verify.batch.BlockContext;
+import io.cutcheck.verify.batch.Evaluator;
+import io.cutcheck.verify.batch.EvaluatorCompiler;
+import io.cutcheck.verify.batch.RowBatch;
+import io.cutcheck.verify.formula.JoinFormula;
+import io.cutcheck.verify.formula.JoinFormula.Aggregate;
+import io.cutcheck.verify.formula.JoinFormula.Fold;
+import io.cutcheck.verify.formula.JoinFormula.Read;
+import io.cutcheck.verify.formula.Name;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * A hash join of cases with the table of an {@link Access}. A case first meets the summary of its
+ * whole bucket, then those of ever smaller zones, and is paired only with the rows of the zones in
+ * which no conjunct is surely false.
+ *
+ * <p>From its input it removes the rows whose key is not one value, and leaves it otherwise as it
+ * is.
+ */
+final class TableJoin implements Sink {
+  /** With no more rows than this in any bucket, summaries would only repeat them. */
+  private static final int UNSUMMARISED = 2;
+
+  private final Nest nest;
+  private final BlockContext context;
+  private final TableSpec spec;
+  private final Sink next;
+  private final int zoneSlot;
+  private final int[] found;
+  private final Evaluator[] probes;
+  private final Sink toBuckets;
+
+  /** By depth in the tree of zones, the operator that goes on to their parts. */
+  private final List<Sink> toParts = new ArrayList<>();
+
+  private Table table;
+  private ZoneTree tree;
+  private int settled;
+  private Consumer<RowBatch> byValues;
+  private Consumer<RowBatch> byOrder;
+  private Consumer<RowBatch> byNest;
+  private Sink toRows;
+
+  TableJoin(Nest nest, TableSpec spec, Sink next) {
+    this.nest = nest;
+    this.context = nest.context;
+    this.spec = spec;
+    this.next = next;
+    this.zoneSlot = context.newSlot();
+    this.found = new int[context.sizes.batch()];
+    this.probes = spec.probes().stream().map(nest.compiler::compile).toArray(Evaluator[]::new);
+    var buckets = new RowBuffer(context, zoneSlot, false, batch -> descend(batch, 0));
+    this.toBuckets =
+        buckets.filledBy(
+            batch -> {
+              for (int row = 0; row < batch.size; row++) {
+                if (found[row] != BucketIndex.ABSENT) {
+                  buckets.add(row, found[row]);
+                }
+              }
+            });
+  }
+
+  @Override
+  public void push(RowBatch batch) {
+    if (table == null) {
+      build();
+    }
+    for (Evaluator probe : probes) {
+      probe.evaluate(batch);
+    }
+    if (dropVaryingKeys(batch)) {
+      push(batch);
+      return;
+    }
+    context.charge(4L * batch.size);
+    table.index.find(probes, batch.size, false, found);
+    toBuckets.push(batch);
+  }
+
+  private boolean dropVaryingKeys(RowBatch batch) {
+    int size = batch.size;
+    for (Evaluator probe : probes) {
+      if (!Arrays.equals(probe.low, 0, size, probe.high, 0, size)) {
+        int count = 0;
+        for (int row = 0; row < size; row++) {
+          if (probe.low[row] == probe.high[row]) {
+            found[count++] = row;
+          } else {
+            nest.keyVaries(batch, row, probe.hints[row]);
+          }
+        }
+        batch.keep(found, count);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void build() {
+    Evaluator[] keys = spec.keys().stream().map(nest.compiler::compile).toArray(Evaluator[]::new);
+    table = new Table(context, spec.access().names(), nest.slot, keys);
+    nest.scan(spec, table).push(nest.start(context.unit()));
+    tree = new ZoneTree(context, table);
+    settled = spec.hashed() | Conjunct.mask(spec.own()) & ~table.open;
+    Map<Boolean, List<Conjunct>> tests =
+        spec.onZones().stream().collect(Collectors.partitioningBy(Conjunct::needsOrder));
+    EvaluatorCompiler zones = new EvaluatorCompiler(context, this::onZone);
+    byValues = new ConjunctFilter(context, nest.slot, tests.get(false), zones::compile);
+    byOrder = new ConjunctFilter(context, nest.slot, tests.get(true), zones::compile);
+    byNest = nest.zonePruner(spec, zones, this::summary);
+    var restriction = List.of(new Conjunct(spec.access().restriction(), 0));
+    Sink restricted =
+        spec.access().restriction().equals(JoinFormula.TRUE)
+            ? next
+            : nest.filter(restriction, next);
+    toRows = opener(true, Sink.of(batch -> table.bind(batch, batch.members(zoneSlot)), restricted));
+  }
+
+  /** What is read of the table alone comes from a summary. What mixes it in may be anything. */
+  private Evaluator onZone(JoinFormula formula) {
+    Set<Name> names = formula.names();
+    if (formula instanceof Aggregate it) {
+      return it.fold() == Fold.ANY
+          ? Evaluator.between(context, 0, 1)
+          : Evaluator.between(context, Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+    if (Collections.disjoint(names, table.names)) {
+      return null;
+    }
+    if (table.names.containsAll(names) && !formula.readsCut()) {
+      return summary(formula, Summary.Rollup.HULL);
+    }
+    return formula instanceof Read it && table.names.contains(it.state().name())
+        ? Evaluator.between(context, it.table().least, it.table().greatest)
+        : null;
+  }
+
+  private Evaluator summary(JoinFormula formula, Summary.Rollup rollup) {
+    return new Summary(nest.compiler, formula, rollup, table, tree, zoneSlot);
+  }
+
+  private void descend(RowBatch batch, int depth) {
+    int[] masks = batch.members(nest.slot);
+    for (int row = 0; row < batch.size; row++) {
+      masks[row] &= ~settled;
+    }
+    if (tree.largestBucket > UNSUMMARISED) {
+      byValues.accept(batch);
+      if (tree.isRefined()) {
+        boolean ordered = batch.ordered;
+        batch.ordered = ordered || nest.isOutermost();
+        byOrder.accept(batch);
+        batch.ordered = ordered;
+      }
+      byNest.accept(batch);
+    }
+    if (batch.size > 0) {
+      tree.expect(batch.members(zoneSlot), batch.size);
+      toRows.push(batch);
+      if (tree.isRefined()) {
+        if (depth == toParts.size()) {
+          toParts.add(opener(false, parts -> descend(parts, depth + 1)));
+        }
+        toParts.get(depth).push(batch);
+      }
+    }
+  }
+
+  /** The operator that pairs each case with the rows of its leaf, or else the parts of its zone. */
+  private Sink opener(boolean leaves, Sink then) {
+    var buffer = new RowBuffer(context, zoneSlot, false, then);
+    return buffer.filledBy(
+        batch -> {
+          int[] zones = batch.members(zoneSlot);
+          int[] rows = tree.order();
+          for (int row = 0; row < batch.size; row++) {
+            if (tree.isLeaf(zones[row]) == leaves) {
+              for (int at = tree.first(zones[row]), end = tree.end(zones[row]); at < end; at++) {
+                buffer.add(row, leaves ? rows[at] : at);
+              }
+            }
+          }
+        });
+  }
+}

@@ -1,0 +1,113 @@
+package io.cutcheck.verify.join;
+
+import io.cutcheck.verify.formula.JoinFormula;
+import io.cutcheck.verify.formula.JoinFormula.Aggregate;
+import io.cutcheck.verify.formula.JoinFormula.Axis;
+import io.cutcheck.verify.formula.JoinFormula.Before;
+import io.cutcheck.verify.formula.JoinFormula.Operation;
+import io.cutcheck.verify.formula.JoinFormula.Operator;
+import io.cutcheck.verify.formula.JoinFormula.Position;
+import io.cutcheck.verify.formula.JoinFormula.Read;
+import io.cutcheck.verify.formula.Name;
+import io.cutcheck.verify.formula.StatePath;
+import io.cutcheck.verify.order.CutBox;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What the conjuncts that an {@link Access} makes ready are used for. All are in terms of its
+ * table.
+ *
+ * @param own those about the table alone, which its rows are filtered by
+ * @param keys the table's sides of the equalities that it is hashed by
+ * @param probes their other sides
+ * @param hashed the mask of the conjuncts that a match of those settles
+ * @param onZones those that are tested on summaries
+ * @param isLast whether no name of the nest is left to bind
+ */
+record TableSpec(
+    Access access,
+    List<Conjunct> own,
+    List<JoinFormula> keys,
+    List<JoinFormula> probes,
+    int hashed,
+    List<Conjunct> onZones,
+    boolean isLast) {
+
+  static TableSpec of(Nest nest, Access access, List<Conjunct> ready, boolean isLast) {
+    List<Conjunct> conjuncts = new ArrayList<>();
+    access.links().forEach(link -> conjuncts.add(new Conjunct(link, 0)));
+    for (Conjunct it : ready) {
+      conjuncts.add(
+          new Conjunct(access.inTable().apply(it.formula()), access.proves() ? it.bit() : 0));
+    }
+    List<Conjunct> own = new ArrayList<>();
+    List<JoinFormula> keys = new ArrayList<>();
+    List<JoinFormula> probes = new ArrayList<>();
+    List<Conjunct> onZones = new ArrayList<>();
+    int hashed = 0;
+    for (Conjunct conjunct : conjuncts) {
+      JoinFormula formula = conjunct.formula();
+      int side = hashedSide(formula, nest, access.names());
+      if (side >= 0) {
+        keys.add(formula.operands().get(side));
+        probes.add(formula.operands().get(1 - side));
+        hashed |= conjunct.bit();
+      } else if (!formula.hasAggregate()) {
+        boolean isOwn = access.names().containsAll(formula.names());
+        if (isOwn) {
+          own.add(conjunct);
+        }
+        if (!isOwn || conjunct.bit() != 0) {
+          onZones.add(conjunct);
+        }
+      }
+    }
+    access.guards().forEach(guard -> onZones.add(new Conjunct(guard, 0)));
+    access.names().stream()
+        .filter(_ -> nest.isOutermost())
+        .flatMap(name -> Presence.of(name).stream())
+        .forEach(present -> onZones.add(new Conjunct(present, 0)));
+    return new TableSpec(access, own, keys, probes, hashed, onZones, isLast);
+  }
+
+  /** Which side of an equality reads the table alone, while the other does not read it; or -1. */
+  private static int hashedSide(JoinFormula formula, Nest nest, List<Name> table) {
+    if (!(formula instanceof Operation(Operator operator, List<JoinFormula> sides))
+        || operator != Operator.EQUAL
+        || formula.contains(it -> it instanceof Aggregate || it instanceof Before)) {
+      return -1;
+    }
+    for (int side = 0; side < 2; side++) {
+      Set<Name> own = sides.get(side).names();
+      Set<Name> other = sides.get(1 - side).names();
+      if (!own.isEmpty()
+          && table.containsAll(own)
+          && !other.isEmpty()
+          && Collections.disjoint(other, table)
+          && !sides.get(side).contains(part -> variesInRow(part, nest))) {
+        return side;
+      }
+    }
+    return -1;
+  }
+
+  /** Whether the part may change within a range of states that can't be cut. */
+  private static boolean variesInRow(JoinFormula part, Nest nest) {
+    StatePath term =
+        switch (part) {
+          case Read it -> it.state();
+          case Position it when it.axis() == Axis.STATE -> it.state();
+          default -> null;
+        };
+    CutBox box = nest.context.box;
+    return term != null
+        && term.name() instanceof Name.States name
+        && !nest.canSplit(name)
+        && !(name.isCurrent() && Arrays.equals(box.lower(), box.upper()))
+        && !(part instanceof Read read && read.table().isSteadyOn(name.processes()));
+  }
+}

@@ -1,0 +1,94 @@
+package io.cutcheck.verify.order;
+
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.limits.CheckerLimits;
+import io.cutcheck.verify.limits.MeteredCache;
+import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.run.Ticks;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The logical clocks of one run, which are built when first needed and shared by its questions. The
+ * meter is only polled for them, so that no answer depends on which question came first. Safe to
+ * share between threads.
+ */
+public final class RunClocks {
+  private final Run run;
+  private final MeteredCache<ClockSkew, HappenedBefore> orders = new MeteredCache<>(2);
+  private final MeteredCache<IntList, GroupVectorClocks> groups =
+      new MeteredCache<>(CheckerLimits.CLOCK_ENTRIES, GroupVectorClocks::entries);
+  private List<int[]> clusters;
+  private int[] lamportTimes;
+  private ChainLabels longestChain;
+
+  public RunClocks(Run run) {
+    this.run = run;
+  }
+
+  public Run run() {
+    return run;
+  }
+
+  /** By event, the length of the longest causal chain that ends in it. */
+  public synchronized int[] lamportTimes() {
+    if (lamportTimes == null) {
+      int[] times = new int[run.events()];
+      ChainLabels.pullForwards(run, times, 0, times.length, 1);
+      lamportTimes = times;
+    }
+    return lamportTimes;
+  }
+
+  /** Labels against a longest causal chain, which order nearly all events that are far apart. */
+  public synchronized ChainLabels longestChain(Meter meter) {
+    if (longestChain == null) {
+      longestChain = ChainLabels.ofEvents(run, findLongestChain(), meter);
+    }
+    return longestChain;
+  }
+
+  private int[] findLongestChain() {
+    int[] times = lamportTimes();
+    int event = 0;
+    for (int other = 1; other < times.length; other++) {
+      event = times[other] > times[event] ? other : event;
+    }
+    int[] chain = new int[times.length == 0 ? 0 : times[event]];
+    int[] firstReceipts = run.firstReceipts();
+    int[] sends = run.sendsReceived();
+    for (int time = chain.length; time > 0; time--) {
+      chain[time - 1] = event;
+      // Following a message where there is a choice takes the chain past more processes.
+      int previous = -1;
+      for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
+        previous = times[sends[slot]] == time - 1 ? Math.max(previous, sends[slot]) : previous;
+      }
+      event = previous >= 0 ? previous : event - 1;
+    }
+    return chain;
+  }
+
+  /** The order of the events under a bound on clock skew. */
+  public HappenedBefore order(ClockSkew skew) {
+    return orders.get(
+        skew,
+        Meter.unlimited(),
+        _ -> new HappenedBefore(run, skew.bound().map(bound -> Ticks.of(run, bound))));
+  }
+
+  /** Groups of processes that talk much with each other, for a proof that names none. */
+  public synchronized List<int[]> clusters() {
+    if (clusters == null) {
+      clusters = Stream.of(TrafficClusters.of(run)).distinct().filter(it -> it.length > 1).toList();
+    }
+    return clusters;
+  }
+
+  /** The vector clocks of some processes, which ascend. */
+  GroupVectorClocks ofGroup(int[] group, Meter meter) {
+    return groups.get(IntList.of(group), meter, own -> new GroupVectorClocks(run, group, own));
+  }
+}

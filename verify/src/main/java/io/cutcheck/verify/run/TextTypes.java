@@ -1,0 +1,38 @@
+package io.cutcheck.verify.run;
+
+import io.cutcheck.query.Expr;
+import io.cutcheck.trace.ValueType;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Tells which expressions are strings, which matters only where a value meets a map's key. */
+public final class TextTypes {
+  private TextTypes() {}
+
+  /**
+   * What the run lacks reads as the integer 0. Where it is declared a string, it has been written
+   * as "" before.
+   *
+   * @param mapOfKey gives the map that a name's keys come from, or null if the run lacks it
+   */
+  public static boolean isText(Expr expr, Run run, Function<String, MapChanges> mapOfKey) {
+    return switch (expr) {
+      case Expr.StringLiteral _, Expr.NameOf _ -> true;
+      case Expr.StateProperty it -> it.property() == Expr.Property.LABEL;
+      case Expr.EnvelopeOf it -> it.part() == Expr.Envelope.SRC || it.part() == Expr.Envelope.DST;
+      case Expr.VariableOf it -> isText(run.variableType(it.variable()));
+      case Expr.FieldOf it -> isText(run.fieldType(it.field()));
+      case Expr.MapEntry it -> isText(run.map(it.map().map()).map(MapChanges::type));
+      case Expr.KeyName it -> {
+        MapChanges map = mapOfKey.apply(it.name());
+        yield map == null || !map.hasIntegerKeys();
+      }
+      case Expr.Conditional it -> isText(it.then(), run, mapOfKey);
+      default -> false;
+    };
+  }
+
+  private static boolean isText(Optional<ValueType> type) {
+    return type.orElse(null) == ValueType.STRING;
+  }
+}

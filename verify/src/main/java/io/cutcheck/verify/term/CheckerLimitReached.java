@@ -1,8 +1,0 @@
-package io.cutcheck.verify.term;
-
-/** The checker would pass one of its limits on memory. This says nothing about the claim. */
-public final class CheckerLimitReached extends RuntimeException {
-  public CheckerLimitReached(String limit) {
-    super(limit, null, false, false);
-  }
-}
