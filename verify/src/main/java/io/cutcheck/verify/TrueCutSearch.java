@@ -6,7 +6,6 @@ import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Expr.MessageStage;
 import io.cutcheck.query.Schedule;
-import io.cutcheck.query.Span;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Derivation;
@@ -20,15 +19,15 @@ import io.cutcheck.verify.rules.GroundChecker;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Looks for a cut at which a predicate is true, in the hope that there is none. It replays the
  * steps that are about the query's text, and gives what they leave to the join rule or to
  * grounding. Either can settle any predicate, so if the one that suits it gives up, the other gets
- * the steps left.
+ * what is left of {@code usualSteps}: a larger budget goes only to what the proof describes.
  */
-record TrueCutSearch(JoinChecker joins, GroundChecker ground, ClockSkew skew, Meter meter) {
+record TrueCutSearch(
+    JoinChecker joins, GroundChecker ground, ClockSkew skew, long usualSteps, Meter meter) {
   private interface Attempt extends Function<Meter, Optional<int[]>> {}
 
   /** Among all consistent cuts. */
@@ -56,8 +55,7 @@ record TrueCutSearch(JoinChecker joins, GroundChecker ground, ClockSkew skew, Me
           anywhere(QueryRelaxation.of(predicate, it), it.rest())
               .flatMap(_ -> anywhere(predicate, Optional.empty()));
       default -> {
-        JoinPlan plan =
-            step instanceof Derivation.Join join ? planOf(join, predicate) : JoinPlan.AS_WRITTEN;
+        JoinPlan plan = step instanceof Derivation.Join join ? join.plan() : JoinPlan.AS_WRITTEN;
         CutBox whole = CutBox.whole(joins.clocks().run());
         Attempt joining =
             share -> joins.trueCut(new CheckedPredicate(predicate, skew), whole, plan, share);
@@ -67,26 +65,6 @@ record TrueCutSearch(JoinChecker joins, GroundChecker ground, ClockSkew skew, Me
             : either(grounding, joining);
       }
     };
-  }
-
-  /** A step without a plan still has an order of domains. */
-  private static JoinPlan planOf(Derivation.Join join, Expr predicate) {
-    List<JoinPlan.Step> steps =
-        join.order().stream()
-            .flatMap(span -> namesAt(span, predicate))
-            .<JoinPlan.Step>map(it -> new JoinPlan.Members(it, List.of(), JoinPlan.Pruning.ZONES))
-            .toList();
-    return join.plan().loops().isEmpty() ? new JoinPlan(List.of(steps), List.of()) : join.plan();
-  }
-
-  private static Stream<JoinPlan.Name> namesAt(Span span, Expr expr) {
-    List<Expr.Clause> clauses = expr instanceof Expr.Aggregate it ? it.clauses() : List.of();
-    return Stream.concat(
-        clauses.stream()
-            .filter(it -> it.domain().span().equals(span))
-            .flatMap(it -> it.domain().names().stream())
-            .map(name -> new JoinPlan.Name(name, span)),
-        expr.children().stream().flatMap(child -> namesAt(span, child)));
   }
 
   /** Among the cuts of a schedule that is known to be one of this run. */
@@ -101,7 +79,7 @@ record TrueCutSearch(JoinChecker joins, GroundChecker ground, ClockSkew skew, Me
     try {
       return first.apply(meter.share(meter.remaining() / 8 * 7));
     } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
-      return second.apply(meter);
+      return second.apply(meter.share(Math.max(usualSteps / 8, usualSteps - meter.used())));
     }
   }
 

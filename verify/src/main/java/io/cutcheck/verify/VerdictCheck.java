@@ -38,6 +38,7 @@ final class VerdictCheck {
       GroundChecker ground,
       Question question,
       Proof proof,
+      long usualSteps,
       Meter meter) {
     this.run = run;
     this.joins = joins;
@@ -46,7 +47,7 @@ final class VerdictCheck {
     this.possibly = question.query().modality() == Modality.POSSIBLY;
     this.derivation = Optional.ofNullable(proof.derivation());
     this.meter = meter;
-    this.search = new TrueCutSearch(joins, ground, question.skew(), meter);
+    this.search = new TrueCutSearch(joins, ground, question.skew(), usualSteps, meter);
   }
 
   Finding of(Outcome outcome) {

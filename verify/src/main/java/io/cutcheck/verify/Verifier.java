@@ -21,6 +21,7 @@ import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.ground.GroundingCache;
 import io.cutcheck.verify.join.JoinChecker;
+import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.rules.GroundChecker;
 import io.cutcheck.verify.run.Run;
@@ -40,7 +41,7 @@ public final class Verifier {
   public static final String PROOF = "proof";
 
   /** The steps that verifying one published verdict may take, beyond the free ones. */
-  public static final long STEPS = 600_000_000;
+  public static final long STEPS = CheckerLimits.STEPS;
 
   /**
    * A proof without a gap gets this much more later, as the two readers code strings differently.
@@ -71,7 +72,7 @@ public final class Verifier {
     this.run = run;
     this.joins = new JoinChecker(run);
     this.groundings = new GroundingCache(run);
-    this.steps = Math.min(steps, Long.MAX_VALUE / 4);
+    this.steps = Math.min(steps, Long.MAX_VALUE / 8);
     this.freeSteps =
         Math.min(steps, FREE_STEPS) + FREE_STEPS_AN_EVENT * ((long) run.events() + run.messages());
   }
@@ -219,8 +220,14 @@ public final class Verifier {
         bySkew.get(
             skew,
             Meter.unlimited(),
-            _ -> new GroundChecker(joins.clocks().order(skew), groundings, joins.clocks()));
-    return new VerdictCheck(run, joins, ground, UnsetKeys.resolved(question, run), proof, meter)
+            _ ->
+                new GroundChecker(
+                    joins.clocks().order(skew),
+                    groundings,
+                    joins.clocks(),
+                    CheckerLimits.SEARCH_FACTOR * steps));
+    return new VerdictCheck(
+            run, joins, ground, UnsetKeys.resolved(question, run), proof, freeSteps + steps, meter)
         .of(outcome);
   }
 

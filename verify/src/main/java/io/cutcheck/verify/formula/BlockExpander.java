@@ -2,6 +2,7 @@ package io.cutcheck.verify.formula;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
+import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Fold;
 import io.cutcheck.verify.formula.JoinFormula.Operation;
 import io.cutcheck.verify.formula.JoinFormula.Operator;
@@ -97,7 +98,7 @@ public record BlockExpander(Meter meter) {
   /** The comparison is true of such an extreme if it is of some member; or of 0, with no member. */
   private List<Block> someMember(Aggregate extreme, JoinFormula comparison, int extremes) {
     JoinFormula ofMember = comparison.rewritten(it -> it == extreme ? extreme.value() : it);
-    JoinFormula ofZero = comparison.rewritten(it -> it == extreme ? JoinFormula.FALSE : it);
+    JoinFormula ofZero = comparison.rewritten(it -> it == extreme ? Constant.FALSE : it);
     Block none = Block.of(JoinFormula.any(extreme.members()).negated());
     List<Block> blocks = new ArrayList<>(product(List.of(none), expand(ofZero, extremes)));
     blocks.addAll(product(of(extreme.members()), expand(ofMember, extremes)));

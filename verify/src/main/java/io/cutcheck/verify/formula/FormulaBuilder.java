@@ -58,7 +58,7 @@ public final class FormulaBuilder {
     meter.charge(STEPS_PER_NODE);
     return switch (expr) {
       case Expr.IntegerLiteral it -> new Constant(it.value());
-      case Expr.BooleanLiteral it -> it.value() ? JoinFormula.TRUE : JoinFormula.FALSE;
+      case Expr.BooleanLiteral it -> it.value() ? Constant.TRUE : Constant.FALSE;
       case Expr.StringLiteral it -> new Constant(run.code(it.value()));
       case Expr.VariableOf it -> reads.variable(state(it.state(), scope), it.variable());
       case Expr.NameOf it -> reads.processName(state(it.state(), scope));
@@ -91,7 +91,7 @@ public final class FormulaBuilder {
       case Expr.Arithmetic it ->
           new Operation(Operator.valueOf(it.operator().name()), children(expr, scope));
       case Expr.Negate it ->
-          JoinFormula.of(Operator.SUBTRACT, JoinFormula.FALSE, build(it.operand(), scope));
+          JoinFormula.of(Operator.SUBTRACT, Constant.FALSE, build(it.operand(), scope));
       case Expr.Abs _ -> new Operation(Operator.ABS, children(expr, scope));
       case Expr.Extreme it ->
           new Operation(it.greatest() ? Operator.MAX : Operator.MIN, children(expr, scope));
@@ -134,7 +134,7 @@ public final class FormulaBuilder {
       // A count is never negative, so some comparisons only ask whether there is a member.
       if (left instanceof Aggregate(Fold fold, Block members, JoinFormula value)
           && fold == Fold.SUM
-          && value.equals(JoinFormula.TRUE)
+          && value.equals(Constant.TRUE)
           && test.tellsZeroFromPositive()) {
         return negatedIf(test.applyAsLong(0) != 0, JoinFormula.any(members));
       }
@@ -219,20 +219,20 @@ public final class FormulaBuilder {
 
   private JoinFormula aggregate(Expr.Aggregate aggregate, Map<String, Name> outer) {
     Map<String, Name> scope = new HashMap<>(outer);
-    Block members = Block.of(JoinFormula.TRUE);
+    Block members = Block.of(Constant.TRUE);
     for (Expr.Clause clause : aggregate.clauses()) {
       Block own = bind(clause.domain(), scope);
       for (int i = 0; i < own.names().size(); i++) {
         scope.put(clause.domain().names().get(i), own.names().get(i));
       }
-      JoinFormula filter = clause.filter().map(it -> build(it, scope)).orElse(JoinFormula.TRUE);
+      JoinFormula filter = clause.filter().map(it -> build(it, scope)).orElse(Constant.TRUE);
       members = members.and(own).and(Block.of(filter));
     }
     JoinFormula body = build(aggregate.body(), scope);
     return switch (aggregate.fold()) {
       case ANY -> JoinFormula.any(members.and(Block.of(body)));
       case ALL -> JoinFormula.any(members.and(Block.of(body.negated()))).negated();
-      case COUNT -> new Aggregate(Fold.SUM, members.and(Block.of(body)), JoinFormula.TRUE);
+      case COUNT -> new Aggregate(Fold.SUM, members.and(Block.of(body)), Constant.TRUE);
       case SUM -> sum(members, body);
       case MIN -> new Aggregate(Fold.MIN, members, body);
       case MAX -> new Aggregate(Fold.MAX, members, body);
@@ -243,7 +243,7 @@ public final class FormulaBuilder {
   private static JoinFormula sum(Block members, JoinFormula body) {
     return body instanceof Operation(Operator operator, List<JoinFormula> parts)
             && operator == Operator.CHOICE
-            && parts.getLast().equals(JoinFormula.FALSE)
+            && parts.getLast().equals(Constant.FALSE)
         ? sum(members.and(Block.of(parts.getFirst())), parts.get(1))
         : new Aggregate(Fold.SUM, members, body);
   }

@@ -17,13 +17,13 @@ import java.util.stream.Stream;
  * false is 0, true is 1, and a string is its code. Formulas that are equal have equal values.
  */
 public sealed interface JoinFormula {
-  JoinFormula FALSE = new Constant(0);
-  JoinFormula TRUE = new Constant(1);
-
   /** The function that gives a message or a key its own number. */
   IntToLongFunction ITSELF = member -> member;
 
-  record Constant(long value) implements JoinFormula {}
+  record Constant(long value) implements JoinFormula {
+    public static final JoinFormula FALSE = new Constant(0);
+    public static final JoinFormula TRUE = new Constant(1);
+  }
 
   /** A step function of a state: a variable at key 0, or a map's entry at its key's number. */
   record Read(StatePath state, StepTable table, JoinFormula key) implements JoinFormula {
@@ -96,13 +96,13 @@ public sealed interface JoinFormula {
   static JoinFormula junction(Operator operator, List<JoinFormula> operands) {
     List<JoinFormula> parts = operands.stream().flatMap(it -> it.parts(operator).stream()).toList();
     if (parts.isEmpty()) {
-      return operator == Operator.AND ? TRUE : FALSE;
+      return operator == Operator.AND ? Constant.TRUE : Constant.FALSE;
     }
     return parts.size() == 1 ? parts.getFirst() : new Operation(operator, parts);
   }
 
   static JoinFormula any(Block members) {
-    return new Aggregate(Fold.ANY, members, TRUE);
+    return new Aggregate(Fold.ANY, members, Constant.TRUE);
   }
 
   static JoinFormula member(Name name) {
@@ -119,7 +119,9 @@ public sealed interface JoinFormula {
     if (this instanceof Operation it && it.operator == junction) {
       return it.operands;
     }
-    return equals(junction == Operator.AND ? TRUE : FALSE) ? List.of() : List.of(this);
+    return equals(junction == Operator.AND ? Constant.TRUE : Constant.FALSE)
+        ? List.of()
+        : List.of(this);
   }
 
   /** The opposite of a condition. */

@@ -8,6 +8,7 @@ import io.cutcheck.verify.column.StepTable;
 import io.cutcheck.verify.formula.JoinFormula.Apply;
 import io.cutcheck.verify.formula.JoinFormula.Attribute;
 import io.cutcheck.verify.formula.JoinFormula.Axis;
+import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Position;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.run.MapChanges;
@@ -83,7 +84,7 @@ final class ReadBuilder {
 
   JoinFormula size(StatePath state, String map) {
     return map(map) == null
-        ? JoinFormula.FALSE
+        ? Constant.FALSE
         : read(state, List.of("size", map), () -> columns.size(map, meter));
   }
 
@@ -94,12 +95,12 @@ final class ReadBuilder {
   }
 
   private JoinFormula read(StatePath state, List<Object> what, Supplier<StepTable> table) {
-    return new Read(state, tables.computeIfAbsent(what, _ -> table.get()), JoinFormula.FALSE);
+    return new Read(state, tables.computeIfAbsent(what, _ -> table.get()), Constant.FALSE);
   }
 
   JoinFormula entry(StatePath state, String map, JoinFormula key, boolean presence) {
     if (map(map) == null) {
-      return JoinFormula.FALSE;
+      return Constant.FALSE;
     }
     StepTable table =
         tables.computeIfAbsent(List.of(presence, map), _ -> columns.entries(map, presence, meter));
@@ -129,7 +130,7 @@ final class ReadBuilder {
   JoinFormula keyNumber(String name, JoinFormula key, boolean isText) {
     MapChanges map = map(name);
     if (map == null) {
-      return JoinFormula.FALSE;
+      return Constant.FALSE;
     }
     LongUnaryOperator lookup =
         functions.computeIfAbsent(
@@ -140,7 +141,7 @@ final class ReadBuilder {
   JoinFormula key(Name.Keys name, boolean asText) {
     MapChanges map = name.map();
     return map == null
-        ? JoinFormula.FALSE
+        ? Constant.FALSE
         : attribute(name, List.of(map, asText), () -> asText ? map::keyCode : map::keyInteger);
   }
 

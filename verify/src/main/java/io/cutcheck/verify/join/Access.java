@@ -4,6 +4,7 @@ import io.cutcheck.query.Glob;
 import io.cutcheck.verify.batch.BlockContext;
 import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Axis;
+import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Operator;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.formula.Name;
@@ -35,8 +36,7 @@ record Access(
     JoinFormula restriction) {
 
   static Access members(BlockContext context, Name name) {
-    return of(
-        List.of(name), next -> Scans.members(context, name, next), it -> it, JoinFormula.TRUE);
+    return of(List.of(name), next -> Scans.members(context, name, next), it -> it, Constant.TRUE);
   }
 
   private static Access of(
@@ -55,7 +55,7 @@ record Access(
         List.of(state, key),
         next -> Scans.holders(context, entry.table(), state, key, trimmed, next),
         it -> it,
-        JoinFormula.TRUE);
+        Constant.TRUE);
   }
 
   /** The keys at which the entry, a conjunct, is ever true on the process of its known state. */
@@ -77,7 +77,7 @@ record Access(
         List.of(JoinFormula.compare(Operator.EQUAL, Axis.PROCESS, term, entry.state())),
         List.of(JoinFormula.compare(Operator.EQUAL, Axis.STATE, term, entry.state())),
         false,
-        JoinFormula.TRUE);
+        Constant.TRUE);
   }
 
   /**
@@ -106,7 +106,7 @@ record Access(
         List.of(JoinFormula.of(Operator.EQUAL, key, entry.key())),
         List.of(),
         true,
-        JoinFormula.TRUE);
+        Constant.TRUE);
   }
 
   /** The states of all other processes, in which the entry is always 0. */
@@ -115,7 +115,7 @@ record Access(
     return of(
         List.of(state),
         next -> Scans.members(context, state, next),
-        formula -> formula.rewritten(it -> it.equals(entry) ? JoinFormula.FALSE : it),
+        formula -> formula.rewritten(it -> it.equals(entry) ? Constant.FALSE : it),
         new Read(entry.state(), entry.table().everHeld(), entry.key()).negated());
   }
 }

@@ -9,6 +9,7 @@ import io.cutcheck.verify.batch.SplitHint;
 import io.cutcheck.verify.formula.Block;
 import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
+import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Fold;
 import io.cutcheck.verify.formula.JoinFormula.Reached;
 import io.cutcheck.verify.formula.Name;
@@ -146,7 +147,7 @@ final class InnerNest extends Nest {
     }
     boolean hasRollup =
         access.proves()
-            && access.restriction().equals(JoinFormula.TRUE)
+            && access.restriction().equals(Constant.TRUE)
             && access.names().containsAll(inTable.names())
             && access.names().containsAll(pastNames)
             && !inTable.readsCut();

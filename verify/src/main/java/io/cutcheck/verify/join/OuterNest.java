@@ -10,6 +10,7 @@ import io.cutcheck.verify.batch.RowBatch;
 import io.cutcheck.verify.batch.SplitHint;
 import io.cutcheck.verify.formula.Block;
 import io.cutcheck.verify.formula.JoinFormula;
+import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.Name;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -48,7 +49,7 @@ final class OuterNest extends Nest {
     context.outerNames =
         BindingOrder.withNamedProcesses(nest.block, BindingOrder.of(nest.block, plan));
     try {
-      nest.pipeline(context.outerNames, JoinFormula.TRUE, new Bisection(context, nest::examine))
+      nest.pipeline(context.outerNames, Constant.TRUE, new Bisection(context, nest::examine))
           .push(nest.start(context.unit()));
       return Optional.empty();
     } catch (Found found) {

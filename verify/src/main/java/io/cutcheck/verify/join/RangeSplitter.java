@@ -7,6 +7,7 @@ import io.cutcheck.verify.batch.ReadEvaluator;
 import io.cutcheck.verify.column.StepTable;
 import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Axis;
+import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Position;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.formula.Name;
@@ -59,7 +60,7 @@ final class RangeSplitter {
         && axis == Axis.STATE
         && state.name() instanceof Name.States) {
       StepTable numbers = context.columns.property(Expr.Property.SEQ, context.meter);
-      reads.add(new Read(state, numbers, JoinFormula.FALSE));
+      reads.add(new Read(state, numbers, Constant.FALSE));
     }
     return reads;
   }

@@ -6,6 +6,7 @@ import io.cutcheck.verify.batch.EvaluatorCompiler;
 import io.cutcheck.verify.batch.RowBatch;
 import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
+import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Fold;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.formula.Name;
@@ -120,9 +121,7 @@ final class TableJoin implements Sink {
     byNest = nest.zonePruner(spec, zones, this::summary);
     var restriction = List.of(new Conjunct(spec.access().restriction(), 0));
     Sink restricted =
-        spec.access().restriction().equals(JoinFormula.TRUE)
-            ? next
-            : nest.filter(restriction, next);
+        spec.access().restriction().equals(Constant.TRUE) ? next : nest.filter(restriction, next);
     toRows = opener(true, Sink.of(batch -> table.bind(batch, batch.members(zoneSlot)), restricted));
   }
 

@@ -5,6 +5,15 @@ package io.cutcheck.verify.limits;
  * checker recomputes, takes a slower way, or gives up.
  */
 public final class CheckerLimits {
+  /** The steps that verifying a published verdict may take by default, beyond the free ones. */
+  public static final long STEPS = 600_000_000;
+
+  /**
+   * How many times those steps a search of cuts may go on for, whatever the budget. It is far
+   * slower than the engine's, and has only one thread.
+   */
+  public static final int SEARCH_FACTOR = 4;
+
   /** The changes of variables and maps that are kept between questions, at about 16 bytes each. */
   public static final long CACHED_CHANGES = 4_000_000;
 

@@ -26,8 +26,12 @@ public final class GroundChecker {
   private final HappenedBefore order;
   private final GroundingCache columns;
   private final WindowCache windowCache;
+  private final long longestSearch;
 
-  public GroundChecker(HappenedBefore order, GroundingCache columns, RunClocks clocks) {
+  /** A search that looks like taking more than {@code longestSearch} further steps is given up. */
+  public GroundChecker(
+      HappenedBefore order, GroundingCache columns, RunClocks clocks, long longestSearch) {
+    this.longestSearch = longestSearch;
     this.order = order;
     this.columns = columns;
     this.windowCache = new WindowCache(order, clocks);
@@ -35,7 +39,7 @@ public final class GroundChecker {
 
   /** A consistent cut at which the predicate is true, or nothing if there is none. */
   public Optional<int[]> trueCut(Expr predicate, Derivation derivation, Meter meter) {
-    return new RefutationReplay(new LinearForms(order.run(), meter), windowCache, meter)
+    return refutations(new LinearForms(order.run(), meter), meter)
         .counterexample(ground(predicate, derivation, meter), windowCache.whole(), derivation)
         .map(this::withoutTicks);
   }
@@ -44,7 +48,7 @@ public final class GroundChecker {
   public boolean isUnavoidable(Expr predicate, Derivation derivation, Meter meter) {
     GroundTerm term = ground(predicate, derivation, meter);
     LinearForms forms = new LinearForms(order.run(), meter);
-    var refutations = new RefutationReplay(forms, windowCache, meter);
+    var refutations = refutations(forms, meter);
     var replay = new UnavoidabilityReplay(windowCache.whole(), forms, refutations, meter);
     return replay.shows(term, derivation)
         || replay.shows(term, new Derivation.IntermediateValue(derivation))
@@ -80,9 +84,14 @@ public final class GroundChecker {
         ? ConservationCheck.linearised(
             term,
             order,
-            new Refuter(new LinearForms(order.run(), meter), windowCache, meter),
+            new Refuter(new LinearForms(order.run(), meter), windowCache, longestSearch, meter),
             meter)
         : term;
+  }
+
+  private RefutationReplay refutations(LinearForms forms, Meter meter) {
+    var refuter = new Refuter(forms, windowCache, longestSearch, meter);
+    return new RefutationReplay(forms, windowCache, refuter, meter);
   }
 
   private int[] withoutTicks(int[] cut) {

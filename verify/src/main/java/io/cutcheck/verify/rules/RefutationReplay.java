@@ -48,10 +48,10 @@ final class RefutationReplay {
   private final Meter meter;
   private final Map<GroundTerm, SumBoundCheck> sumChecks = new IdentityHashMap<>();
 
-  RefutationReplay(LinearForms forms, WindowCache windowCache, Meter meter) {
+  RefutationReplay(LinearForms forms, WindowCache windowCache, Refuter refuter, Meter meter) {
     this.forms = forms;
     this.windowCache = windowCache;
-    this.refuter = new Refuter(forms, windowCache, meter);
+    this.refuter = refuter;
     this.meter = meter;
   }
 

@@ -32,10 +32,12 @@ final class Refuter implements CaseCloser {
 
   private final LinearForms forms;
   private final WindowCache windowCache;
+  private final long longestSearch;
   private final Meter meter;
   private final CaseDivider splitter;
 
-  Refuter(LinearForms forms, WindowCache windowCache, Meter meter) {
+  Refuter(LinearForms forms, WindowCache windowCache, long longestSearch, Meter meter) {
+    this.longestSearch = longestSearch;
     this.forms = forms;
     this.windowCache = windowCache;
     this.meter = meter;
@@ -44,14 +46,16 @@ final class Refuter implements CaseCloser {
 
   /** A cut of one of the cases at which its term is true, or nothing if there is none. */
   Optional<int[]> counterexample(List<OpenCase> cases) {
+    var progress = new SearchProgress(meter, longestSearch, cases.size());
     Deque<OpenCase> open = new ArrayDeque<>(cases);
     while (!open.isEmpty()) {
       OpenCase left = narrow(open.pop()).orElse(null);
       if (left != null && left.term() instanceof Constant) {
         return Optional.of(left.cuts().lower());
-      } else if (left != null) {
-        divide(left).reversed().forEach(open::push);
       }
+      List<OpenCase> parts = left == null ? List.of() : divide(left);
+      parts.reversed().forEach(open::push);
+      progress.divided(parts.size());
     }
     return Optional.empty();
   }

@@ -16,6 +16,7 @@ import io.cutcheck.testkit.RandomHistoryQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.Verifier;
 import io.cutcheck.verify.ground.Grounding;
 import io.cutcheck.verify.ground.GroundingCache;
 import io.cutcheck.verify.induction.ConservationCheck;
@@ -67,7 +68,8 @@ class GroundCheckerTest {
 
   private record Trial(HappenedBefore order, BruteForce truth, String predicate, Random random) {
     GroundChecker checker() {
-      return new GroundChecker(order, new GroundingCache(order.run()), new RunClocks(order.run()));
+      return new GroundChecker(
+          order, new GroundingCache(order.run()), new RunClocks(order.run()), Verifier.STEPS);
     }
 
     Query query(String modality) {
@@ -91,7 +93,7 @@ class GroundCheckerTest {
                   new TermBuilder(meter, !byInduction),
                   meter);
           if (byInduction) {
-            var refuter = new Refuter(new LinearForms(run, meter), null, meter);
+            var refuter = new Refuter(new LinearForms(run, meter), null, Verifier.STEPS, meter);
             term = ConservationCheck.linearised(term, trial.order, refuter, meter);
           }
           List<int[]> cuts = trial.truth.cuts();
