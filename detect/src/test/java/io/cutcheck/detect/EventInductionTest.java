@@ -59,6 +59,8 @@ class EventInductionTest {
       (sum(p.balance for p in procs) + sum(m.credits for m in inflight))
       sum(sum(p.log[j] for p in procs for j in p.log if j // 2 == i) * i for i in keys("log"))
       count(any(j + 1 == m.credits for j in keys("log")) for m in sent)
+      count(any(p.up > i % 3 and p.a for p in procs) for i in keys("log"))
+      count(all(i + 1 <= p.log[i // 2] for p in procs if p.b) for i in keys("log"))
       M * M
       (M if P.a else M)
       (M - M) // 3

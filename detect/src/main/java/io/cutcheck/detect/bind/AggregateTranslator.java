@@ -23,6 +23,10 @@ final class AggregateTranslator {
   /** For {@code any} and {@code all}. */
   Supplier<Formula> formula(Expr.Aggregate aggregate) {
     Domain domain = aggregate.domain();
+    if (domain instanceof Domain.Processes
+        && SharedWatermarks.rewritten(aggregate).orElse(null) instanceof Expr shared) {
+      return translator.formula(shared);
+    }
     if (isOfProcesses(domain)) {
       return processes.formula(aggregate);
     }

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -50,18 +51,12 @@ final class KeyAggregate {
     this.slot = translator.scope.enter(aggregate.domain()).getFirst();
     this.member = new MemberValue(translator, aggregate);
     RequiredEquality lookup =
-        RequiredEquality.forLookup(aggregate, side -> isOfKeyAlone(side, slot.name)).orElse(null);
+        RequiredEquality.forLookup(
+                aggregate, side -> OuterReads.keyBehind(side).equals(Optional.of(slot.name)))
+            .orElse(null);
     this.bucketOfKey = lookup == null ? null : translator.operand(lookup.side(), lookup.other());
     this.wantedBucket = lookup == null ? null : translator.operand(lookup.other(), lookup.side());
     translator.scope.leave(aggregate.domain());
-  }
-
-  private static boolean isOfKeyAlone(Expr expr, String name) {
-    return switch (expr) {
-      case Expr.KeyName key -> key.name().equals(name);
-      case Expr.Arithmetic(_, Expr left, Expr.IntegerLiteral _, _) -> isOfKeyAlone(left, name);
-      default -> false;
-    };
   }
 
   Accumulator fold() {

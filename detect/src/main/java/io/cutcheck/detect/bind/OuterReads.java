@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -57,6 +58,15 @@ final class OuterReads {
       case Expr.KeyName _, Expr.FieldOf _ -> users.contains(expr);
       case Expr.Arithmetic it -> isOfMembers(it.left(), users) && isOfMembers(it.right(), users);
       default -> false;
+    };
+  }
+
+  /** The name of the key, if the expression is just that with some arithmetic by numbers. */
+  static Optional<String> keyBehind(Expr expr) {
+    return switch (expr) {
+      case Expr.KeyName key -> Optional.of(key.name());
+      case Expr.Arithmetic(_, Expr left, Expr.IntegerLiteral _, _) -> keyBehind(left);
+      default -> Optional.empty();
     };
   }
 

@@ -73,16 +73,26 @@ public final class InvariantRule implements Rule<WholeFormulaGoal> {
     int beyondPairs = 0;
     double changes = 0;
     for (int sample = 0; sample < SAMPLES; sample++) {
-      Formula disjunct = disjuncts.get((int) ((long) sample * disjuncts.size() / SAMPLES));
+      int place = (int) ((long) sample * disjuncts.size() / SAMPLES);
+      Formula disjunct = disjuncts.get(place);
       int width = context.processesOf(disjunct).length;
       if (width > MOST_PROCESSES) {
         return false;
       }
-      beyondPairs += width > 2 ? 1 : 0;
+      beyondPairs += width > 2 && !isGuardedPair(disjunct, disjuncts.get(place + 1)) ? 1 : 0;
       changes += Subformulas.within(disjunct).stream().mapToLong(InvariantRule::changesOf).sum();
     }
-    return beyondPairs > 0
+    return beyondPairs >= SAMPLES / 4
         && WORK_PER_CHANGE * changes * disjuncts.size() / SAMPLES < context.stepsOfPasses(PASSES);
+  }
+
+  /** Whether two neighbours look like two pairs of processes, with a local condition on each. */
+  private static boolean isGuardedPair(Formula disjunct, Formula next) {
+    List<Formula> guards =
+        FormulaFactory.conjuncts(disjunct).stream()
+            .filter(Formula.Local.class::isInstance)
+            .toList();
+    return guards.size() > 1 && guards.stream().anyMatch(FormulaFactory.conjuncts(next)::contains);
   }
 
   private static long changesOf(Object part) {

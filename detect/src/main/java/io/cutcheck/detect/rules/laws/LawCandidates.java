@@ -70,9 +70,8 @@ final class LawCandidates {
   /** {@code onEdge}: the part is inside a comparison that the least change may turn. */
   private void search(Object part, boolean onEdge) {
     context.meter().charge(WORK_PER_PART);
-    if (part instanceof StepFunction
-        || part instanceof Formula formula && Normaliser.isPlain(formula)
-        || !visited.add(part)) {
+    // There may be one comparison for each pair of processes, and most are not worth remembering.
+    if (isOfLocals(part) || !visited.add(part)) {
       return;
     }
     switch (part) {
@@ -81,6 +80,17 @@ final class LawCandidates {
           consider(sum, sum, TermFactory.ZERO, onEdge);
       default -> Subformulas.of(part).forEach(inner -> search(inner, onEdge));
     }
+  }
+
+  private static boolean isOfLocals(Object part) {
+    return switch (part) {
+      case StepFunction _, Term.Constant _ -> true;
+      case Term.Product(Term left, Term right) ->
+          left instanceof StepFunction && right instanceof StepFunction;
+      case Formula.Compare(_, Term left, Term.Constant _) -> isOfLocals(left);
+      case Formula formula -> Normaliser.isPlain(formula);
+      default -> false;
+    };
   }
 
   private void searchComparison(Formula.Compare compare, boolean onEdge) {

@@ -51,7 +51,7 @@ public final class BalanceRule implements Rule<SymbolicGoal> {
   /** Not for each message, event or pair, or only at the end: joins are better at those. */
   private static boolean hasBalance(Expr expr) {
     return switch (expr) {
-      case Expr.Comparison _, Expr.InList _ when isBalance(expr) -> true;
+      case Expr.Comparison _, Expr.InList _, Expr.Arithmetic _ when isBalance(expr) -> true;
       case Expr.Aggregate it
           when !ranges(
               it, Domain.Processes.class, Domain.AllKeys.class, Domain.PresentKeys.class) ->
