@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,15 +51,21 @@ public final class VerdictPublisher {
     if (file == null) {
       return Optional.empty();
     }
-    Report report = Report.parse(store.bytes(run, file));
+    String letters = check.record().statuses();
+    return Optional.of(
+        keepingFailures(
+            Report.parse(store.bytes(run, file)),
+            at -> StatusLetters.status(letters, at) == Status.FAILED));
+  }
+
+  /** The failed verdicts at any other places become running ones. */
+  private static Report keepingFailures(Report report, IntPredicate kept) {
     var verdicts = new ArrayList<Verdict>();
     for (Verdict verdict : report.verdicts()) {
-      boolean retried =
-          verdict.status() == Status.FAILED
-              && StatusLetters.status(check.record().statuses(), verdicts.size()) != Status.FAILED;
+      boolean retried = verdict.status() == Status.FAILED && !kept.test(verdicts.size());
       verdicts.add(retried ? verdict.withOutcome(new Outcome.Running("queued")) : verdict);
     }
-    return Optional.of(report.withVerdicts(verdicts));
+    return report.withVerdicts(verdicts);
   }
 
   /** Adds the report's final verdicts to the check, if the run is still the one with this trace. */
@@ -70,7 +77,11 @@ public final class VerdictPublisher {
         return;
       }
       Optional<Report> stored = stored(run, check);
-      Report report = stored.isEmpty() ? result : merge(id, stored.get(), result);
+      // Only a job that has failed before can end as failed. Any other was asked for afresh, and
+      // this result comes late, from an attempt before that.
+      JobClaim job = check.record().claim();
+      Report news = keepingFailures(result, _ -> job != null && job.failure() != null);
+      Report report = stored.isEmpty() ? news : merge(id, stored.get(), news);
       String before = check.record().statuses();
       String statuses = StatusLetters.of(report, before);
       boolean nothingNew =

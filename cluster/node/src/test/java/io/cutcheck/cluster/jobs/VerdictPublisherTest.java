@@ -65,6 +65,24 @@ class VerdictPublisherTest {
   }
 
   @Test
+  void aFailureThatIsPublishedAgainDoesNotEndALaterAsking() throws Exception {
+    JobClaim fresh = check().record().claim();
+    update(check().record().with(fresh.withAttempts(2, "once before")));
+    Report failed = report(NEVER, new Outcome.Failed("twice"));
+    publisher.publish(ID, trace, failed);
+    assertThat(check().record().statuses()).isEqualTo("nf");
+    assertThat(check().record().finished()).isTrue();
+
+    update(check().record().withStatuses(StatusLetters.reopened("nf")).with(fresh));
+    publisher.publish(ID, trace, failed);
+    assertThat(stored()).isEqualTo(report(NEVER, RUNNING));
+    assertThat(check().record().finished()).isFalse();
+
+    publisher.publish(ID, trace, report(RUNNING, NEVER));
+    assertThat(stored()).isEqualTo(report(NEVER, NEVER));
+  }
+
+  @Test
   void aSecondResultThatDiffersRaisesAnAlarmAndReplacesNothing() throws Exception {
     publisher.publish(ID, trace, report(held(1), NEVER));
     publisher.publish(ID, trace, report(held(2), NEVER));
@@ -106,6 +124,11 @@ class VerdictPublisherTest {
   void aResultForEarlierLogsOfThatNameIsDropped() throws Exception {
     publisher.publish(ID, node.keep("run", "earlier logs"), report(NEVER, NEVER));
     assertThat(check().record().finished()).isFalse();
+  }
+
+  private void update(CheckRecord record) throws IOException {
+    assertThat(catalog.change(catalog.runs().read("run")).update(check(), record).commit())
+        .isTrue();
   }
 
   private CheckEntry check() throws IOException {
