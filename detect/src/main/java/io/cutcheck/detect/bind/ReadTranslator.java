@@ -5,6 +5,8 @@ import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.order.ClockColumns;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Relation;
@@ -43,7 +45,7 @@ final class ReadTranslator {
     this.formulas = translator.formulas;
     this.values = translator.values;
     this.scope = translator.scope;
-    this.clocks = new ClockColumns(trace, formulas);
+    this.clocks = new ClockColumns(EventOrder.of(trace), formulas.meter());
   }
 
   Supplier<Term> variable(Expr.VariableOf read) {

@@ -5,6 +5,7 @@ import io.cutcheck.detect.formula.Formula.Any;
 import io.cutcheck.detect.formula.Formula.Compare;
 import io.cutcheck.detect.formula.Formula.Local;
 import io.cutcheck.detect.formula.Formula.Truth;
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.meter.Meter;
 import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
@@ -71,8 +72,8 @@ public final class FormulaFactory {
   }
 
   public Formula compare(Relation relation, Term left, Term right) {
-    TermRange leftRange = terms.rangeOf(left);
-    TermRange rightRange = terms.rangeOf(right);
+    Range leftRange = terms.rangeOf(left);
+    Range rightRange = terms.rangeOf(right);
     if (leftRange.always(relation, rightRange)) {
       return Formula.TRUE;
     }

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.formula;
 
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.query.Relation;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
@@ -11,7 +12,7 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class InFlightSum implements Term {
   private final int[] messages;
   private final long[] weights;
-  private final TermRange range;
+  private final Range range;
   private final long lightest;
   private final long heaviest;
 
@@ -40,7 +41,7 @@ public final class InFlightSum implements Term {
     }
     this.lightest = smallest;
     this.heaviest = largest;
-    this.range = new TermRange(least, greatest);
+    this.range = new Range(least, greatest);
   }
 
   private InFlightSum(InFlightSum original) {
@@ -115,7 +116,7 @@ public final class InFlightSum implements Term {
         : null;
   }
 
-  public TermRange range() {
+  public Range range() {
     return range;
   }
 }

@@ -1,6 +1,7 @@
 package io.cutcheck.detect.formula;
 
 import io.cutcheck.detect.formula.Term.Addend;
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.query.Relation;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -151,7 +152,7 @@ public final class Normaliser {
     if (!(plain instanceof Formula.Compare)) {
       return plain;
     }
-    TermRange range = terms.rangeOf(term);
+    Range range = terms.rangeOf(term);
     Addend lifted = liftable(term);
     if (lifted != null && lifted.term() instanceof Term.Choice choice) {
       return either(choice, branch -> equal(replaced(term, lifted, branch), bound));
@@ -168,7 +169,7 @@ public final class Normaliser {
     if (!(plain instanceof Formula.Compare)) {
       return plain;
     }
-    TermRange range = terms.rangeOf(term).times(sign);
+    Range range = terms.rangeOf(term).times(sign);
     List<Addend> addends = TermFactory.addends(term);
     long need = sign * bound - range.least();
     long slack = range.greatest() - sign * bound;
@@ -218,7 +219,7 @@ public final class Normaliser {
   /** The signed addend is above its least value. */
   public Formula offWorst(int sign, Addend addend) {
     int direction = sign * Long.signum(addend.factor());
-    TermRange range = terms.rangeOf(addend.term());
+    Range range = terms.rangeOf(addend.term());
     return addend.term() instanceof InFlightSum
         ? formulas.compare(Relation.AT_LEAST, addend.term(), 1)
         : reaches(
@@ -227,7 +228,7 @@ public final class Normaliser {
 
   private Formula atBest(int sign, Addend addend) {
     int direction = sign * Long.signum(addend.factor());
-    TermRange range = terms.rangeOf(addend.term());
+    Range range = terms.rangeOf(addend.term());
     return addend.term() instanceof InFlightSum
         ? formulas.compare(Relation.LESS, addend.term(), 1)
         : reaches(direction, addend.term(), direction > 0 ? range.greatest() : range.least());

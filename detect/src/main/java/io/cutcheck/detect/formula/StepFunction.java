@@ -1,5 +1,6 @@
 package io.cutcheck.detect.formula;
 
+import io.cutcheck.detect.range.Range;
 import java.util.Arrays;
 import java.util.function.LongBinaryOperator;
 
@@ -95,8 +96,8 @@ public final class StepFunction implements Term {
         && Arrays.equals(values, other.values);
   }
 
-  public TermRange range() {
-    return new TermRange(least, greatest);
+  public Range range() {
+    return new Range(least, greatest);
   }
 
   /** Whether no step goes down. */

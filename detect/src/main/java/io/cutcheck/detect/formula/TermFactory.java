@@ -3,6 +3,7 @@ package io.cutcheck.detect.formula;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.formula.Term.Constant;
 import io.cutcheck.detect.formula.Term.Option;
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.query.meter.Meter;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -19,7 +20,7 @@ public final class TermFactory {
 
   private final LocalArithmetic locals;
   private final MemoryLimit memory;
-  private final Map<Term, TermRange> ranges = new IdentityHashMap<>();
+  private final Map<Term, Range> ranges = new IdentityHashMap<>();
   private final Map<Term, Double> reaches = new IdentityHashMap<>();
 
   private final Meter meter;
@@ -218,17 +219,17 @@ public final class TermFactory {
   }
 
   /** Bounds that hold at every cut. They take no account of which values can occur together. */
-  public TermRange rangeOf(Term term) {
+  public Range rangeOf(Term term) {
     if (term instanceof StepFunction steps) {
       return steps.range();
     }
     if (term instanceof Constant(long value)) {
-      return TermRange.of(value);
+      return Range.of(value);
     }
     if (isChoiceOfLocals(term)) {
       return workOutRange(term); // too quick to be worth remembering, and there may be very many
     }
-    TermRange range = ranges.get(term);
+    Range range = ranges.get(term);
     if (range == null) {
       range = workOutRange(term);
       memory.keep(8);
@@ -238,11 +239,11 @@ public final class TermFactory {
   }
 
   /** Takes it as known that the term stays in this range. Call it before asking about others. */
-  public void confine(Term term, TermRange range) {
+  public void confine(Term term, Range range) {
     ranges.put(term, range);
   }
 
-  private TermRange workOutRange(Term term) {
+  private Range workOutRange(Term term) {
     return switch (term) {
       case Constant _, StepFunction _ -> rangeOf(term);
       case InFlightSum flight -> flight.range();
@@ -250,32 +251,30 @@ public final class TermFactory {
         long least = constant;
         long greatest = constant;
         for (Addend addend : addends) {
-          TermRange range = rangeOf(addend.term()).times(addend.factor());
+          Range range = rangeOf(addend.term()).times(addend.factor());
           least += range.least();
           greatest += range.greatest();
         }
-        yield new TermRange(least, greatest);
+        yield new Range(least, greatest);
       }
       case Term.Product(Term left, Term right) -> rangeOf(left).times(rangeOf(right));
       case Term.Quotient(Term dividend, long divisor) -> rangeOf(dividend).dividedBy(divisor);
       case Term.Remainder(Term dividend, long divisor) -> {
-        TermRange range = rangeOf(dividend);
-        yield range.least() >= 0 && range.greatest() < divisor
-            ? range
-            : new TermRange(0, divisor - 1);
+        Range range = rangeOf(dividend);
+        yield range.least() >= 0 && range.greatest() < divisor ? range : new Range(0, divisor - 1);
       }
       case Term.Choice(_, Term then, Term otherwise) -> rangeOf(then).join(rangeOf(otherwise));
       case Term.Extreme extreme -> rangeOfExtreme(extreme);
     };
   }
 
-  private TermRange rangeOfExtreme(Term.Extreme extreme) {
-    TermRange all = rangeOf(extreme.options().getFirst().value());
+  private Range rangeOfExtreme(Term.Extreme extreme) {
+    Range all = rangeOf(extreme.options().getFirst().value());
     long least = Long.MIN_VALUE; // of the options that are always there, the best at their worst
     long greatest = Long.MAX_VALUE;
     boolean neverEmpty = false;
     for (Option option : extreme.options()) {
-      TermRange range = rangeOf(option.value());
+      Range range = rangeOf(option.value());
       all = all.join(range);
       if (option.guard() instanceof Formula.Truth) {
         neverEmpty = true;
@@ -284,11 +283,9 @@ public final class TermFactory {
       }
     }
     if (!neverEmpty) {
-      return all.join(TermRange.of(0));
+      return all.join(Range.of(0));
     }
-    return extreme.greatest()
-        ? new TermRange(least, all.greatest())
-        : new TermRange(all.least(), greatest);
+    return extreme.greatest() ? new Range(least, all.greatest()) : new Range(all.least(), greatest);
   }
 
   private Term kept(Term term) {

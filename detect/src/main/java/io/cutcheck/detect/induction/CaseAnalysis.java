@@ -1,6 +1,6 @@
 package io.cutcheck.detect.induction;
 
-import io.cutcheck.detect.search.program.NodeRange;
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.query.meter.Meter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -29,11 +29,11 @@ final class CaseAnalysis {
   private final InductionBox box;
   private final ChangeBounds bounds;
   private final VaryingCells varying;
-  private final IntFunction<NodeRange> changeOf;
+  private final IntFunction<Range> changeOf;
   private final Meter meter;
 
   /** The present group's change in its first case, which has the box's least cut. */
-  private NodeRange expected;
+  private Range expected;
 
   private int[] deviation;
 
@@ -58,9 +58,9 @@ final class CaseAnalysis {
   OptionalLong changeOf(int sum) {
     deviation = null;
     IntList unknown = new IntArrayList(0);
-    NodeRange total = NodeRange.of(0);
+    Range total = Range.of(0);
     for (int link = marks.firstLink(sum); link != ChangeMarks.END; link = marks.nextLink(link)) {
-      NodeRange change = changeAt(link);
+      Range change = changeAt(link);
       while (!change.isSingle() && learnPast(link)) {
         change = changeAt(link);
       }
@@ -79,7 +79,7 @@ final class CaseAnalysis {
       }
       total = total.plus(expected);
     }
-    return total.isSingle() ? OptionalLong.of(total.low()) : OptionalLong.empty();
+    return total.isSingle() ? OptionalLong.of(total.least()) : OptionalLong.empty();
   }
 
   /** After no change was found: a cut at which some of it differs from that at the least cut. */
@@ -87,7 +87,7 @@ final class CaseAnalysis {
     return Optional.ofNullable(deviation);
   }
 
-  private NodeRange changeAt(int link) {
+  private Range changeAt(int link) {
     return changeOf.apply(marks.addend(link)).times(marks.factor(link));
   }
 
@@ -126,10 +126,10 @@ final class CaseAnalysis {
   private boolean isSameInEveryCase(IntList links) {
     meter.charge(WORK_PER_CASE + (long) box.depth() * box.depth());
     bounds.forget();
-    NodeRange total = NodeRange.of(0);
+    Range total = Range.of(0);
     int unknown = -1;
     for (int at = 0; at < links.size(); at++) {
-      NodeRange change = changeAt(links.getInt(at));
+      Range change = changeAt(links.getInt(at));
       unknown = change.isSingle() ? unknown : links.getInt(at);
       total = total.plus(change);
     }

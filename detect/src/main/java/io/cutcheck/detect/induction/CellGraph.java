@@ -5,8 +5,8 @@ import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.RadixSort;
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.detect.search.program.FormulaCompiler;
-import io.cutcheck.detect.search.program.NodeRange;
 import io.cutcheck.detect.search.program.ProgramNodes;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
@@ -114,7 +114,7 @@ final class CellGraph {
       }
       cells.size(nodes.next());
       cells.add(cell);
-      return nodes.input(cell.value(0), NodeRange.ALL);
+      return nodes.input(cell.value(0), Range.ALL);
     }
   }
 }

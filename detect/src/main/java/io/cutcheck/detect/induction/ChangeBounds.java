@@ -1,7 +1,7 @@
 package io.cutcheck.detect.induction;
 
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.detect.search.program.NodeOperator;
-import io.cutcheck.detect.search.program.NodeRange;
 import io.cutcheck.detect.search.program.ProgramNodes;
 import io.cutcheck.query.meter.Meter;
 import java.util.Arrays;
@@ -12,7 +12,7 @@ import java.util.function.IntFunction;
  * the box. Each is worked out when it is first asked for. Where no cell varies, each is exact.
  */
 final class ChangeBounds {
-  private static final NodeRange ZERO = NodeRange.of(0);
+  private static final Range ZERO = Range.of(0);
   private static final int WORK_PER_OPERAND = 6;
 
   // What is remembered of a node, at these offsets.
@@ -27,9 +27,9 @@ final class ChangeBounds {
   private final InductionBox box;
   private final Meter meter;
   private final NodeSet known;
-  private final IntFunction<NodeRange> before = this::before;
-  private final IntFunction<NodeRange> after = this::after;
-  private NodeRange[] ranges = new NodeRange[64 * KINDS];
+  private final IntFunction<Range> before = this::before;
+  private final IntFunction<Range> after = this::after;
+  private Range[] ranges = new Range[64 * KINDS];
 
   ChangeBounds(CellGraph graph, ChangeMarks marks, InductionBox box, Meter meter) {
     this.graph = graph;
@@ -45,21 +45,21 @@ final class ChangeBounds {
     known.clear();
   }
 
-  NodeRange before(int node) {
+  Range before(int node) {
     return marks.isMarked(node) ? remembered(node, BEFORE) : after(node);
   }
 
-  NodeRange after(int node) {
+  Range after(int node) {
     return remembered(node, AFTER);
   }
 
-  NodeRange change(int node) {
+  Range change(int node) {
     return marks.isMarked(node) ? remembered(node, CHANGE) : ZERO;
   }
 
   /** The change of a condition that is known to have been false. */
-  NodeRange rise(int node) {
-    return change(node).high() <= 0 ? ZERO : after(node);
+  Range rise(int node) {
+    return change(node).greatest() <= 0 ? ZERO : after(node);
   }
 
   /** Whether a maximum or minimum has its other operand's value, both before and after. */
@@ -67,11 +67,11 @@ final class ChangeBounds {
     boolean greatest = nodes.op(extreme) == NodeOperator.GREATEST;
     int lesser = nodes.operand(extreme, greatest ? index : 1 - index);
     int greater = nodes.operand(extreme, greatest ? 1 - index : index);
-    return before(lesser).high() <= before(greater).low()
-        && after(lesser).high() <= after(greater).low();
+    return before(lesser).greatest() <= before(greater).least()
+        && after(lesser).greatest() <= after(greater).least();
   }
 
-  private NodeRange remembered(int node, int kind) {
+  private Range remembered(int node, int kind) {
     int place = known.placeOf(node);
     if (place == NodeSet.ABSENT) {
       place = known.add(node);
@@ -80,7 +80,7 @@ final class ChangeBounds {
       }
       Arrays.fill(ranges, KINDS * place, KINDS * (place + 1), null);
     }
-    NodeRange range = ranges[KINDS * place + kind];
+    Range range = ranges[KINDS * place + kind];
     if (range == null) {
       range = kind == CHANGE ? workOutChange(node) : workOutValue(node, kind);
       ranges[KINDS * place + kind] = range;
@@ -88,34 +88,34 @@ final class ChangeBounds {
     return range;
   }
 
-  private NodeRange workOutValue(int node, int when) {
+  private Range workOutValue(int node, int when) {
     meter.charge(WORK_PER_OPERAND * (1L + nodes.firstOperand(node + 1) - nodes.firstOperand(node)));
     if (nodes.op(node) != NodeOperator.INPUT) {
       return nodes.bound(node, when == BEFORE ? before : after);
     }
     if (graph.cell(node) == null) {
-      return NodeRange.of(nodes.constant(node));
+      return Range.of(nodes.constant(node));
     }
     return when == BEFORE
-        ? NodeRange.of(graph.cell(node).value(graph.step(node) - 1))
+        ? Range.of(graph.cell(node).value(graph.step(node) - 1))
         : box.rangeOf(node);
   }
 
-  private NodeRange workOutChange(int node) {
+  private Range workOutChange(int node) {
     if (nodes.op(node) == NodeOperator.SUM) {
-      NodeRange total = ZERO;
+      Range total = ZERO;
       for (int link = marks.firstLink(node); link != ChangeMarks.END; link = marks.nextLink(link)) {
         meter.charge(WORK_PER_OPERAND);
         total = total.plus(change(marks.addend(link)).times(marks.factor(link)));
       }
       return total;
     }
-    NodeRange byOperands = nodes.op(node) == NodeOperator.INPUT ? NodeRange.ALL : byOperands(node);
+    Range byOperands = nodes.op(node) == NodeOperator.INPUT ? Range.ALL : byOperands(node);
     return byOperands.isSingle() ? byOperands : byOperands.meet(after(node).minus(before(node)));
   }
 
   /** What the operands' changes say. That is often exact where their values are far from it. */
-  private NodeRange byOperands(int node) {
+  private Range byOperands(int node) {
     int left = nodes.operand(node, 0);
     int right = nodes.operandAt(nodes.firstOperand(node + 1) - 1);
     return switch (nodes.op(node)) {
@@ -123,31 +123,31 @@ final class ChangeBounds {
       case GREATEST, LEAST -> ofExtreme(node, left, right);
       case CHOICE -> ofChoice(left, nodes.operand(node, 1), right);
       case LESS, AT_MOST -> {
-        NodeRange gain = change(right).minus(change(left));
-        yield new NodeRange(gain.low() < 0 ? -1 : 0, gain.high() > 0 ? 1 : 0);
+        Range gain = change(right).minus(change(left));
+        yield new Range(gain.least() < 0 ? -1 : 0, gain.greatest() > 0 ? 1 : 0);
       }
-      case EQUAL, NOT_EQUAL -> change(right).minus(change(left)).isZero() ? ZERO : NodeRange.ALL;
-      default -> change(left).isZero() ? ZERO : NodeRange.ALL;
+      case EQUAL, NOT_EQUAL -> change(right).minus(change(left)).isZero() ? ZERO : Range.ALL;
+      default -> change(left).isZero() ? ZERO : Range.ALL;
     };
   }
 
-  private static NodeRange times(NodeRange change, IntFunction<NodeRange> value, int factor) {
+  private static Range times(Range change, IntFunction<Range> value, int factor) {
     return change.isZero() ? ZERO : change.times(value.apply(factor));
   }
 
-  private NodeRange ofExtreme(int node, int left, int right) {
-    NodeRange either = change(left).span(change(right));
+  private Range ofExtreme(int node, int left, int right) {
+    Range either = change(left).join(change(right));
     if (either.isSingle()) {
       return either;
     }
     return isOutdone(node, 0) ? change(right) : isOutdone(node, 1) ? change(left) : either;
   }
 
-  private NodeRange ofChoice(int condition, int then, int otherwise) {
+  private Range ofChoice(int condition, int then, int otherwise) {
     if (!change(condition).isZero()) {
-      return NodeRange.ALL;
+      return Range.ALL;
     }
-    NodeRange either = change(then).span(change(otherwise));
+    Range either = change(then).join(change(otherwise));
     return either.isSingle() || !after(condition).isSingle()
         ? either
         : change(after(condition).isZero() ? otherwise : then);

@@ -5,7 +5,7 @@ import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.MovingCut;
 import io.cutcheck.detect.order.Reachability;
-import io.cutcheck.detect.search.program.NodeRange;
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -69,18 +69,18 @@ final class InductionBox {
   }
 
   /** The values that the cell can have in the box, after the event. */
-  NodeRange rangeOf(int node) {
+  Range rangeOf(int node) {
     StepFunction cell = graph.cell(node);
     int last = lastStep(node);
     if (cell.process() == process || cell.start(last) <= low(cell.process())) {
-      return NodeRange.of(cell.value(last));
+      return Range.of(cell.value(last));
     }
     int first = cell.stepAt(low(cell.process()));
     if (cell.neverFalls()) {
-      return new NodeRange(cell.value(first), cell.value(last));
+      return new Range(cell.value(first), cell.value(last));
     }
     if (last - first > LONGEST_SCAN) {
-      return new NodeRange(cell.range().least(), cell.range().greatest());
+      return new Range(cell.range().least(), cell.range().greatest());
     }
     long least = cell.value(last);
     long greatest = least;
@@ -88,7 +88,7 @@ final class InductionBox {
       least = Math.min(least, cell.value(step));
       greatest = Math.max(greatest, cell.value(step));
     }
-    return new NodeRange(least, greatest);
+    return new Range(least, greatest);
   }
 
   /** Finds out which of the cell's steps precede the event, and says whether that is news. */

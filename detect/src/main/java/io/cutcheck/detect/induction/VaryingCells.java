@@ -70,8 +70,8 @@ final class VaryingCells {
       case GREATEST, LEAST -> !bounds.isOutdone(node, index);
       case CHOICE -> {
         int condition = nodes.operand(node, 0);
-        var either = bounds.before(condition).span(bounds.after(condition));
-        yield index == 0 || (index == 1 ? either.high() > 0 : either.low() == 0);
+        var either = bounds.before(condition).join(bounds.after(condition));
+        yield index == 0 || (index == 1 ? either.greatest() > 0 : either.least() == 0);
       }
       default -> true;
     };

@@ -1,6 +1,7 @@
 package io.cutcheck.detect.interval;
 
 import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.order.CausalFuture;
 import io.cutcheck.detect.order.EventOrder;
 
 /**
@@ -72,9 +73,9 @@ final class CandidateInterval {
     if (future == null) {
       future = new CausalFuture(order, start());
     }
-    int before = future.nextRank;
+    int before = future.nextRank();
     boolean included = future.includes(other.end());
-    explored += future.nextRank - before;
+    explored += future.nextRank() - before;
     return included;
   }
 

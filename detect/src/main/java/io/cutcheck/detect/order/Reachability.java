@@ -2,7 +2,6 @@ package io.cutcheck.detect.order;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * The exact happened-before relation, without vector clocks for the whole run, which would take
@@ -11,25 +10,18 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  * have looked for gets one column of the vector clocks instead.
  */
 public final class Reachability {
-  private static final int MOST_COLUMNS = 12;
+  private static final int STEPS_PER_VISIT = 4;
 
   private final EventOrder order;
   private final Events events;
   private final int[] ranks;
   private final ClusterClocks clusters;
   private final Meter meter;
+  private final BackwardWalk walk;
+  private final ClockColumns columns;
 
-  /** For a process: by event, how many of that process's events it has seen. Mostly null. */
-  private final int[][] columns;
-
-  private final long[] stepsWalked;
-  private int columnCount;
-
-  /** During a walk, by process: the events below these numbers are reached, and are scanned. */
-  private final int[] reached;
-
-  private final int[] scanned;
-  private final IntArrayList queue = new IntArrayList();
+  /** By process, how many events the walks that looked for it have visited. */
+  private final long[] visited;
 
   public Reachability(EventOrder order, ClusterClocks clusters, Meter meter) {
     this.order = order;
@@ -37,10 +29,9 @@ public final class Reachability {
     this.ranks = order.ranks();
     this.clusters = clusters;
     this.meter = meter;
-    this.columns = new int[events.processCount()][];
-    this.stepsWalked = new long[events.processCount()];
-    this.reached = new int[events.processCount()];
-    this.scanned = new int[events.processCount()];
+    this.walk = new BackwardWalk(order);
+    this.columns = new ClockColumns(order, meter);
+    this.visited = new long[events.processCount()];
   }
 
   /** The query's {@code before}: state 0 is before every event, and nothing is before it. */
@@ -56,87 +47,22 @@ public final class Reachability {
     if (ranks[earlier] > ranks[later]) {
       return false;
     }
-    if (columns[process] != null) {
-      return columns[process][later] >= state;
-    }
     Timeline timeline = order.timeline();
     return timeline.until(earlier) < timeline.since(later)
         || clusters.leastBeside(laterProcess, laterState, process) >= state
-        || search(timeline, process, earlier, later);
+        || search(process, state, laterProcess, laterState);
   }
 
-  private boolean search(Timeline timeline, int process, int earlier, int later) {
-    long before = meter.used();
-    boolean found = walkBack(timeline, earlier, later);
-    stepsWalked[process] += meter.used() - before;
-    if (stepsWalked[process] > 4L * events.count() && columnCount < MOST_COLUMNS) {
-      columnCount++;
-      columns[process] = columnOf(process);
+  private boolean search(int process, int state, int laterProcess, int laterState) {
+    if (columns.has(process) || visited[process] > events.count()) {
+      visited[process] = 0;
+      return columns.lastBefore(process, laterProcess, laterState) >= state;
     }
+    long before = walk.visited();
+    boolean found =
+        walk.needs(events.event(laterProcess, laterState), events.event(process, state));
+    visited[process] += walk.visited() - before;
+    meter.charge(STEPS_PER_VISIT * (1 + walk.visited() - before));
     return found;
-  }
-
-  /** Breadth first by process, leaving out every event that is too early to have seen the goal. */
-  private boolean walkBack(Timeline timeline, int goal, int start) {
-    for (int i = 0; i < queue.size(); i++) {
-      reached[queue.getInt(i)] = 0;
-      scanned[queue.getInt(i)] = 0;
-    }
-    queue.clear();
-    reach(events.processOf(start), start);
-    Edges needs = order.needs();
-    int goalEnd = events.first(events.processOf(goal) + 1);
-    for (int head = 0; head < queue.size(); head++) {
-      int process = queue.getInt(head);
-      int floor = Math.max(scanned[process], events.first(process));
-      int top = reached[process];
-      scanned[process] = top;
-      int event = top - 1;
-      for (; event >= floor && mayFollow(timeline, event, goal); event--) {
-        for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
-          int send = needs.target(edge);
-          if (send >= goal && send < goalEnd) {
-            meter.charge(4L * (top - event));
-            return true;
-          }
-          reach(events.processOf(send), send);
-        }
-      }
-      meter.charge(4L * (top - event));
-    }
-    return false;
-  }
-
-  private boolean mayFollow(Timeline timeline, int event, int goal) {
-    return ranks[event] > ranks[goal]
-        && timeline.since(event) >= timeline.since(goal)
-        && timeline.until(event) >= timeline.until(goal);
-  }
-
-  private void reach(int process, int event) {
-    if (event >= reached[process]) {
-      if (reached[process] == scanned[process]) {
-        queue.add(process);
-      }
-      reached[process] = event + 1;
-    }
-  }
-
-  private int[] columnOf(int source) {
-    int[] seen = new int[events.count()];
-    int[] latest = new int[events.processCount()];
-    Edges needs = order.needs();
-    for (int rank = 0; rank < events.count(); rank++) {
-      int event = order.eventAt(rank);
-      int process = events.processOf(event);
-      int count = process == source ? latest[process] + 1 : latest[process];
-      for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
-        count = Math.max(count, seen[needs.target(edge)]);
-      }
-      latest[process] = seen[event] = count;
-      meter.poll(2);
-    }
-    meter.charge(events.count());
-    return seen;
   }
 }

@@ -1,11 +1,12 @@
 package io.cutcheck.detect.pair;
 
+import io.cutcheck.detect.order.BackwardWalk;
 import java.util.Optional;
 
 /**
  * Checks that no two of some intervals hold at once, without vector clocks. Sorted by their starts,
  * intervals exclude one another exactly if each ends before the next starts. One {@link
- * BackwardSearch} shows that for two neighbours. The walks' windows are disjoint, so together they
+ * BackwardWalk} shows that for two neighbours. The walks' windows are disjoint, so together they
  * cost at most one pass.
  */
 public final class ExclusionCheck {
@@ -13,7 +14,7 @@ public final class ExclusionCheck {
 
   /** A cut in two of the intervals at once, or empty if there is none. */
   public static Optional<int[]> cutInTwo(Intervals intervals) {
-    BackwardSearch walk = new BackwardSearch(intervals.order);
+    BackwardWalk walk = new BackwardWalk(intervals.order);
     int[] sorted = intervals.byStart();
     for (int place = 1; place < sorted.length; place++) {
       int earlier = sorted[place - 1];

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.pair;
 
+import io.cutcheck.detect.order.BackwardWalk;
 import io.cutcheck.detect.order.Timeline;
 
 /**
@@ -10,7 +11,7 @@ import io.cutcheck.detect.order.Timeline;
 final class SearchedPast implements CausalPast {
   private final Intervals intervals;
   private final Timeline timeline;
-  private final BackwardSearch walk;
+  private final BackwardWalk walk;
   private final long mostWork;
   private long doubts;
   private int start;
@@ -19,7 +20,7 @@ final class SearchedPast implements CausalPast {
   SearchedPast(Intervals intervals, long mostWork) {
     this.intervals = intervals;
     this.timeline = intervals.order.timeline();
-    this.walk = new BackwardSearch(intervals.order);
+    this.walk = new BackwardWalk(intervals.order);
     this.mostWork = mostWork;
   }
 
@@ -27,7 +28,7 @@ final class SearchedPast implements CausalPast {
   public boolean moveTo(int interval) {
     start = intervals.start(interval);
     startRank = intervals.startRank(interval);
-    return walk.steps() + doubts <= mostWork;
+    return walk.visited() + doubts <= mostWork;
   }
 
   @Override

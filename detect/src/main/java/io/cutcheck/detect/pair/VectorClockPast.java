@@ -1,6 +1,7 @@
 package io.cutcheck.detect.pair;
 
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.StreamedVectorClocks;
 import java.util.Arrays;
 import java.util.BitSet;
 

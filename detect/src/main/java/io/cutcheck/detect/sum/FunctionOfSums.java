@@ -7,8 +7,8 @@ import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
-import io.cutcheck.detect.formula.TermRange;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.query.Relation;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -29,10 +29,10 @@ public final class FunctionOfSums {
   /** Leaves room for the factors of a mix. */
   private static final double GREATEST_VARIATION = 0x1p40;
 
-  private static final TermRange EITHER = new TermRange(0, 1);
+  private static final Range EITHER = new Range(0, 1);
 
   private interface Node {
-    TermRange over(SumBox box);
+    Range over(SumBox box);
   }
 
   /** The formula has too many sums or parts, or its sums are too large. */
@@ -109,22 +109,20 @@ public final class FunctionOfSums {
       case Formula.Local local -> compile(local.holds());
       case Formula.Compare(Relation relation, Term left, Term right) ->
           combine(compile(left), compile(right), (a, b) -> a.compared(relation, b));
-      case Formula.All all -> fold(all.parts(), TermRange::min);
-      case Formula.Any any -> fold(any.parts(), TermRange::max);
+      case Formula.All all -> fold(all.parts(), Range::min);
+      case Formula.Any any -> fold(any.parts(), Range::max);
       case Term.Constant constant -> constant(constant.value());
       case StepFunction _, InFlightSum _ -> linear((Term) part);
       case Term.Sum sum -> sum(sum);
       case Term.Product product ->
-          combine(compile(product.left()), compile(product.right()), TermRange::times);
+          combine(compile(product.left()), compile(product.right()), Range::times);
       case Term.Quotient(Term dividend, long divisor) ->
           combine(compile(dividend), constant(divisor), (a, _) -> a.dividedBy(divisor));
       case Term.Choice choice ->
           choice(compile(choice.condition()), compile(choice.then()), compile(choice.otherwise()));
       case Term.Extreme(boolean max, List<Term.Option> options)
           when options.stream().allMatch(it -> it.guard() instanceof Formula.Truth) ->
-          fold(
-              options.stream().map(Term.Option::value).toList(),
-              max ? TermRange::max : TermRange::min);
+          fold(options.stream().map(Term.Option::value).toList(), max ? Range::max : Range::min);
       default -> throw new Unsuitable();
     };
   }
@@ -158,7 +156,7 @@ public final class FunctionOfSums {
             .orElseThrow(Unsuitable::new);
     long start =
         sum.constraint().sumAt(new int[order.events().processCount()]) - sum.constraint().bound();
-    TermRange range = formulas.terms().rangeOf(term);
+    Range range = formulas.terms().rangeOf(term);
     formulas.meter().charge(sum.constraint().parts().stream().mapToLong(StepFunction::size).sum());
     int index = 0;
     while (index < sums.size() && !sums.get(index).hasWeightsOf(sum)) {
@@ -179,10 +177,10 @@ public final class FunctionOfSums {
     greatest.set(
         place, Math.min(greatest.getLong(place), Math.floorDiv(range.greatest() - start, unit)));
     return box ->
-        new TermRange(start + unit * box.least()[place], start + unit * box.greatest()[place]);
+        new Range(start + unit * box.least()[place], start + unit * box.greatest()[place]);
   }
 
-  private Node fold(List<?> parts, BinaryOperator<TermRange> operator) {
+  private Node fold(List<?> parts, BinaryOperator<Range> operator) {
     return parts.stream()
         .map(this::compile)
         .reduce((a, b) -> combine(a, b, operator))
@@ -190,17 +188,17 @@ public final class FunctionOfSums {
   }
 
   private static Node constant(long value) {
-    TermRange range = new TermRange(value, value);
+    Range range = new Range(value, value);
     return _ -> range;
   }
 
-  private static Node combine(Node left, Node right, BinaryOperator<TermRange> operator) {
+  private static Node combine(Node left, Node right, BinaryOperator<Range> operator) {
     return box -> operator.apply(left.over(box), right.over(box));
   }
 
   private static Node choice(Node condition, Node then, Node otherwise) {
     return box -> {
-      TermRange truth = condition.over(box);
+      Range truth = condition.over(box);
       return truth.equals(EITHER)
           ? then.over(box).join(otherwise.over(box))
           : (truth.least() == 1 ? then : otherwise).over(box);

@@ -8,6 +8,7 @@ import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.StreamedVectorClocks;
 import io.cutcheck.detect.order.Implications;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;

@@ -1,6 +1,8 @@
 package io.cutcheck.detect.join.column;
 
 import io.cutcheck.detect.order.RankedBitSet;
+import io.cutcheck.detect.range.ExtremeTree;
+import io.cutcheck.detect.range.Range;
 
 /**
  * A sequence of values, each with the position at which it starts, and its extremes over ranges.
@@ -48,8 +50,9 @@ public final class Steps {
     } else if (neverFalls(first, last)) {
       greatest = values[last];
     } else {
-      extremes().bound(first, last, low, high, row);
-      return;
+      Range range = extremes().range(first, last);
+      least = range.least();
+      greatest = range.greatest();
     }
     low[row] = least;
     high[row] = greatest;

@@ -1,6 +1,7 @@
 package io.cutcheck.detect.join.interval;
 
 import io.cutcheck.detect.join.algebra.ScalarOperator;
+import io.cutcheck.detect.range.Saturating;
 import java.util.Arrays;
 import java.util.List;
 

@@ -5,8 +5,8 @@ import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
-import io.cutcheck.detect.join.interval.Saturating;
 import io.cutcheck.detect.join.interval.Splits;
+import io.cutcheck.detect.range.Saturating;
 import java.util.List;
 import java.util.Map;
 

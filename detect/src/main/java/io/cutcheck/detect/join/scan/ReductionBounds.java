@@ -3,7 +3,7 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
-import io.cutcheck.detect.join.interval.Saturating;
+import io.cutcheck.detect.range.Saturating;
 import java.util.Arrays;
 
 /**

@@ -8,9 +8,9 @@ import io.cutcheck.detect.formula.Normaliser;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.formula.TermFactory;
-import io.cutcheck.detect.formula.TermRange;
 import io.cutcheck.detect.pair.Intervals;
 import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.proof.Derivation;
 import java.util.ArrayList;
@@ -121,7 +121,7 @@ final class CountWeakener {
     long unhelped = sign * sum.constant();
     List<Formula> helps = new ArrayList<>();
     for (Addend addend : sum.addends()) {
-      TermRange range = terms.rangeOf(addend.term()).times(sign * addend.factor());
+      Range range = terms.rangeOf(addend.term()).times(sign * addend.factor());
       unhelped += Linearizer.isLinear(addend) ? range.greatest() : range.least();
     }
     if (unhelped >= sign * bound) {

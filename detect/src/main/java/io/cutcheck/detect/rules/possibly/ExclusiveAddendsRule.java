@@ -6,12 +6,12 @@ import io.cutcheck.detect.formula.Normaliser;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
-import io.cutcheck.detect.formula.TermRange;
 import io.cutcheck.detect.pair.ExclusionCheck;
 import io.cutcheck.detect.pair.Intervals;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.proof.Derivation;
 import java.util.List;
@@ -59,7 +59,7 @@ public final class ExclusiveAddendsRule implements Rule<ConjunctionGoal> {
     if (addend.term() instanceof InFlightSum flight) {
       return factor > 0 && flight.lightest() > 0 && factor * flight.heaviest() < need;
     }
-    TermRange range = ((StepFunction) addend.term()).range().times(factor);
+    Range range = ((StepFunction) addend.term()).range().times(factor);
     return range.greatest() - range.least() < need;
   }
 

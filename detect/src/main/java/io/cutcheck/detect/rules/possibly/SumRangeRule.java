@@ -6,10 +6,10 @@ import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.formula.Substitution;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.formula.TermRange;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.detect.sum.WeightedSum;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.proof.Derivation;
@@ -51,13 +51,13 @@ public final class SumRangeRule implements Rule<RemainderGoal> {
 
   /** Splits on the least value of the range first. */
   private static Conclusion byValue(
-      Term sum, TermRange range, PossiblyGoal goal, PlanningContext context) {
+      Term sum, Range range, PossiblyGoal goal, PlanningContext context) {
     long value = range.least();
     Conclusion least = context.solve(goal.about(withValue(goal.formula(), sum, value, context)));
     if (value == range.greatest() || least instanceof Conclusion.Witness) {
       return least;
     }
-    Conclusion others = byValue(sum, new TermRange(value + 1, range.greatest()), goal, context);
+    Conclusion others = byValue(sum, new Range(value + 1, range.greatest()), goal, context);
     if (!(least instanceof Conclusion.Refuted(Derivation below))) {
       return others instanceof Conclusion.Witness ? others : least;
     }

@@ -6,9 +6,9 @@ import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
-import io.cutcheck.detect.formula.TermRange;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.detect.sum.SumSolver;
 import io.cutcheck.detect.sum.WeightedSum;
 import io.cutcheck.query.Relation;
@@ -25,7 +25,7 @@ import java.util.OptionalLong;
 final class SumRanges {
   private final EventOrder order;
   private final PlanningContext context;
-  private final Map<Term, TermRange> ranges = new LinkedHashMap<>();
+  private final Map<Term, Range> ranges = new LinkedHashMap<>();
   private final List<SumBound> evidence = new ArrayList<>();
 
   /** Apart from the context's factory, because what it knows holds only in this order. */
@@ -47,12 +47,12 @@ final class SumRanges {
       if (least.isEmpty() || greatest.isEmpty()) {
         return;
       }
-      ranges.put(sum, new TermRange(least.getAsLong(), greatest.getAsLong()));
+      ranges.put(sum, new Range(least.getAsLong(), greatest.getAsLong()));
     }
     informed.terms().confine(sum, ranges.get(sum));
   }
 
-  TermRange of(Term sum) {
+  Range of(Term sum) {
     return ranges.get(sum);
   }
 

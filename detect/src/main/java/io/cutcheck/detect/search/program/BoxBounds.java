@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search.program;
 
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.detect.search.space.SearchBox;
 import java.util.Arrays;
 
@@ -40,7 +41,7 @@ public final class BoxBounds {
       }
     }
     for (int node = 0; node < nodes.count(); node++) {
-      inputSpans.set(node, NodeRange.of(nodes.constant(node)), nodes.constant(node), 0);
+      inputSpans.set(node, Range.of(nodes.constant(node)), nodes.constant(node), 0);
     }
     for (int track = 0; track < tracks.count(); track++) {
       inputSpans.add(tracks.get(track).input(), trackSpans, track);
@@ -83,7 +84,7 @@ public final class BoxBounds {
     for (int index = tracks.first(lane); index < tracks.first(lane + 1); index++) {
       InputHistory track = tracks.get(index);
       int from = track.indexAt(low);
-      NodeRange range = track.range(from, track.indexAt(high));
+      Range range = track.range(from, track.indexAt(high));
       trackSpans.set(index, range, track.total(from), range.isSingle() ? 0 : track.stride());
       work += STEPS_PER_TRACK_LOOKUP;
     }
@@ -121,13 +122,13 @@ public final class BoxBounds {
       strides = new long[size];
     }
 
-    NodeRange range(int index) {
-      return new NodeRange(lows[index], highs[index]);
+    Range range(int index) {
+      return new Range(lows[index], highs[index]);
     }
 
-    void set(int index, NodeRange range, long sample, long stride) {
-      lows[index] = range.low();
-      highs[index] = range.high();
+    void set(int index, Range range, long sample, long stride) {
+      lows[index] = range.least();
+      highs[index] = range.greatest();
       samples[index] = sample;
       strides[index] = stride;
     }

@@ -1,5 +1,7 @@
 package io.cutcheck.detect.search.program;
 
+import io.cutcheck.detect.range.Range;
+
 /**
  * Arithmetic on strides: a value with stride s varies only by multiples of s. Strides are never
  * negative. 0 is that of a fixed value, and 1, which says nothing, stands in for any that would
@@ -18,7 +20,7 @@ final class Congruences {
   }
 
   static long times(long stride, long factor) {
-    return NodeRange.productOverflows(stride, factor) || stride * factor == Long.MIN_VALUE
+    return Range.productOverflows(stride, factor) || stride * factor == Long.MIN_VALUE
         ? 1
         : Math.abs(stride * factor);
   }

@@ -6,6 +6,7 @@ import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.query.meter.Meter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -170,7 +171,7 @@ public final class FormulaCompiler {
   }
 
   private int constant(long value) {
-    return constants.computeIfAbsent(value, (long _) -> nodes.input(value, NodeRange.of(value)));
+    return constants.computeIfAbsent(value, (long _) -> nodes.input(value, Range.of(value)));
   }
 
   /** A sum in the making. */

@@ -6,6 +6,7 @@ import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import java.util.IdentityHashMap;
@@ -57,9 +58,9 @@ final class InputCompiler implements FormulaCompiler.Inputs {
   @Override
   public int add(long constant, List<Addend> leaves) {
     initial = constant;
-    NodeRange range = NodeRange.of(constant);
+    Range range = Range.of(constant);
     for (Addend leaf : leaves) {
-      NodeRange own =
+      Range own =
           leaf.term() instanceof StepFunction steps
               ? add(leaf.factor(), steps)
               : add(leaf.factor(), (InFlightSum) leaf.term());
@@ -72,7 +73,7 @@ final class InputCompiler implements FormulaCompiler.Inputs {
     return effects.build(events.count());
   }
 
-  private NodeRange add(long factor, StepFunction steps) {
+  private Range add(long factor, StepFunction steps) {
     int process = steps.process();
     int step = steps.stepAt(least[process]);
     long low = steps.value(step);
@@ -85,11 +86,11 @@ final class InputCompiler implements FormulaCompiler.Inputs {
       low = Math.min(low, value);
       high = Math.max(high, value);
     }
-    return new NodeRange(low, high);
+    return new Range(low, high);
   }
 
-  private NodeRange add(long factor, InFlightSum flight) {
-    NodeRange range = NodeRange.of(0);
+  private Range add(long factor, InFlightSum flight) {
+    Range range = Range.of(0);
     for (int entry = 0; entry < flight.size(); entry++) {
       int message = flight.message(entry);
       long weight = flight.weight(entry);
@@ -97,7 +98,7 @@ final class InputCompiler implements FormulaCompiler.Inputs {
       if (messages.receiveEvent(message) != Messages.LOST) {
         add(messages.receiveEvent(message), -factor * weight);
       }
-      range = range.plus(new NodeRange(Math.min(weight, 0), Math.max(weight, 0)));
+      range = range.plus(new Range(Math.min(weight, 0), Math.max(weight, 0)));
     }
     return range;
   }

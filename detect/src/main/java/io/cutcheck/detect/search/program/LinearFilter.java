@@ -1,5 +1,7 @@
 package io.cutcheck.detect.search.program;
 
+import io.cutcheck.detect.range.Range;
+
 /**
  * A condition on one input that every true cut of a box meets: {@code value - low}, read without a
  * sign, is at most {@code span}. It costs an addition and a comparison a cut, and only the cuts
@@ -40,7 +42,7 @@ public record LinearFilter(int input, long start, long low, long span) {
     int right = nodes.operand(node, 1);
     if (op == NodeOperator.AT_MOST
         && nodes.op(right) == NodeOperator.SUM
-        && bounds.range(left).low() == bounds.range(right).high()) {
+        && bounds.range(left).least() == bounds.range(right).greatest()) {
       return lookInside ? strictestPart(nodes, bounds, right) : NONE;
     }
     boolean onLeft = bounds.isFixed(right);
@@ -50,15 +52,15 @@ public record LinearFilter(int input, long start, long low, long span) {
     }
     long limit = bounds.sample(onLeft ? right : left);
     long start = bounds.sample(input);
-    NodeRange range = bounds.range(input);
+    Range range = bounds.range(input);
     long strict = op == NodeOperator.LESS ? 1 : 0;
     return switch (op) {
       case EQUAL -> new LinearFilter(input, start, limit, 0);
       case NOT_EQUAL -> new LinearFilter(input, start, limit + 1, -2);
       default ->
           onLeft
-              ? new LinearFilter(input, start, range.low(), limit - strict - range.low())
-              : new LinearFilter(input, start, limit + strict, range.high() - limit - strict);
+              ? new LinearFilter(input, start, range.least(), limit - strict - range.least())
+              : new LinearFilter(input, start, limit + strict, range.greatest() - limit - strict);
     };
   }
 

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search.program;
 
+import io.cutcheck.detect.range.Range;
 import java.util.BitSet;
 
 /**
@@ -79,7 +80,7 @@ public final class Monotonicity {
           switch (nodes.op(node)) {
             case INPUT, QUOTIENT, GREATEST, LEAST -> leaning;
             case SUM -> signed(leaning, nodes.factorAt(slot));
-            case PRODUCT -> compared(leaning, other(node, index), NodeRange.of(0));
+            case PRODUCT -> compared(leaning, other(node, index), Range.of(0));
             case REMAINDER -> BOTH;
             case CHOICE -> index > 0 ? leaning : compared(leaning, at(node, 1), at(node, 2));
             case LESS, AT_MOST -> signed(leaning, index == 0 ? -1 : 1);
@@ -90,19 +91,19 @@ public final class Monotonicity {
     }
   }
 
-  private NodeRange at(int node, int index) {
+  private Range at(int node, int index) {
     return bounds.range(nodes.operand(node, index));
   }
 
-  private NodeRange other(int node, int index) {
+  private Range other(int node, int index) {
     return at(node, 1 - index);
   }
 
   /** The leaning if one range is never below the other, and its opposite if never above. */
-  private static int compared(int leaning, NodeRange one, NodeRange other) {
-    return one.low() >= other.high()
+  private static int compared(int leaning, Range one, Range other) {
+    return one.least() >= other.greatest()
         ? leaning
-        : one.high() <= other.low() ? signed(leaning, -1) : BOTH;
+        : one.greatest() <= other.least() ? signed(leaning, -1) : BOTH;
   }
 
   private static int signed(int leaning, long sign) {

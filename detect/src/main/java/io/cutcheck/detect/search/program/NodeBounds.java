@@ -1,5 +1,7 @@
 package io.cutcheck.detect.search.program;
 
+import io.cutcheck.detect.range.Range;
+
 /**
  * What each node can be over a set of cuts: a range, its exact value at the least of those cuts
  * (the <em>sample</em>), and a <em>stride</em> that divides the difference between any two of its
@@ -26,7 +28,7 @@ public final class NodeBounds {
     NodeBounds bounds = new NodeBounds(nodes);
     for (int node = 0; node < nodes.count(); node++) {
       if (nodes.op(node) == NodeOperator.INPUT) {
-        bounds.setInput(node, NodeRange.ALL, nodes.constant(node), 1);
+        bounds.setInput(node, Range.ALL, nodes.constant(node), 1);
       }
     }
     bounds.propagate();
@@ -42,8 +44,8 @@ public final class NodeBounds {
     return samples[nodes.root()] != 0;
   }
 
-  NodeRange range(int node) {
-    return new NodeRange(lows[node], highs[node]);
+  Range range(int node) {
+    return new Range(lows[node], highs[node]);
   }
 
   boolean isFixed(int node) {
@@ -58,13 +60,9 @@ public final class NodeBounds {
     System.arraycopy(samples, 0, values, 0, samples.length);
   }
 
-  void setInput(int input, NodeRange range, long sample, long stride) {
+  void setInput(int input, Range range, long sample, long stride) {
     samples[input] = sample;
-    NodeRange overall = nodes.range(input);
-    set(
-        input,
-        new NodeRange(Math.max(range.low(), overall.low()), Math.min(range.high(), overall.high())),
-        range.isNarrow() ? stride : Math.min(stride, 1));
+    set(input, range.meet(nodes.range(input)), range.isNarrow() ? stride : Math.min(stride, 1));
   }
 
   /** Bounds all other nodes from the inputs. */
@@ -93,12 +91,12 @@ public final class NodeBounds {
     }
   }
 
-  private NodeRange byRanges(int node, int left, int right) {
+  private Range byRanges(int node, int left, int right) {
     return nodes.op(node).bound(range(left), range(right));
   }
 
   private void sum(int node) {
-    NodeRange range = NodeRange.of(nodes.constant(node));
+    Range range = Range.of(nodes.constant(node));
     long stride = 0;
     for (int slot = nodes.firstOperand(node); slot < nodes.firstOperand(node + 1); slot++) {
       int addend = nodes.operandAt(slot);
@@ -119,7 +117,7 @@ public final class NodeBounds {
   }
 
   private void quotient(int node, int dividend, long divisor) {
-    NodeRange range = NodeOperator.QUOTIENT.bound(range(dividend), NodeRange.of(divisor));
+    Range range = NodeOperator.QUOTIENT.bound(range(dividend), Range.of(divisor));
     set(node, range, strides[dividend] % divisor == 0 ? strides[dividend] / divisor : 1);
   }
 
@@ -128,10 +126,10 @@ public final class NodeBounds {
     long high = highs[dividend];
     long stride = Congruences.gcd(strides[dividend], divisor);
     if (Math.floorDiv(low, divisor) == Math.floorDiv(high, divisor)) {
-      set(node, new NodeRange(Math.floorMod(low, divisor), Math.floorMod(high, divisor)), stride);
+      set(node, new Range(Math.floorMod(low, divisor), Math.floorMod(high, divisor)), stride);
     } else {
       long offset = samples[node] % stride;
-      set(node, new NodeRange(offset, divisor - stride + offset), stride);
+      set(node, new Range(offset, divisor - stride + offset), stride);
     }
   }
 
@@ -140,12 +138,12 @@ public final class NodeBounds {
       int chosen = samples[condition] != 0 ? then : otherwise;
       set(node, range(chosen), strides[chosen]);
     } else {
-      set(node, range(then).span(range(otherwise)), either(then, otherwise));
+      set(node, range(then).join(range(otherwise)), either(then, otherwise));
     }
   }
 
   private void truth(int node, boolean decided) {
-    set(node, decided ? NodeRange.of(samples[node]) : new NodeRange(0, 1), 1);
+    set(node, decided ? Range.of(samples[node]) : new Range(0, 1), 1);
   }
 
   private boolean differ(int left, int right) {
@@ -164,9 +162,9 @@ public final class NodeBounds {
         Congruences.between(samples[one], samples[other]));
   }
 
-  private void set(int node, NodeRange range, long stride) {
-    lows[node] = stride == 0 ? samples[node] : range.low();
-    highs[node] = stride == 0 ? samples[node] : range.high();
+  private void set(int node, Range range, long stride) {
+    lows[node] = stride == 0 ? samples[node] : range.least();
+    highs[node] = stride == 0 ? samples[node] : range.greatest();
     strides[node] = isFixed(node) ? 0 : range.isNarrow() ? stride : 1;
   }
 }

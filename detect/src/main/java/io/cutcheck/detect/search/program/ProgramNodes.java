@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search.program;
 
+import io.cutcheck.detect.range.Range;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.function.IntFunction;
 public final class ProgramNodes {
   private final NodeOperator[] ops;
   private final long[] constants;
-  private final NodeRange[] ranges;
+  private final Range[] ranges;
   private final int[] firstOperand;
   private final int[] operands;
   private final long[] factors;
@@ -26,7 +27,7 @@ public final class ProgramNodes {
   private ProgramNodes(Builder builder) {
     ops = builder.ops.toArray(NodeOperator[]::new);
     constants = builder.constants.toLongArray();
-    ranges = builder.ranges.toArray(NodeRange[]::new);
+    ranges = builder.ranges.toArray(Range[]::new);
     firstOperand = builder.firstOperand.toIntArray();
     operands = builder.operands.toIntArray();
     factors = builder.factors.toLongArray();
@@ -66,7 +67,7 @@ public final class ProgramNodes {
   }
 
   /** Holds every value of an input. */
-  NodeRange range(int input) {
+  Range range(int input) {
     return ranges[input];
   }
 
@@ -124,24 +125,24 @@ public final class ProgramNodes {
   }
 
   /** Bounds on a node that is no input, from those on its operands. Exact if those are. */
-  public NodeRange bound(int node, IntFunction<NodeRange> rangeOf) {
+  public Range bound(int node, IntFunction<Range> rangeOf) {
     int first = firstOperand[node];
     if (ops[node] == NodeOperator.SUM) {
-      NodeRange total = NodeRange.of(constants[node]);
+      Range total = Range.of(constants[node]);
       for (int slot = first; slot < firstOperand[node + 1]; slot++) {
         total = total.plus(rangeOf.apply(operands[slot]).times(factors[slot]));
       }
       return total;
     }
-    NodeRange left = rangeOf.apply(operands[first]);
+    Range left = rangeOf.apply(operands[first]);
     if (ops[node] == NodeOperator.CHOICE) {
       return left.isSingle()
           ? rangeOf.apply(operands[left.isZero() ? first + 2 : first + 1])
-          : rangeOf.apply(operands[first + 1]).span(rangeOf.apply(operands[first + 2]));
+          : rangeOf.apply(operands[first + 1]).join(rangeOf.apply(operands[first + 2]));
     }
     boolean divides = first + 1 == firstOperand[node + 1];
     return ops[node].bound(
-        left, divides ? NodeRange.of(constants[node]) : rangeOf.apply(operands[first + 1]));
+        left, divides ? Range.of(constants[node]) : rangeOf.apply(operands[first + 1]));
   }
 
   private long sum(int node, long[] values) {
@@ -155,7 +156,7 @@ public final class ProgramNodes {
   public static final class Builder {
     private final List<NodeOperator> ops = new ArrayList<>();
     private final LongArrayList constants = new LongArrayList();
-    private final List<NodeRange> ranges = new ArrayList<>();
+    private final List<Range> ranges = new ArrayList<>();
     private final IntArrayList firstOperand = IntArrayList.of(0);
     private final IntArrayList operands = new IntArrayList();
     private final LongArrayList factors = new LongArrayList();
@@ -165,7 +166,7 @@ public final class ProgramNodes {
       return ops.size();
     }
 
-    public int input(long initial, NodeRange range) {
+    public int input(long initial, Range range) {
       int node = add(NodeOperator.INPUT, initial);
       ranges.set(node, range);
       return node;
@@ -184,7 +185,7 @@ public final class ProgramNodes {
       }
       ops.add(op);
       constants.add(constant);
-      ranges.add(NodeRange.ALL);
+      ranges.add(Range.ALL);
       firstOperand.add(operands.size());
       return ops.size() - 1;
     }

@@ -1,4 +1,4 @@
-package io.cutcheck.detect.join.interval;
+package io.cutcheck.detect.range;
 
 /** Arithmetic that stops at the ends of 64 bits. No true value is larger, so a bound stays one. */
 public final class Saturating {
@@ -9,7 +9,7 @@ public final class Saturating {
     return ((left ^ sum) & (right ^ sum)) >= 0 ? sum : left < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
   }
 
-  static long difference(long left, long right) {
+  public static long difference(long left, long right) {
     long difference = left - right;
     return ((left ^ right) & (left ^ difference)) >= 0
         ? difference

@@ -1,31 +1,33 @@
-package io.cutcheck.detect.bind;
+package io.cutcheck.detect.order;
 
-import io.cutcheck.detect.formula.FormulaFactory;
-import io.cutcheck.detect.order.Edges;
-import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
-import io.cutcheck.trace.Trace;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 
 /**
  * Vector clocks, one column at a time, for {@code before}. A column takes one pass over the run,
  * and the latest few are kept.
  */
-final class ClockColumns {
+public final class ClockColumns {
   private static final int MOST_INTS_KEPT = 16 << 20;
   private static final int WORK_PER_EVENT = 4;
 
-  private final Trace trace;
-  private final FormulaFactory formulas;
+  private final EventOrder order;
+  private final Meter meter;
   private final Int2ObjectLinkedOpenHashMap<int[]> kept = new Int2ObjectLinkedOpenHashMap<>();
 
-  ClockColumns(Trace trace, FormulaFactory formulas) {
-    this.trace = trace;
-    this.formulas = formulas;
+  /** The order must be a whole run's. */
+  public ClockColumns(EventOrder order, Meter meter) {
+    this.order = order;
+    this.meter = meter;
+  }
+
+  boolean has(int process) {
+    return kept.containsKey(process);
   }
 
   /** The last state of {@code earlier} that is before this state of {@code later}, or -1. */
-  int lastBefore(int earlier, int later, int state) {
+  public int lastBefore(int earlier, int later, int state) {
     if (state == 0 || earlier == later) {
       return state - 1;
     }
@@ -37,17 +39,18 @@ final class ClockColumns {
         kept.removeFirst();
       }
     }
-    return column[trace.events().event(later, state)];
+    return column[order.events().event(later, state)];
   }
 
   /** For each event, how many of the process's events lie in its past. */
   private int[] columnOf(int process) {
-    Events events = trace.events();
-    formulas.meter().charge((long) WORK_PER_EVENT * events.count());
-    Edges needs = EventOrder.of(trace).needs();
+    Events events = order.events();
+    meter.charge((long) WORK_PER_EVENT * events.count());
+    Edges needs = order.needs();
     int[] column = new int[events.count()];
     int[] latest = new int[events.processCount()];
-    for (int event : trace.order()) {
+    for (int rank = 0; rank < events.count(); rank++) {
+      int event = order.eventAt(rank);
       int owner = events.processOf(event);
       int known = owner == process ? events.numberOf(event) : latest[owner];
       for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {

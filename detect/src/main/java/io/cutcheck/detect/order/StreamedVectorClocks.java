@@ -1,7 +1,5 @@
-package io.cutcheck.detect.pair;
+package io.cutcheck.detect.order;
 
-import io.cutcheck.detect.order.Edges;
-import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.trace.Events;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,7 +12,7 @@ import java.util.BitSet;
  * that learns nothing has its predecessor's, and equal ones give way to the older. So with few
  * marked events nearly every merge finds the same array on both sides, and costs nothing.
  */
-final class StreamedVectorClocks {
+public final class StreamedVectorClocks {
   private final EventOrder order;
   private final Events events;
   private final Edges needs;
@@ -31,7 +29,7 @@ final class StreamedVectorClocks {
   private int made;
 
   /** A process without a column has -1. */
-  StreamedVectorClocks(
+  public StreamedVectorClocks(
       EventOrder order, int[] columnOfProcess, int width, BitSet marked, int mostKept) {
     this.order = order;
     this.events = order.events();
@@ -63,7 +61,7 @@ final class StreamedVectorClocks {
    * The clock of the group that ends at this rank, or null if more clocks would have to be kept
    * than is allowed. Ranks must not go down from one call to the next.
    */
-  int[] at(int rank) {
+  public int[] at(int rank) {
     while (nextRank <= rank && kept <= mostKept) {
       takeGroup();
     }

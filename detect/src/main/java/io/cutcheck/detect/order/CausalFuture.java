@@ -1,20 +1,18 @@
-package io.cutcheck.detect.interval;
+package io.cutcheck.detect.order;
 
-import io.cutcheck.detect.order.Edges;
-import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.trace.Events;
 import java.util.Arrays;
 
 /** The events that follow from one event, explored in topological order only as far as asked. */
-final class CausalFuture {
+public final class CausalFuture {
   private static final int UNREACHED = Integer.MAX_VALUE;
 
   private final EventOrder order;
   private final int[] ranks;
   private final int[] firstOfProcess;
-  int nextRank;
+  private int nextRank;
 
-  CausalFuture(EventOrder order, int origin) {
+  public CausalFuture(EventOrder order, int origin) {
     this.order = order;
     this.ranks = order.ranks();
     this.firstOfProcess = new int[order.events().processCount()];
@@ -23,7 +21,12 @@ final class CausalFuture {
     nextRank = ranks[origin] + 1;
   }
 
-  boolean includes(int event) {
+  /** The rank up to which it has explored. */
+  public int nextRank() {
+    return nextRank;
+  }
+
+  public boolean includes(int event) {
     int process = order.events().processOf(event);
     while (firstOfProcess[process] == UNREACHED && nextRank <= ranks[event]) {
       take(order.eventAt(nextRank++));

@@ -1,9 +1,9 @@
-package io.cutcheck.detect.join.column;
+package io.cutcheck.detect.range;
 
 import java.util.Arrays;
 
 /** The least and greatest of some values over any range: a segment tree over short blocks. */
-final class ExtremeTree {
+public final class ExtremeTree {
   private static final int BLOCK_BITS = 3;
 
   private final long[] values;
@@ -11,7 +11,7 @@ final class ExtremeTree {
   private final long[] least;
   private final long[] greatest;
 
-  ExtremeTree(long[] values, int size) {
+  public ExtremeTree(long[] values, int size) {
     this.values = values;
     this.blocks = (size >> BLOCK_BITS) + 1;
     this.least = new long[2 * blocks];
@@ -29,8 +29,8 @@ final class ExtremeTree {
     }
   }
 
-  /** Writes the extremes of the values from the first to the last into a row. */
-  void bound(int first, int last, long[] low, long[] high, int row) {
+  /** The extremes of the values from the first to the last. */
+  public Range range(int first, int last) {
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
     int firstBlock = (first >> BLOCK_BITS) + 1;
@@ -50,7 +50,6 @@ final class ExtremeTree {
       min = Math.min(min, Math.min(least[left], least[right]));
       max = Math.max(max, Math.max(greatest[left], greatest[right]));
     }
-    low[row] = min;
-    high[row] = max;
+    return new Range(min, max);
   }
 }

@@ -1,0 +1,82 @@
+package io.cutcheck.detect.order;
+
+import io.cutcheck.trace.Events;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/**
+ * Tells whether one event needs another, by a search backwards from it, breadth first by process.
+ * It leaves out every event that the ranks or the {@link Timeline} show to be too early, so it is
+ * short where the two are close in time.
+ */
+public final class BackwardWalk {
+  private final EventOrder order;
+  private final Events events;
+  private final int[] ranks;
+
+  /** During a walk, by process: the events below these numbers are reached, and are scanned. */
+  private final int[] reached;
+
+  private final int[] scanned;
+  private final IntArrayList queue = new IntArrayList();
+  private long visited;
+
+  public BackwardWalk(EventOrder order) {
+    this.order = order;
+    this.events = order.events();
+    this.ranks = order.ranks();
+    this.reached = new int[events.processCount()];
+    this.scanned = new int[events.processCount()];
+  }
+
+  /** How many events all walks so far have visited. */
+  public long visited() {
+    return visited;
+  }
+
+  /** Whether every cut that has the one event has the goal. Both are open. */
+  public boolean needs(int start, int goal) {
+    for (int i = 0; i < queue.size(); i++) {
+      reached[queue.getInt(i)] = 0;
+      scanned[queue.getInt(i)] = 0;
+    }
+    queue.clear();
+    reach(start);
+    Timeline timeline = order.timeline();
+    int goalProcess = events.processOf(goal);
+    for (int head = 0; head < queue.size() && reached[goalProcess] <= goal; head++) {
+      int process = queue.getInt(head);
+      int floor = Math.max(scanned[process], events.first(process));
+      scanned[process] = reached[process];
+      for (int event = reached[process] - 1;
+          event >= floor && reached[goalProcess] <= goal && mayFollow(timeline, event, goal);
+          event--) {
+        visit(event);
+      }
+    }
+    return reached[goalProcess] > goal;
+  }
+
+  private boolean mayFollow(Timeline timeline, int event, int goal) {
+    return ranks[event] >= ranks[goal]
+        && timeline.since(event) >= timeline.since(goal)
+        && timeline.until(event) >= timeline.until(goal);
+  }
+
+  private void visit(int event) {
+    visited++;
+    Edges needs = order.needs();
+    for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
+      reach(needs.target(edge));
+    }
+  }
+
+  private void reach(int event) {
+    int process = events.processOf(event);
+    if (event >= reached[process]) {
+      if (reached[process] == scanned[process]) {
+        queue.add(process);
+      }
+      reached[process] = event + 1;
+    }
+  }
+}

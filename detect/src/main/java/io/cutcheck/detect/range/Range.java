@@ -1,0 +1,101 @@
+package io.cutcheck.detect.range;
+
+import io.cutcheck.query.Relation;
+
+/** The integers from one to another, both included. What would overflow becomes {@link #ALL}. */
+public record Range(long least, long greatest) {
+  public static final Range ALL = new Range(Long.MIN_VALUE, Long.MAX_VALUE);
+
+  public static Range of(long value) {
+    return new Range(value, value);
+  }
+
+  public static boolean sumOverflows(long a, long b) {
+    long sum = a + b;
+    return ((a ^ sum) & (b ^ sum)) < 0;
+  }
+
+  public static boolean productOverflows(long a, long b) {
+    return Math.multiplyHigh(a, b) != (a * b) >> 63;
+  }
+
+  public boolean isSingle() {
+    return least == greatest;
+  }
+
+  public boolean isZero() {
+    return least == 0 && greatest == 0;
+  }
+
+  /** Whether the difference of any two values fits 64 bits. */
+  public boolean isNarrow() {
+    return greatest - least >= 0;
+  }
+
+  /** How far from 0 a value can be, as a number that can be added to others without wrapping. */
+  public double magnitude() {
+    return Math.max(-(double) least, greatest);
+  }
+
+  public Range times(long factor) {
+    if (productOverflows(least, factor) || productOverflows(greatest, factor)) {
+      return ALL;
+    }
+    long one = least * factor;
+    long other = greatest * factor;
+    return new Range(Math.min(one, other), Math.max(one, other));
+  }
+
+  public Range times(Range other) {
+    return times(other.least).join(times(other.greatest));
+  }
+
+  public Range plus(Range other) {
+    return sumOverflows(least, other.least) || sumOverflows(greatest, other.greatest)
+        ? ALL
+        : new Range(least + other.least, greatest + other.greatest);
+  }
+
+  public Range minus(Range other) {
+    return plus(other.times(-1));
+  }
+
+  /** The divisor is positive. Rounds down. */
+  public Range dividedBy(long divisor) {
+    return new Range(Math.floorDiv(least, divisor), Math.floorDiv(greatest, divisor));
+  }
+
+  public Range min(Range other) {
+    return new Range(Math.min(least, other.least), Math.min(greatest, other.greatest));
+  }
+
+  public Range max(Range other) {
+    return new Range(Math.max(least, other.least), Math.max(greatest, other.greatest));
+  }
+
+  /** The range of a comparison's truth, as 0 or 1. */
+  public Range compared(Relation relation, Range other) {
+    return new Range(always(relation, other) ? 1 : 0, always(relation.opposite(), other) ? 0 : 1);
+  }
+
+  /** The values in both, of which there must be one. */
+  public Range meet(Range other) {
+    return new Range(Math.max(least, other.least), Math.min(greatest, other.greatest));
+  }
+
+  public Range join(Range other) {
+    return new Range(Math.min(least, other.least), Math.max(greatest, other.greatest));
+  }
+
+  /** Whether every value in this range is so related to every value in the other. */
+  public boolean always(Relation relation, Range other) {
+    return switch (relation) {
+      case LESS -> greatest < other.least;
+      case AT_MOST -> greatest <= other.least;
+      case GREATER -> least > other.greatest;
+      case AT_LEAST -> least >= other.greatest;
+      case EQUAL -> least >= other.greatest && greatest <= other.least;
+      case NOT_EQUAL -> greatest < other.least || least > other.greatest;
+    };
+  }
+}
