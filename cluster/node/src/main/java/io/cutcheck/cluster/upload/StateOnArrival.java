@@ -10,20 +10,21 @@ import java.util.Optional;
  * The cancellation and the deletion that an upload found when it arrived. It may undo those, and no
  * later ones: its client may have given up on it, succeeded elsewhere, and then changed its mind.
  *
- * @param cancelledVersion the version of its check's record if that was cancelled, or else null
+ * @param resumableVersion the version of its check's record if that was cancelled or failed, or
+ *     else null
  * @param lastDeleted the nonce of the last run of its name that was deleted, or null
  */
-public record StateOnArrival(Integer cancelledVersion, Long lastDeleted) {
+public record StateOnArrival(Integer resumableVersion, Long lastDeleted) {
   /** The caller has caught up with the catalog. The suite may be null. */
   public static StateOnArrival read(Catalog catalog, String run, String suite) throws Unavailable {
     return new StateOnArrival(
-        suite == null ? null : cancelledVersion(catalog, new CheckId(run, suite)).orElse(null),
+        suite == null ? null : resumableVersion(catalog, new CheckId(run, suite)).orElse(null),
         lastDeleted(catalog, run).orElse(null));
   }
 
-  /** Whether the check was cancelled already, and has not changed since. */
+  /** Whether the check was cancelled or failed already, and has not changed since. */
   boolean hasSeen(CheckEntry cancelled) {
-    return Integer.valueOf(cancelled.version()).equals(cancelledVersion);
+    return Integer.valueOf(cancelled.version()).equals(resumableVersion);
   }
 
   /** A client that is still there repeats its upload, which then comes after the deletion. */
@@ -33,12 +34,12 @@ public record StateOnArrival(Integer cancelledVersion, Long lastDeleted) {
     }
   }
 
-  private static Optional<Integer> cancelledVersion(Catalog catalog, CheckId check)
+  private static Optional<Integer> resumableVersion(Catalog catalog, CheckId check)
       throws Unavailable {
     return catalog
         .checks()
         .read(check)
-        .filter(found -> found.record().hasCancelledVerdicts())
+        .filter(found -> found.record().isResumable())
         .map(CheckEntry::version);
   }
 
