@@ -31,7 +31,10 @@ public final class RandomLedger {
   public static final List<String> BREACHES =
       List.of(
           PIPELINE + " != 0",
-          "abs(" + PIPELINE + ") > 0",
+          "abs("
+              + PIPELINE.replace(
+                  "r >= max(l.applied[0] for l in procs)", "all(l.applied[0] <= r for l in procs)")
+              + ") > 0",
           TRANSFERS + " != 0",
           "(" + TRANSFERS + ") // 3 != 0 or " + TRANSFERS + " < 0",
           "any(sum(p.share[k] for p in procs) + sum(m.rights for m in inflight if m.account == k)"

@@ -24,6 +24,7 @@ final class AggregateExpansion {
   private final Expr.Aggregate aggregate;
   private final LoopPlan plan;
   private final boolean isRunningTotal;
+  private final boolean isExpandedOnce;
   private Boolean isRefutedByValues;
 
   /** Whether the body is neither among the conditions nor in the counts. */
@@ -43,6 +44,7 @@ final class AggregateExpansion {
         !LoopPlan.isLogical(aggregate.fold())
             && aggregate.fold() != Fold.COUNT
             && !DomainMembers.weighsMessages(aggregate);
+    this.isExpandedOnce = NameUses.of(aggregate).isEmpty();
     this.isRunningTotal = RunningTotal.suits(aggregate);
     plan.loops().forEach(_ -> indexes.add(new HashMap<>()));
   }
@@ -51,12 +53,12 @@ final class AggregateExpansion {
     if (isRunningTotal) {
       return RunningTotal.of(grounding, aggregate, outer);
     }
-    List<Tuple> tuples = new ArrayList<>();
+    var tuples = new AggregateTerms(aggregate.fold(), terms);
     GroundTerm selected = grounding.all(plan.first(), outer);
     if (selected.max() != 0 && !isRefutedByValues(outer)) {
       expand(0, outer, Constant.ONE, selected, tuples);
     }
-    return AggregateTerms.of(aggregate.fold(), tuples, terms);
+    return tuples.term();
   }
 
   /** Worth a try only before a long loop over processes, that no lookup shortens. */
@@ -74,11 +76,10 @@ final class AggregateExpansion {
   }
 
   private void expand(
-      int depth, Bindings outer, GroundTerm count, GroundTerm selected, List<Tuple> tuples) {
+      int depth, Bindings outer, GroundTerm count, GroundTerm selected, AggregateTerms tuples) {
     if (depth == plan.loops().size()) {
       GroundTerm value = hasValue ? grounding.ground(aggregate.body(), outer) : Constant.ONE;
       if (aggregate.fold() != Fold.SUM || !Constant.ZERO.equals(value)) {
-        terms.made(2);
         tuples.add(new Tuple(count, selected, value));
       }
       return;
@@ -113,6 +114,9 @@ final class AggregateExpansion {
     State source = loop.domain().source().map(it -> grounding.states.state(it, outer)).orElse(null);
     MemberLookup index = indexes.get(depth).get(source);
     if (index == null) {
+      if (depth == 1 && isExpandedOnce) {
+        indexes.get(depth).clear(); // no earlier source comes again
+      }
       index =
           new MemberLookup(
               grounding,

@@ -12,7 +12,12 @@ import java.util.List;
 
 /** The term of an aggregate, from the terms of its tuples. */
 final class AggregateTerms {
-  private AggregateTerms() {}
+  private final Fold fold;
+  private final TermBuilder terms;
+  private final List<Tuple> tuples = new ArrayList<>();
+
+  /** A sum may have very many tuples, and keeps only this of each. */
+  private final List<Part> addends = new ArrayList<>();
 
   /**
    * @param count how often the tuple is in the domains at the cut
@@ -24,14 +29,28 @@ final class AggregateTerms {
     }
   }
 
-  static GroundTerm of(Fold fold, List<Tuple> tuples, TermBuilder terms) {
-    if (tuples.isEmpty()) {
+  AggregateTerms(Fold fold, TermBuilder terms) {
+    this.fold = fold;
+    this.terms = terms;
+  }
+
+  void add(Tuple tuple) {
+    terms.made(2);
+    if (fold == Fold.SUM || fold == Fold.COUNT) {
+      addends.add(addend(tuple));
+    } else {
+      tuples.add(tuple);
+    }
+  }
+
+  GroundTerm term() {
+    if (tuples.isEmpty() && addends.isEmpty()) {
       return fold == Fold.ALL ? Constant.ONE : Constant.ZERO;
     }
     return switch (fold) {
-      case SUM, COUNT -> sum(tuples, terms);
-      case ANY -> any(tuples, terms);
-      case ALL -> terms.not(any(tuples, terms));
+      case SUM, COUNT -> terms.sum(0, addends);
+      case ANY -> any();
+      case ALL -> terms.not(any());
       case MIN, MAX -> {
         List<GroundTerm> present = tuples.stream().map(tuple -> tuple.isPresent(terms)).toList();
         List<GroundTerm> values = tuples.stream().map(Tuple::value).toList();
@@ -58,28 +77,22 @@ final class AggregateTerms {
     return terms.extreme(greatest, operands);
   }
 
-  private static GroundTerm sum(List<Tuple> tuples, TermBuilder terms) {
-    List<Part> parts = new ArrayList<>(tuples.size());
-    for (Tuple tuple : tuples) {
-      boolean once = tuple.count().isBoolean();
-      GroundTerm selected = once ? tuple.isPresent(terms) : tuple.selected();
-      GroundTerm each =
-          tuple.value() instanceof Constant
-              ? selected
-              : terms.choice(selected, tuple.value(), Constant.ZERO);
-      long factor = tuple.value() instanceof Constant ? tuple.value().min() : 1;
-      if (tuple.selected().min() == 1 && tuple.value() instanceof Constant) {
-        each = tuple.count();
-      } else if (!once) {
-        each = terms.binary(Basic.MULTIPLY, tuple.count(), each);
-      }
-      parts.add(new Part(factor, each));
+  private Part addend(Tuple tuple) {
+    boolean once = tuple.count().isBoolean();
+    long factor = tuple.value() instanceof Constant ? tuple.value().min() : 1;
+    if (tuple.selected().min() == 1 && tuple.value() instanceof Constant) {
+      return new Part(factor, tuple.count());
     }
-    return terms.sum(0, parts);
+    GroundTerm selected = once ? tuple.isPresent(terms) : tuple.selected();
+    GroundTerm each =
+        tuple.value() instanceof Constant
+            ? selected
+            : terms.choice(selected, tuple.value(), Constant.ZERO);
+    return new Part(factor, once ? each : terms.binary(Basic.MULTIPLY, tuple.count(), each));
   }
 
   /** The messages in flight that match whatever the cut share one count. */
-  private static GroundTerm any(List<Tuple> tuples, TermBuilder terms) {
+  private GroundTerm any() {
     List<Part> certain = new ArrayList<>();
     List<GroundTerm> cases = new ArrayList<>(tuples.size() + 1);
     for (Tuple tuple : tuples) {

@@ -45,12 +45,21 @@ public final class Grounding {
    * What is known of an expression.
    *
    * @param inputs if it has an aggregate, its {@link NameUses#inputs}; else nothing
+   * @param isQuick whether it is mere arithmetic on keys and fields, which is not worth keeping
    * @param terms by the values of the inputs, or else by that of its only free name
    */
-  private record Known(List<String> free, List<Expr> inputs, Map<Object, GroundTerm> terms) {
+  private record Known(
+      List<String> free, List<Expr> inputs, boolean isQuick, Map<Object, GroundTerm> terms) {
     static Known of(Expr expr) {
       List<Expr> inputs = NameUses.hasAggregate(expr) ? NameUses.inputs(expr) : List.of();
-      return new Known(NameUses.of(expr), inputs, new HashMap<>());
+      return new Known(NameUses.of(expr), inputs, isQuick(expr), new HashMap<>());
+    }
+
+    private static boolean isQuick(Expr expr) {
+      return expr instanceof Expr.FieldOf
+          || expr instanceof Expr.KeyName
+          || expr instanceof Expr.IntegerLiteral
+          || expr instanceof Expr.Arithmetic && expr.children().stream().allMatch(Known::isQuick);
     }
   }
 
@@ -79,9 +88,8 @@ public final class Grounding {
     Object key = seen.inputs().isEmpty() ? null : constantsOf(seen.inputs(), bindings);
     if (key == null) {
       int bound = bindings == null ? 0 : bindings.outer() == null ? 1 : 2;
-      if (seen.free().size() >= bound
-          || expr instanceof Expr.FieldOf
-          || expr instanceof Expr.KeyName) {
+      boolean isClosedAggregate = seen.free().isEmpty() && expr instanceof Expr.Aggregate;
+      if (seen.free().size() >= bound && !isClosedAggregate || seen.isQuick()) {
         return build(expr, bindings);
       }
       key = seen.free().isEmpty() ? List.of() : bindings.get(seen.free().getFirst());

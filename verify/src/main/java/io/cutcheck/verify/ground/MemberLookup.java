@@ -19,7 +19,6 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -143,19 +142,37 @@ final class MemberLookup {
     }
     Member[] byProcess = new Member[grounding.run.processes()];
     members.forEach(member -> byProcess[processOf(member)] = member);
+    // If the keys are all that it reads of any name, one answer serves for all outer members.
+    boolean asksOnce =
+        !keepsOne
+            && NameUses.uses(expr).size()
+                == reads.stream().mapToInt(it -> NameUses.uses(it).size()).sum();
+    boolean[] hasSpoken = {false};
     lookups.add(
         outer -> {
           BitSet holders = new BitSet();
-          if (!reads.stream().allMatch(read -> addHolders(read, outer, holders))) {
-            return members;
+          for (Expr read : reads) {
+            if (!addHolders(read, outer, holders)) {
+              return members;
+            }
           }
-          Member other =
-              members.stream().filter(it -> !holders.get(processOf(it))).findFirst().orElse(null);
-          if (other == null || !speaksForRest.test(other, new Bindings(name, other.value, outer))) {
-            return members;
+          if (!hasSpoken[0]) {
+            Member other =
+                members.stream().filter(it -> !holders.get(processOf(it))).findFirst().orElse(null);
+            if (other == null
+                || !speaksForRest.test(other, new Bindings(name, other.value, outer))) {
+              return members;
+            }
+            holders.set(processOf(other), keepsOne);
+            hasSpoken[0] = asksOnce;
           }
-          holders.set(processOf(other), keepsOne);
-          return holders.stream().mapToObj(it -> byProcess[it]).filter(Objects::nonNull).toList();
+          List<Member> found = new ArrayList<>(4);
+          for (int at = holders.nextSetBit(0); at >= 0; at = holders.nextSetBit(at + 1)) {
+            if (byProcess[at] != null) {
+              found.add(byProcess[at]);
+            }
+          }
+          return found;
         });
   }
 

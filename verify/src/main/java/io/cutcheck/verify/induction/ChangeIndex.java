@@ -4,11 +4,15 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Extreme;
 import io.cutcheck.verify.term.GroundTerm.Local;
+import io.cutcheck.verify.term.GroundTerm.Threshold;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
+import io.cutcheck.verify.term.TermBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** For each event, the terms that read something that it changes. Terms are numbered from 0. */
 final class ChangeIndex {
@@ -26,12 +30,17 @@ final class ChangeIndex {
   private final IntList termOf = new IntArrayList();
   private final IntList previous = new IntArrayList();
 
+  /** The events whose lists are not empty. It is small enough to stay in the cache. */
+  private final BitSet marked = new BitSet();
+
+  private final TermBuilder comparisons;
   private int terms;
   private boolean hasLongLocals;
 
   ChangeIndex(Run run, Meter meter) {
     this.run = run;
     this.meter = meter;
+    comparisons = new TermBuilder(meter);
     last = new int[run.events()];
     Arrays.fill(last, END);
   }
@@ -48,7 +57,9 @@ final class ChangeIndex {
   /** Fills the list with the event's terms, each once, from the greatest number down. */
   void changedBy(int event, IntList found) {
     found.clear();
-    for (int entry = last[event]; entry != END; entry = previous.getInt(entry)) {
+    for (int entry = marked.get(event) ? last[event] : END;
+        entry != END;
+        entry = previous.getInt(entry)) {
       found.add(termOf.getInt(entry));
     }
   }
@@ -56,7 +67,7 @@ final class ChangeIndex {
   private void visit(GroundTerm term) {
     meter.charge(4);
     if (term instanceof Local local) {
-      hasLongLocals |= local.pieces() > SHORT_LOCAL;
+      hasLongLocals |= isLong(local);
       meter.charge(2L * local.pieces());
       for (int piece = local.first() + 1; piece <= local.last(); piece++) {
         mark(run.first(local.process()) + local.states()[piece] - 1);
@@ -69,9 +80,19 @@ final class ChangeIndex {
           mark(run.receive(message));
         }
       }
+    } else if (term instanceof Threshold(Extreme extreme, long bound, _)) {
+      // A watermark changes only the comparisons whose bounds it passes.
+      for (GroundTerm operand : extreme.operands()) {
+        hasLongLocals |= isLong(operand);
+        visit(operand instanceof Local ? comparisons.atLeast(operand, bound) : operand);
+      }
     } else {
       term.operands().forEach(this::visit);
     }
+  }
+
+  private static boolean isLong(GroundTerm term) {
+    return term instanceof Local local && local.pieces() > SHORT_LOCAL;
   }
 
   private void mark(int event) {
@@ -79,6 +100,7 @@ final class ChangeIndex {
       if (termOf.size() == MOST_ENTRIES) {
         throw new CheckerLimitReached("each event changes too much of the query for an induction");
       }
+      marked.set(event);
       previous.add(last[event]);
       last[event] = termOf.size();
       termOf.add(terms);

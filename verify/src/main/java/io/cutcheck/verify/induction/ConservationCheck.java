@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Checks the step {@code induction}. If each event changes a sum by one amount throughout its box,
@@ -33,7 +34,9 @@ import java.util.Set;
  */
 public final class ConservationCheck extends TermRewriter {
   private final Run run;
-  private final Map<GroundTerm, CandidateSum> candidates = new IdentityHashMap<>();
+  private final Map<GroundTerm, SignedCandidate> candidates = new IdentityHashMap<>();
+  private final Map<GroundTerm, CandidateSum> byFirstAddend = new IdentityHashMap<>();
+  private int unfailed;
 
   /** The non-linear addends of all candidates, each candidate's together, with their sums. */
   private final List<Part> addends = new ArrayList<>();
@@ -42,11 +45,18 @@ public final class ConservationCheck extends TermRewriter {
 
   /** What is known of the non-linear addends of one sum, taken together. */
   private static final class CandidateSum {
+    final List<Part> addends;
     final IntList events = new IntArrayList();
     final LongList changes = new LongArrayList();
     long atStart;
     boolean failed;
+
+    CandidateSum(List<Part> addends) {
+      this.addends = addends;
+    }
   }
+
+  private record SignedCandidate(CandidateSum sum, long sign) {}
 
   private ConservationCheck(Run run, Meter meter) {
     super(meter);
@@ -82,17 +92,49 @@ public final class ConservationCheck extends TermRewriter {
       term.operands().forEach(operand -> collect(operand, start, seen));
       return;
     }
-    var bounds = new TermInterval(run, meter);
-    for (Part part : sum.parts()) {
-      if (!part.isLinear()) {
-        CandidateSum candidate = candidates.computeIfAbsent(sum, _ -> new CandidateSum());
-        candidate.failed |= !bounds.isExact(part.term(), start);
-        candidate.atStart =
-            Math.addExact(candidate.atStart, Math.multiplyExact(part.factor(), bounds.low));
-        addends.add(part);
-        sumOfAddend.add(candidate);
-      }
+    List<Part> own = sum.parts().stream().filter(part -> !part.isLinear()).toList();
+    if (own.isEmpty()) {
+      return;
     }
+    // A law that is written as two inequalities has the same addends twice.
+    CandidateSum like = byFirstAddend.get(own.getFirst().term());
+    long sign = like == null ? 0 : signRelating(own, like.addends);
+    candidates.put(
+        sum,
+        sign != 0
+            ? new SignedCandidate(like, sign)
+            : new SignedCandidate(newCandidate(own, start), 1));
+    byFirstAddend.putIfAbsent(own.getFirst().term(), candidates.get(sum).sum);
+  }
+
+  /** 1 if the lists are the same, -1 if each is the other negated, and else 0. */
+  private long signRelating(List<Part> a, List<Part> b) {
+    long sign = a.getFirst().factor() == b.getFirst().factor() ? 1 : -1;
+    meter.charge(a.size());
+    return a.size() == b.size()
+            && IntStream.range(0, a.size())
+                .allMatch(
+                    i ->
+                        a.get(i).term() == b.get(i).term()
+                            && a.get(i).factor() == Math.multiplyExact(sign, b.get(i).factor()))
+        ? sign
+        : 0;
+  }
+
+  private CandidateSum newCandidate(List<Part> parts, CutInterval start) {
+    var candidate = new CandidateSum(parts);
+    var bounds = new TermInterval(run, meter).in(start);
+    for (Part part : parts) {
+      if (!bounds.isExact(part.term())) {
+        throw new IllegalStateException("a term has several values at the empty cut");
+      }
+      candidate.atStart =
+          Math.addExact(candidate.atStart, Math.multiplyExact(part.factor(), bounds.low));
+      addends.add(part);
+      sumOfAddend.add(candidate);
+    }
+    unfailed++;
+    return candidate;
   }
 
   private void sweep(EventBoxes boxes, CaseCloser closer) {
@@ -104,55 +146,60 @@ public final class ConservationCheck extends TermRewriter {
     var change = new EventChange(run, boxes, closer, meter);
     IntList changed = new IntArrayList();
     List<Part> ofOneSum = new ArrayList<>();
-    int failures = 0;
-    while (failures < candidates.size() && boxes.advance()) {
+    while (unfailed > 0 && boxes.advance()) {
       index.changedBy(boxes.event(), changed);
       for (int i = 0; i < changed.size(); i++) {
         CandidateSum sum = sumOfAddend.get(changed.getInt(i));
         ofOneSum.add(addends.get(changed.getInt(i)));
         if (i + 1 == changed.size() || sumOfAddend.get(changed.getInt(i + 1)) != sum) {
-          failures += !sum.failed && !note(sum, boxes.event(), change.of(ofOneSum)) ? 1 : 0;
+          if (!sum.failed) {
+            note(sum, boxes.event(), change.of(ofOneSum));
+          }
           ofOneSum.clear();
         }
       }
     }
   }
 
-  /** False if the sum has failed. */
-  private static boolean note(CandidateSum sum, int event, OptionalLong change) {
-    sum.failed = change.isEmpty();
-    if (change.orElse(0) != 0) {
+  private void note(CandidateSum sum, int event, OptionalLong change) {
+    if (change.isEmpty()) {
+      sum.failed = true;
+      unfailed--;
+    } else if (change.getAsLong() != 0) {
       sum.events.add(event);
       sum.changes.add(change.getAsLong());
     }
-    return !sum.failed;
   }
 
   @Override
   protected GroundTerm replace(GroundTerm term) {
     if (term instanceof Threshold it) {
-      // Even if its sum stays, what was left in it is now lifted out as usual.
+      // Even if what it compares stays, minima, maxima and conditionals are now lifted out.
       GroundTerm reached = terms.atLeast(rewrite(it.term()), it.bound());
       return it.reached() ? reached : terms.not(reached);
     }
     if (!(term instanceof Sum sum) || sum.parts().size() == 1) {
       return withRewrittenOperands(term);
     }
-    CandidateSum candidate = candidates.get(sum);
-    if (candidate == null) {
+    SignedCandidate signed = candidates.get(sum);
+    if (signed == null) {
       return sum.parts().stream().allMatch(Part::isLinear)
               && sum.operands().stream().anyMatch(Traffic.class::isInstance)
           ? constantIfSo(sum)
           : sum;
     }
+    CandidateSum candidate = signed.sum;
     if (candidate.failed) {
-      return sum;
+      return withRewrittenOperands(sum);
     }
     EventWeightsBuilder weights = EventWeightsBuilder.ofLinearParts(sum, run, meter);
     for (int i = 0; i < candidate.events.size(); i++) {
-      weights.add(candidate.events.getInt(i), candidate.changes.getLong(i));
+      weights.add(
+          candidate.events.getInt(i),
+          Math.multiplyExact(signed.sign, candidate.changes.getLong(i)));
     }
-    LinearForm form = weights.toForm(candidate.atStart, candidate.atStart);
+    long atStart = Math.multiplyExact(signed.sign, candidate.atStart);
+    LinearForm form = weights.toForm(atStart, atStart);
     return terms.sum(form.low(), List.of(new Part(form.unit(), form.weights().total(run, meter))));
   }
 

@@ -15,7 +15,7 @@ import java.util.Arrays;
  * Garg's ParaMount (2015).
  *
  * <p>The lower end of a box may be too low, which only leaves more cuts in it. At first it knows
- * just the messages that the process has received itself, since vector clocks are dear.
+ * just the sends of what the event receives, since vector clocks are dear.
  */
 final class EventBoxes {
   private final HappenedBefore order;
@@ -28,7 +28,14 @@ final class EventBoxes {
   private final int[] events;
   private final int[] frontier;
   private final PastCursor pastOfTick;
+  private final CutInterval before;
+
+  /** By process, a part of its past; null until one of its events needs a box. */
+  private final int[][] partialPast;
+
+  /** Null until the whole past is needed. */
   private RunningClocks clocks;
+
   private int done;
   private int process;
 
@@ -41,7 +48,8 @@ final class EventBoxes {
     events = order.hasTicks() ? sortedByTick() : run.topologicalOrder();
     pastOfTick = order.hasTicks() ? new PastCursor(order, order.tickProcess(), meter) : null;
     frontier = new int[order.processes()];
-    clocks = new RunningClocks(order, false, meter);
+    before = new CutInterval(order, frontier.clone(), frontier.clone());
+    partialPast = new int[run.processes()][];
   }
 
   private int[] lastTicksInPast() {
@@ -82,7 +90,10 @@ final class EventBoxes {
     }
     process = run.processOf(events[done]);
     frontier[process]++;
-    clocks.pass(events[done++], process);
+    if (knowsWholePast()) {
+      clocks.pass(events[done], process);
+    }
+    done++;
     return true;
   }
 
@@ -91,13 +102,13 @@ final class EventBoxes {
   }
 
   boolean knowsWholePast() {
-    return clocks.isTransitive();
+    return clocks != null;
   }
 
   /** From this event on, the lower end of a box is the event's whole past. */
   void learnWholePast() {
     if (!knowsWholePast()) {
-      clocks = new RunningClocks(order, true, meter);
+      clocks = new RunningClocks(order, meter);
       for (int i = 0; i < done; i++) {
         clocks.pass(events[i], run.processOf(events[i]));
       }
@@ -109,7 +120,7 @@ final class EventBoxes {
    * event receives. Both arrays change when the next event is taken.
    */
   CutInterval box() {
-    int[] past = clocks.of(process);
+    int[] past = knowsWholePast() ? clocks.of(process) : directPast();
     int tickProcess = order.tickProcess();
     if (tickOf != null) {
       int tick = tickOf[event()];
@@ -123,8 +134,25 @@ final class EventBoxes {
     return new CutInterval(order, past, frontier);
   }
 
-  /** Takes the present event out of the cuts of its {@link #box}, or puts it back. */
-  void setDone(boolean isDone) {
-    frontier[process] = clocks.of(process)[process] = run.number(event()) - (isDone ? 0 : 1);
+  private int[] directPast() {
+    if (partialPast[process] == null) {
+      partialPast[process] = new int[frontier.length];
+    }
+    int[] past = partialPast[process];
+    past[process] = frontier[process];
+    int[] firstReceipts = run.firstReceipts();
+    for (int slot = firstReceipts[event()]; slot < firstReceipts[event() + 1]; slot++) {
+      RunningClocks.addSend(run.sendsReceived()[slot], past, run);
+    }
+    return past;
+  }
+
+  /** The cuts of the present event's box, each without that event. */
+  CutInterval before(CutInterval box) {
+    System.arraycopy(box.lower(), 0, before.lower(), 0, frontier.length);
+    System.arraycopy(box.upper(), 0, before.upper(), 0, frontier.length);
+    before.lower()[process]--;
+    before.upper()[process]--;
+    return before;
   }
 }

@@ -25,7 +25,8 @@ import java.util.stream.IntStream;
 final class EventChange {
   private final Run run;
   private final EventBoxes boxes;
-  private final TermInterval bounds;
+  private final TermInterval after;
+  private final TermInterval before;
   private final CaseCloser closer;
   private final Meter meter;
 
@@ -35,7 +36,8 @@ final class EventChange {
   EventChange(Run run, EventBoxes boxes, CaseCloser closer, Meter meter) {
     this.run = run;
     this.boxes = boxes;
-    this.bounds = new TermInterval(run, meter);
+    this.after = new TermInterval(run, meter);
+    this.before = new TermInterval(run, meter);
     this.closer = closer;
     this.meter = meter;
   }
@@ -43,21 +45,20 @@ final class EventChange {
   /** Nothing, if the change depends on the cut. */
   OptionalLong of(List<Part> addends) {
     CutInterval box = boxes.box();
+    after.in(box);
+    CutInterval boxBefore = boxes.before(box);
+    before.in(boxBefore);
     List<Part> inexact = new ArrayList<>();
     long exact = 0;
     for (Part addend : addends) {
-      boolean isExact = bounds.isExact(addend.term(), box);
-      long after = bounds.low;
-      boxes.setDone(false);
-      if (isExact && bounds.isExact(addend.term(), box)) {
-        long change = Math.subtractExact(after, bounds.low);
+      if (after.isExact(addend.term()) && before.isExact(addend.term())) {
+        long change = Math.subtractExact(after.low, before.low);
         exact = Math.addExact(exact, Math.multiplyExact(addend.factor(), change));
       } else {
         inexact.add(addend);
       }
-      boxes.setDone(true);
     }
-    GroundTerm rest = inexact.isEmpty() ? Constant.ZERO : changeOf(inexact, box);
+    GroundTerm rest = inexact.isEmpty() ? Constant.ZERO : changeOf(inexact, boxBefore, box);
     if (!(rest instanceof Constant) && !boxes.knowsWholePast()) {
       boxes.learnWholePast();
       return of(addends);
@@ -68,14 +69,14 @@ final class EventChange {
   }
 
   /** Neither side of the difference reads anything that the event changes any more. */
-  private GroundTerm changeOf(List<Part> addends, CutInterval box) {
+  private GroundTerm changeOf(List<Part> addends, CutInterval boxBefore, CutInterval box) {
     var terms = new TermBuilder(meter);
     GroundTerm sum = terms.sum(0, addends);
-    GroundTerm after = Restriction.of(sum, run, box.lower(), box.upper(), meter);
-    boxes.setDone(false);
-    GroundTerm before = Restriction.of(sum, run, box.lower(), box.upper(), meter);
-    boxes.setDone(true);
-    return terms.difference(after, before);
+    return terms.difference(restricted(sum, box), restricted(sum, boxBefore));
+  }
+
+  private GroundTerm restricted(GroundTerm term, CutInterval box) {
+    return Restriction.of(term, run, box.lower(), box.upper(), meter);
   }
 
   /** Searching the groups together would take the product of their cases. */

@@ -38,7 +38,7 @@ public final class InvariantCheck {
       for (int i = 0; i < changed.size(); i++) {
         GroundTerm disjunct = disjuncts.get(changed.getInt(i));
         CutInterval box = boxes.box();
-        if (!(bounds.isExact(disjunct, box) && bounds.high == 0)
+        if (!(bounds.in(box).isExact(disjunct) && bounds.high == 0)
             && !closer.isNeverTrue(disjunct, box)) {
           return false;
         }

@@ -8,8 +8,8 @@ import java.util.Deque;
 
 /**
  * The vector clock of each process, while the events are passed in a topological order. A send's
- * clock is kept only until its messages have arrived. If the clocks are not transitive, or too many
- * are on their way, a message tells of its send alone.
+ * clock is kept only until its messages have arrived. If too many are on their way, a message tells
+ * of its send alone.
  */
 final class RunningClocks {
   private static final long MOST_KEPT_ENTRIES = 32_000_000;
@@ -21,13 +21,13 @@ final class RunningClocks {
   private final int[] sends;
   private final int[][] clocks;
 
-  /** By send, its clock and then how many receives await it; null unless transitive. */
+  /** By send, its clock and then how many receives await it. */
   private final int[][] onTheirWay;
 
   private final Deque<int[]> spare = new ArrayDeque<>();
   private long keptEntries;
 
-  RunningClocks(HappenedBefore order, boolean transitive, Meter meter) {
+  RunningClocks(HappenedBefore order, Meter meter) {
     this.run = order.run();
     this.meter = meter;
     width = order.processes();
@@ -35,11 +35,7 @@ final class RunningClocks {
     sends = run.sendsReceived();
     meter.charge((long) width * width / 16);
     clocks = new int[run.processes()][width];
-    onTheirWay = transitive ? new int[run.events()][] : null;
-  }
-
-  boolean isTransitive() {
-    return onTheirWay != null;
+    onTheirWay = new int[run.events()][];
   }
 
   /** For each process, a number of its events that this one's last event needs. */
@@ -53,16 +49,13 @@ final class RunningClocks {
     for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
       receive(sends[slot], clock);
     }
-    if (isTransitive()) {
-      keep(event, clock);
-    }
+    keep(event, clock);
   }
 
   private void receive(int send, int[] clock) {
-    int[] sent = isTransitive() ? onTheirWay[send] : null;
+    int[] sent = onTheirWay[send];
     if (sent == null) {
-      int sender = run.processOf(send);
-      clock[sender] = Math.max(clock[sender], send - run.first(sender) + 1);
+      addSend(send, clock, run);
       return;
     }
     meter.charge(width / 16);
@@ -75,9 +68,16 @@ final class RunningClocks {
     }
   }
 
+  static void addSend(int send, int[] clock, Run run) {
+    int sender = run.processOf(send);
+    clock[sender] = Math.max(clock[sender], send - run.first(sender) + 1);
+  }
+
   private void keep(int event, int[] clock) {
     int receives = 0;
-    for (int message = run.firstSent(event); message < run.firstSent(event + 1); message++) {
+    for (int message = run.firstSent(event), end = run.firstSent(event + 1);
+        message < end;
+        message++) {
       receives += run.receive(message) == Run.LOST ? 0 : 1;
     }
     if (receives > 0 && spare.isEmpty() && keptEntries < MOST_KEPT_ENTRIES) {

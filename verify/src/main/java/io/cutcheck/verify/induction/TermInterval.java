@@ -29,15 +29,26 @@ final class TermInterval {
   private int[] upper;
   private long steps;
 
+  // Neighbouring terms often compare one watermark with different bounds.
+  private GroundTerm lastCompared;
+  private long comparedLow;
+  private long comparedHigh;
+
   TermInterval(Run run, Meter meter) {
     this.run = run;
     this.meter = meter;
   }
 
-  /** Bounds the term, and says whether it has only one value. */
-  boolean isExact(GroundTerm term, CutInterval box) {
+  /** Call it again whenever the box has changed. */
+  TermInterval in(CutInterval box) {
     lower = box.lower();
     upper = box.upper();
+    lastCompared = null;
+    return this;
+  }
+
+  /** Bounds the term, and says whether it has only one value. */
+  boolean isExact(GroundTerm term) {
     steps = 0;
     bound(term);
     meter.charge(steps);
@@ -52,15 +63,22 @@ final class TermInterval {
       case Choice it -> choice(it);
       case Constant it -> set(it.value(), it.value());
       case Sum it -> sum(it);
-      case Threshold it -> {
-        bound(it.term());
-        boolean surely = it.reached() ? low >= it.bound() : high < it.bound();
-        boolean perhaps = it.reached() ? high >= it.bound() : low < it.bound();
-        set(surely ? 1 : 0, perhaps ? 1 : 0);
-      }
+      case Threshold it -> threshold(it);
       case Binary it -> binary(it);
       case Traffic it -> traffic(it);
     }
+  }
+
+  private void threshold(Threshold it) {
+    if (it.term() != lastCompared) {
+      bound(it.term());
+      lastCompared = it.term();
+      comparedLow = low;
+      comparedHigh = high;
+    }
+    boolean surely = it.reached() ? comparedLow >= it.bound() : comparedHigh < it.bound();
+    boolean perhaps = it.reached() ? comparedHigh >= it.bound() : comparedLow < it.bound();
+    set(surely ? 1 : 0, perhaps ? 1 : 0);
   }
 
   private void local(Local local) {

@@ -4,6 +4,7 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.verify.ground.AggregateRewriter;
 import io.cutcheck.verify.ground.Grounding;
 import io.cutcheck.verify.ground.GroundingCache;
 import io.cutcheck.verify.induction.ConservationCheck;
@@ -79,7 +80,12 @@ public final class GroundChecker {
   private GroundTerm ground(Expr predicate, Derivation first, Meter meter) {
     boolean byInduction = first instanceof Derivation.Induction;
     GroundTerm term =
-        Grounding.of(predicate, order, columns, new TermBuilder(meter, !byInduction), meter);
+        Grounding.of(
+            byInduction ? AggregateRewriter.of(predicate, order.run()) : predicate,
+            order,
+            columns,
+            new TermBuilder(meter, !byInduction),
+            meter);
     return byInduction
         ? ConservationCheck.linearised(
             term,

@@ -8,6 +8,7 @@ import io.cutcheck.verify.term.GroundTerm.Extreme;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Sum;
+import io.cutcheck.verify.term.GroundTerm.Threshold;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
 import io.cutcheck.verify.term.Operation.Basic;
 import io.cutcheck.verify.term.Operation.Weighted;
@@ -184,11 +185,9 @@ public class ArithmeticBuilder {
       return given.getFirst();
     }
     if (given.size() == 2
-        && given.getFirst() instanceof Local a
-        && given.getLast() instanceof Local b
-        && a.isBoolean()
-        && b.isBoolean()) {
-      return ofTwoConditions(greatest, a, b);
+        && isPlainCondition(given.getFirst())
+        && isPlainCondition(given.getLast())) {
+      return ofTwoConditions(greatest, given.getFirst(), given.getLast());
     }
     List<GroundTerm> operands = new ArrayList<>(given.size() + 2);
     for (GroundTerm term : given) {
@@ -233,12 +232,16 @@ public class ArithmeticBuilder {
   }
 
   /** The commonest case by far, which needs no sorting out. */
-  private GroundTerm ofTwoConditions(boolean any, Local a, Local b) {
-    if (a.process() == b.process()) {
-      return combine(any ? Basic.MAX : Basic.MIN, a, b);
+  private GroundTerm ofTwoConditions(boolean any, GroundTerm a, GroundTerm b) {
+    if (a == b || isSameProcess(a, b)) {
+      return a == b ? a : combine(any ? Basic.MAX : Basic.MIN, a, b);
     }
     made(2);
-    return new Extreme(any, a.process() < b.process() ? List.of(a, b) : List.of(b, a), 0, 1);
+    return new Extreme(any, process(a) <= process(b) ? List.of(a, b) : List.of(b, a), 0, 1);
+  }
+
+  private static boolean isPlainCondition(GroundTerm term) {
+    return term instanceof Threshold || term instanceof Local && term.isBoolean();
   }
 
   /** Keeps the operand with the best worst case, and those that could beat that. */

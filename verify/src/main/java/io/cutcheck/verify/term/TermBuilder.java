@@ -30,15 +30,19 @@ public final class TermBuilder extends ArithmeticBuilder {
 
   private final Map<GroundTerm, GroundTerm> negations = new IdentityHashMap<>(2);
 
-  private final boolean liftsOutOfSums;
+  private final boolean lifts;
 
   public TermBuilder(Meter meter) {
     this(meter, true);
   }
 
-  public TermBuilder(Meter meter, boolean liftsOutOfSums) {
+  /**
+   * @param lifts false to leave each compared sum whole, and each compared minimum or maximum
+   *     shared
+   */
+  public TermBuilder(Meter meter, boolean lifts) {
     super(meter);
-    this.liftsOutOfSums = liftsOutOfSums;
+    this.lifts = lifts;
   }
 
   public GroundTerm and(GroundTerm a, GroundTerm b) {
@@ -82,6 +86,17 @@ public final class TermBuilder extends ArithmeticBuilder {
     }
     if (min == 0 && max == 1) {
       return or(and(condition, then), and(not(condition), otherwise));
+    }
+    if (then instanceof Local
+        && Constant.ZERO.equals(otherwise)
+        && condition.conjuncts().size() == 2) {
+      // One function of the value's process is smaller than two.
+      for (int own = 0; own < 2; own++) {
+        if (StepFunctions.canCombine(condition.conjuncts().get(own), then)) {
+          GroundTerm selected = combine(Basic.MULTIPLY, condition.conjuncts().get(own), then);
+          return choice(condition.conjuncts().get(1 - own), selected, otherwise);
+        }
+      }
     }
     made(3);
     return new Choice(condition, then, otherwise, min, max);
@@ -136,6 +151,7 @@ public final class TermBuilder extends ArithmeticBuilder {
     return switch (term) {
       case Local _ -> combine(Basic.AT_LEAST, term, new Constant(bound));
       case Threshold _ -> term;
+      case Extreme _ when !lifts && !term.isBoolean() -> new Threshold(term, bound, true);
       case Extreme _, Choice _ -> lift(term, true, operand -> atLeast(operand, bound));
       case Binary it when it.operation() == Basic.DIVIDE ->
           atLeast(it.left(), Math.multiplyExact(bound, it.right().min()));
@@ -156,7 +172,7 @@ public final class TermBuilder extends ArithmeticBuilder {
     if (bound == sum.min() + 1 && isOfLocals(sum)) {
       return extreme(true, sum.parts().stream().map(this::isAboveLeast).toList());
     }
-    int index = liftsOutOfSums ? partToLift(sum) : -1;
+    int index = lifts ? partToLift(sum) : -1;
     if (index < 0) {
       return new Threshold(sum, bound, true);
     }
