@@ -77,7 +77,8 @@ public final class UploadRoutes {
       stages.end(Stage.RECEIVING, arrivedAt);
       call.requireClient();
       long nonce = ThreadLocalRandom.current().nextLong();
-      receipt = router.accept(new UploadRequest(run, suite, batch, tags, nonce, found), received);
+      receipt =
+          router.accept(new UploadRequest(run, suite, batch, tags, nonce, found, null), received);
     } catch (TooLarge e) {
       call.drainUpTo(0);
       throw tooLarge(run);

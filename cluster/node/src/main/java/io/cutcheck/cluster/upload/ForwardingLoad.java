@@ -17,10 +17,13 @@ final class ForwardingLoad {
 
   private static final double MEMORY_SECONDS = 2;
 
+  private static final int MOST_SAVED_COPIES = 4;
+
   private final int cores;
   private final LongSupplier nanos;
   private double mibASecond;
   private long atNanos;
+  private int copiesToKeep;
 
   ForwardingLoad(int cores, LongSupplier nanos) {
     this.cores = cores;
@@ -37,6 +40,22 @@ final class ForwardingLoad {
   synchronized long effectiveBacklog(long backlog) {
     decay();
     return backlog + (long) ((backlog + RUN) * Math.max(0, mibASecond - RUN) / STEP);
+  }
+
+  synchronized void recordOwnUpload() {
+    copiesToKeep = Math.min(MOST_SAVED_COPIES, copiesToKeep + 1);
+  }
+
+  synchronized void recordCopyKept() {
+    copiesToKeep--;
+  }
+
+  /**
+   * One for each upload that it validates itself, or a node that all clients send to would have to
+   * hold every run.
+   */
+  synchronized boolean mayKeepCopy() {
+    return copiesToKeep > 0 && !isSignificant();
   }
 
   boolean isSignificant() {

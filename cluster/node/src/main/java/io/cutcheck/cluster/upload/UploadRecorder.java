@@ -57,7 +57,8 @@ public record UploadRecorder(
             ? Optional.of(run)
             : Optional.empty();
       }
-      List<String> replicas = store.storeTrace(upload.run(), tar);
+      List<String> replicas =
+          store.storeTrace(upload.run(), tar, Optional.ofNullable(upload.hasBytes()));
       CrashPoint.UPLOAD_REPLICATED.reach();
       if (upload.found() != null) {
         upload.found().requireNoDeletionSince(catalog, upload.run());

@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param tags those of the request, which win over the manifest's
  * @param nonce random, and the same on every node that this request passes through
  * @param found null from a node of version 1.0, which does not say
+ * @param hasBytes the node that passes it on, if that offers to keep a copy, or else null
  */
 public record UploadRequest(
     String run,
@@ -20,10 +21,15 @@ public record UploadRequest(
     String batch,
     Map<String, String> tags,
     long nonce,
-    StateOnArrival found) {
+    StateOnArrival found,
+    String hasBytes) {
   public UploadRequest {
     NameRule.require(run);
     tags = tags == null ? Map.of() : Map.copyOf(tags);
+  }
+
+  UploadRequest withBytesOn(String node) {
+    return new UploadRequest(run, suite, batch, tags, nonce, found, node);
   }
 
   /** The check that the upload asks for. */

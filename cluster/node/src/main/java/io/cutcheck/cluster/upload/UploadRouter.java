@@ -174,7 +174,7 @@ public final class UploadRouter {
     }
     long estimate = estimate(upload, received);
     if (!reserve(estimate, backlog -> backlog < UploadForwarder.FORWARD_FROM)) {
-      Optional<UploadReceipt> receipt = forwarder.pass(upload, received, estimate, this::backlog);
+      Optional<UploadReceipt> receipt = forward(upload, received, estimate);
       if (receipt.isPresent()) {
         metrics.counter("cutcheck.uploads.passed.on").increment();
         return receipt.get();
@@ -183,6 +183,27 @@ public final class UploadRouter {
     }
     stages.end(Stage.ROUTING, receivedAt);
     return validateHere(upload, estimate, received::hashed);
+  }
+
+  /**
+   * Offers to be a replica, which saves a transfer, as far as this node has its share of the runs.
+   */
+  private Optional<UploadReceipt> forward(
+      UploadRequest upload, ReceivedUpload received, long estimate)
+      throws IOException, InterruptedException {
+    boolean keeps = takesRuns() && forwardingLoad.mayKeepCopy();
+    try (var _ = store.scratch().lend(upload.run(), received)) {
+      Optional<UploadReceipt> receipt =
+          forwarder.pass(
+              keeps ? upload.withBytesOn(peers.self().id()) : upload,
+              received,
+              estimate,
+              this::backlog);
+      if (keeps && receipt.isPresent()) {
+        forwardingLoad.recordCopyKept();
+      }
+      return receipt;
+    }
   }
 
   private void awaitRoom(long estimate) throws Unavailable, InterruptedException {
@@ -250,6 +271,7 @@ public final class UploadRouter {
   /** The upload counts as reserved until the scheduler knows of it. */
   private UploadReceipt validateHere(UploadRequest upload, long estimate, TarSupplier tar)
       throws RejectedRun, IOException, InterruptedException {
+    forwardingLoad.recordOwnUpload();
     var outstanding = new AtomicLong(TraceLoader.cost(estimate));
     Runnable release = () -> reserved.addAndGet(-outstanding.getAndSet(0));
     try (HashedFile file = tar.get()) {

@@ -74,7 +74,7 @@ class DamagedUploadTest {
     var stages = new StageTimes(new SimpleMeterRegistry(), Clock.SYSTEM);
     var validator = new UploadValidator(scheduler, null, Limits.DEFAULT, stages);
     new UploadPipeline(validator, null, null, null, stages)
-        .create(new UploadRequest("run", null, null, Map.of(), 1, null), tar, 1000, () -> {});
+        .create(new UploadRequest("run", null, null, Map.of(), 1, null, null), tar, 1000, () -> {});
   }
 
   private HashedFile tarOf(String log) throws IOException {

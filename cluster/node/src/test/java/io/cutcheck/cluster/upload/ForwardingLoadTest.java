@@ -11,6 +11,16 @@ class ForwardingLoadTest {
   private long nanos;
 
   @Test
+  void aNodeKeepsNoMoreForwardedCopiesThanItHasUploadsOfItsOwn() {
+    var quiet = new ForwardingLoad(1, () -> 0);
+    assertThat(quiet.mayKeepCopy()).isFalse();
+    quiet.recordOwnUpload();
+    assertThat(quiet.mayKeepCopy()).isTrue();
+    quiet.recordCopyKept();
+    assertThat(quiet.mayKeepCopy()).isFalse();
+  }
+
+  @Test
   void passingOnARunNowAndThenChangesNothing() {
     ForwardingLoad load = after(1, Duration.ofSeconds(2));
     assertThat(load.effectiveBacklog(0)).isZero();

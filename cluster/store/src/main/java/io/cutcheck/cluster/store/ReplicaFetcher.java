@@ -130,7 +130,11 @@ public final class ReplicaFetcher {
         if (scratch.freeBytes() < blob.bytes() && disk.files(request.run()).isEmpty()) {
           throw new Unavailable("this node's disk is full");
         }
-        try (HashedFile spool = fetch(request.run(), blob, request.nodes(), request.paced())) {
+        Optional<HashedFile> here = scratch.borrow(request.run(), blob);
+        try (HashedFile spool =
+            here.isPresent()
+                ? here.get()
+                : fetch(request.run(), blob, request.nodes(), request.paced())) {
           disk.keep(request.run(), spool);
         }
       }

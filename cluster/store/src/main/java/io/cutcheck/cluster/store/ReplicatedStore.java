@@ -157,7 +157,7 @@ public final class ReplicatedStore implements RunStore {
   }
 
   @Override
-  public List<String> storeTrace(String run, HashedFile trace)
+  public List<String> storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
       throws IOException, InterruptedException {
     // Read after the caller's fence, so a later change of the list fails its commit.
     Set<String> draining = catalog.draining().nodes();
@@ -166,7 +166,7 @@ public final class ReplicatedStore implements RunStore {
     }
     disk.keep(run, trace);
     CrashPoint.UPLOAD_KEPT.reach();
-    return replicator.place(run, trace.blob(), draining);
+    return replicator.place(run, trace.blob(), hasBytes, draining);
   }
 
   @Override

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
@@ -28,6 +29,13 @@ import java.util.stream.Stream;
  */
 public final class Replicator {
   private static final Duration HEDGE_AFTER = Duration.ofMillis(1500);
+
+  /**
+   * A large file gets longer. On a busy core it may rightly go this slowly, and a spare copy would
+   * slow it more.
+   */
+  private static final long SLOW_BYTES_A_MILLISECOND = 30_000;
+
   private static final Duration LONGEST_COPY = Duration.ofMinutes(10);
   private static final Duration SPARE_FOR = Duration.ofSeconds(10);
   private static final Duration SECOND_TRY = Duration.ofSeconds(20);
@@ -69,13 +77,24 @@ public final class Replicator {
     spared.put(node, true);
   }
 
-  /** Finds replicas for a new run, whose trace this node has just kept. This node comes first. */
-  public List<String> place(String run, Blob trace, Set<String> draining)
+  /**
+   * Finds replicas for a new run, whose trace this node has just kept. This node comes first, and
+   * then the one that has the bytes already, unless that would waste a zone.
+   */
+  public List<String> place(String run, Blob trace, Optional<String> hasBytes, Set<String> draining)
       throws IOException, InterruptedException {
-    List<Member> self = List.of(peers.self());
-    var nodes = new ArrayList<>(self);
+    var nodes = new ArrayList<>(List.of(peers.self()));
+    hasBytes
+        .flatMap(peers::find)
+        .filter(node -> !peers.isSelf(node.id()))
+        .filter(
+            node ->
+                !node.zone().equals(peers.self().zone())
+                    || peers.workers().stream().allMatch(other -> other.zone().equals(node.zone())))
+        .ifPresent(nodes::add);
     nodes.addAll(
-        ReplicaPlacement.candidates(peers, run, self, Set.copyOf(spared.asMap().keySet())));
+        ReplicaPlacement.candidates(
+            peers, run, List.copyOf(nodes), Set.copyOf(spared.asMap().keySet())));
     nodes.removeIf(node -> draining.contains(node.id()));
     List<String> first = nodes.stream().limit(wanted).map(Member::id).toList();
     var request = new Hold(run, List.of(trace), first, true);
@@ -139,6 +158,8 @@ public final class Replicator {
     var pending = new ArrayList<Member>();
     var failures = new ArrayList<String>();
     boolean slow = false;
+    Duration patience =
+        HEDGE_AFTER.plusMillis(request.files().getFirst().bytes() / SLOW_BYTES_A_MILLISECOND);
     while (true) {
       while (!spares.isEmpty() && (slow || confirmed.size() + pending.size() < wanted)) {
         slow = false;
@@ -162,7 +183,7 @@ public final class Replicator {
       if (tasks.isClosed()) {
         throw new Unavailable("the node is stopping");
       }
-      Answer answer = tasks.clock().await(HEDGE_AFTER, answers::poll);
+      Answer answer = tasks.clock().await(patience, answers::poll);
       slow = answer == null;
       if (answer != null) {
         pending.remove(answer.node());

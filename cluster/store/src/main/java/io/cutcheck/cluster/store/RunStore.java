@@ -6,6 +6,7 @@ import io.cutcheck.cluster.peer.PeerEndpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -25,9 +26,12 @@ public interface RunStore {
   /**
    * Stores the trace of a new run durably. The caller still owns its scratch file.
    *
+   * @param hasBytes a node that has {@linkplain ScratchFolder#lend lent} the same file to its
+   *     store, and so would be a replica that costs no transfer
    * @return the nodes that are the run's replicas, for its record
    */
-  List<String> storeTrace(String run, HashedFile trace) throws IOException, InterruptedException;
+  List<String> storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
+      throws IOException, InterruptedException;
 
   /**
    * Makes sure that a recorded run's trace is durable and sound, as a repeated upload must.

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -12,6 +13,9 @@ import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
@@ -35,6 +39,7 @@ public final class ScratchFolder {
   private final Path folder;
   private final FileStore volume;
   private final long reserveBytes;
+  private final Map<String, ReceivedUpload> lent = new ConcurrentHashMap<>();
   private final AtomicLong names = new AtomicLong();
 
   /** A negative reserve means a tenth of the disk, and at most 1 GiB. */
@@ -118,6 +123,26 @@ public final class ScratchFolder {
     Path file = newPath();
     DurableFiles.link(original.file(), file);
     return new HashedFile(file, original.blob());
+  }
+
+  /** Until the result is closed, this node may become a replica of the run without fetching it. */
+  public Closeable lend(String run, ReceivedUpload upload) {
+    lent.put(run, upload);
+    return () -> lent.remove(run, upload);
+  }
+
+  /** A second name for what was lent for this run, if it is this very file. */
+  Optional<HashedFile> borrow(String run, Blob wanted) {
+    ReceivedUpload upload = lent.get(run);
+    try {
+      return upload != null
+              && upload.bytes() == wanted.bytes()
+              && upload.hashed().blob().equals(wanted)
+          ? Optional.of(duplicate(new HashedFile(upload.file(), wanted)))
+          : Optional.empty();
+    } catch (IOException damagedOrGone) {
+      return Optional.empty();
+    }
   }
 
   /** A name in this folder that nothing has yet. */

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** How fast lost copies come back, in virtual time. A busy node moves one run in two seconds. */
@@ -115,7 +116,16 @@ class RepairShareTest {
               store.scratch().spool(new ByteArrayInputStream(new byte[RUN_BYTES]), RUN_BYTES)) {
             var record =
                 new RunRecord(
-                    tar.blob(), store.storeTrace(run, tar), List.of(), 1, 1, 1, true, "", 0, 0);
+                    tar.blob(),
+                    store.storeTrace(run, tar, Optional.empty()),
+                    List.of(),
+                    1,
+                    1,
+                    1,
+                    true,
+                    "",
+                    0,
+                    0);
             return node.catalog().change(absent).put(record).commit();
           }
         });

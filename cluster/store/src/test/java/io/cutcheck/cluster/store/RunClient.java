@@ -102,7 +102,7 @@ final class RunClient {
         var record =
             new RunRecord(
                 file.blob(),
-                store.storeTrace(name, file),
+                store.storeTrace(name, file, Optional.empty()),
                 List.of("night"),
                 1,
                 1,

@@ -85,7 +85,8 @@ public final class BucketStore implements RunStore {
   }
 
   @Override
-  public List<String> storeTrace(String run, HashedFile trace) throws IOException {
+  public List<String> storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
+      throws IOException {
     ownership.requireLastKnown();
     layout.bucket().put(layout.newKey(run, trace.blob()), trace.file(), trace.blob());
     CrashPoint.UPLOAD_KEPT.reach();
@@ -99,7 +100,7 @@ public final class BucketStore implements RunStore {
     if (stored.isPresent()) {
       stored.get().close();
     } else if (trace.equals(uploaded.blob())) {
-      storeTrace(run.name(), uploaded);
+      storeTrace(run.name(), uploaded, Optional.empty());
     } else {
       throw noSoundCopy(run);
     }
