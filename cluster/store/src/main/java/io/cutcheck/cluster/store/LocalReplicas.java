@@ -166,7 +166,9 @@ public final class LocalReplicas {
     } catch (IOException e) {
       fault = "can't be read: " + e;
     }
-    if (files(run).contains(blob) && !Thread.currentThread().isInterrupted()) {
+    // Unlike a plain read, this waits for a clean-up that has just removed the file to say so.
+    RunFiles now = byRun.computeIfPresent(run, (_, entry) -> entry);
+    if (now != null && now.files().contains(blob) && !Thread.currentThread().isInterrupted()) {
       LOG.warn("{} {}; fetching another copy", file, fault);
       damaged.incrementAndGet();
       touch(run, null, blob);
