@@ -42,6 +42,9 @@ public final class WarmUp {
   /** A smaller run is checked quickly even by a cold node. */
   private static final int LEAST_EVENTS = 200_000;
 
+  /** After one, the next check still took nearly twice as long as a warm one. */
+  private static final int PASSES = 2;
+
   private static final Duration LONGEST = Duration.ofSeconds(60);
   private static final Duration LONGEST_QUESTION = Duration.ofSeconds(6);
 
@@ -110,8 +113,10 @@ public final class WarmUp {
     try (Permit permit =
         scheduler.request(WorkClass.SPARE, TraceLoader.memoryToCheck(job.run().record()), 0)) {
       permit.requireAdmission(LONGEST);
-      WorkerThread.call(
-          permit, () -> tasks.clock().hasElapsed(LONGEST, start), () -> askAll(job, permit));
+      for (int pass = 0; pass < PASSES; pass++) {
+        WorkerThread.call(
+            permit, () -> tasks.clock().hasElapsed(LONGEST, start), () -> askAll(job, permit));
+      }
     } catch (CancellationException e) {
       LOG.debug("the rehearsal was cut short", e);
     } finally {
