@@ -48,6 +48,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [object-store](object-store.md) | runs in a bucket, against replicated disks |
 | | [simulation](simulation.md) | the cluster's blocking code on virtual threads, in virtual time |
 | | [sharing-a-node](sharing-a-node.md) | classes of work, shares, turns and cancelling |
+| | [waits](waits.md) | why runs waited on real machines, and what each remedy gained and cost |
 | | [http-router](http-router.md) | paths are matched by Jetty |
 | | [faults](faults.md) | the audit from outside, and each bug that it found |
 | | [stored-form](stored-form.md) | runs are stored as they were uploaded; their columns are only a cache |
