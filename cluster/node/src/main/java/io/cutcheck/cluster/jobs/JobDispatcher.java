@@ -191,7 +191,7 @@ public final class JobDispatcher {
     }
     Suite suite = suites.of(check.get());
     boolean alone = RetryPolicy.runsAlone(claim) && workClass != WorkClass.LONG;
-    long memory = alone ? Permit.ALL_MEMORY : TraceLoader.memoryToCheck(run.record());
+    long memory = alone ? Permit.ALL_MEMORY : TraceLoader.memoryToCheck(run.record(), suite);
     Permit permit =
         scheduler.request(
             workClass, job.history(), memory, TraceLoader.cost(run.record().memoryBytes()));

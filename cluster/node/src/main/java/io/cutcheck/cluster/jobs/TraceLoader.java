@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.scheduling.WorkerThread;
 import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
@@ -27,6 +28,8 @@ public final class TraceLoader {
 
   private static final long BASE_BYTES = 24 << 20;
   private static final long CHECKING_BYTES_AN_EVENT = 200;
+  private static final int INDEXES_A_TRACE = 2;
+  private static final int QUESTIONS_THAT_INDEX_ALL = 30;
 
   /** Makes something of a run's logs. */
   public interface LogsReader<T> {
@@ -51,13 +54,25 @@ public final class TraceLoader {
             .build();
   }
 
-  /** The heap that it takes to hold and check a trace of this size. */
-  public static long memoryToCheck(long traceBytes, long events) {
-    return BASE_BYTES + traceBytes + CHECKING_BYTES_AN_EVENT * events;
+  /** The heap that it takes to hold a run's trace and ask it one question. */
+  public static long memoryToCheck(RunRecord run) {
+    return memoryToCheck(run.memoryBytes(), run.events(), 1);
   }
 
-  public static long memoryToCheck(RunRecord run) {
-    return memoryToCheck(run.memoryBytes(), run.events());
+  public static long memoryToCheck(RunRecord run, Suite suite) {
+    return memoryToCheck(run.memoryBytes(), run.events(), suite.questions().size());
+  }
+
+  /**
+   * The indexes that questions build are kept for the next, so a long suite comes to need several
+   * times its trace. bench/CheckMemory.java holds this against the live heap.
+   */
+  public static long memoryToCheck(long traceBytes, long events, int questions) {
+    double indexed = Math.min(1, (questions - 1.0) / QUESTIONS_THAT_INDEX_ALL);
+    return BASE_BYTES
+        + traceBytes
+        + CHECKING_BYTES_AN_EVENT * events
+        + (long) (indexed * INDEXES_A_TRACE * traceBytes);
   }
 
   /** The size of the work on a trace, as the scheduler's backlog counts it. */

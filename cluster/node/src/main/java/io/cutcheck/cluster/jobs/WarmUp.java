@@ -111,7 +111,8 @@ public final class WarmUp {
       throws IOException, InterruptedException {
     long start = tasks.clock().nanoTime();
     try (Permit permit =
-        scheduler.request(WorkClass.SPARE, TraceLoader.memoryToCheck(job.run().record()), 0)) {
+        scheduler.request(
+            WorkClass.SPARE, TraceLoader.memoryToCheck(job.run().record(), job.suite()), 0)) {
       permit.requireAdmission(LONGEST);
       for (int pass = 0; pass < PASSES; pass++) {
         WorkerThread.call(

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  */
 final class AdmissionController {
   private static final int PLACES_A_CORE = 4;
+  private static final int OVERDRAFT_DIVISOR = 5;
 
   /** Other work is admitted as if it had arrived this much later than it did. */
   private static final long UPLOADS_HEAD_START_NANOS = Duration.ofSeconds(10).toNanos();
@@ -52,7 +53,7 @@ final class AdmissionController {
         }
       } else if (!leavesUploadsTheirShare(permit, wanted)) {
         preemptFor(permit, false);
-      } else if (wanted > Math.max(0, freeMemory())) {
+      } else if (wanted > Math.max(0, freeMemory() + overdraft(permit))) {
         boolean blockedByLongWork = wanted > besideLongWork;
         preemptFor(permit, blockedByLongWork && isUrgent(permit));
         heldBack |= isUrgent(permit) || !blockedByLongWork && permit.workClass != WorkClass.SPARE;
@@ -62,6 +63,14 @@ final class AdmissionController {
         permit.wake();
       }
     }
+  }
+
+  /**
+   * Validating is brief, and the heap is larger than the budget, so it need not wait for a check's
+   * end.
+   */
+  private long overdraft(Permit permit) {
+    return permit.acknowledges && permit.memory <= budget / 3 ? budget / OVERDRAFT_DIVISOR : 0;
   }
 
   private List<Permit> waitingInOrder() {

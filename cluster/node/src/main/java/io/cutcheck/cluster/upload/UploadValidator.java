@@ -16,11 +16,15 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 
 /** Parses uploaded logs, which may be hostile, within the memory that the scheduler has granted. */
 public final class UploadValidator {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(90);
   private static final long SLACK_BYTES = 32 << 20;
+
+  /** The estimate is usually well above what reading takes, so the first try reserves no more. */
+  private static final List<Integer> ESTIMATE_FACTORS = List.of(1, 3);
 
   /** A valid run in memory. Closing it gives the memory back. */
   record ValidatedRun(Trace trace, Permit permit) implements AutoCloseable {
@@ -55,8 +59,11 @@ public final class UploadValidator {
    */
   ValidatedRun validate(RunSource logs, long estimate, Runnable queued)
       throws RejectedRun, IOException, InterruptedException {
-    long memory = SLACK_BYTES + 2 * estimate;
-    if (memory < limits.memoryBytes()) {
+    for (int factor : ESTIMATE_FACTORS) {
+      long memory = SLACK_BYTES + factor * estimate;
+      if (memory >= limits.memoryBytes()) {
+        break;
+      }
       try {
         return validate(logs, memory, TraceLoader.cost(estimate), queued);
       } catch (RejectedRun e) {

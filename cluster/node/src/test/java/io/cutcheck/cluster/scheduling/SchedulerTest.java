@@ -151,6 +151,25 @@ class SchedulerTest {
   }
 
   @Test
+  void oneValidationMayOverdrawTheMemoryALittleAndALargeOneMayNot() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var node = new TestNode(cluster, 2);
+          node.start(WorkClass.UPLOAD, 45, AN_UPLOAD);
+          node.start(WorkClass.UPLOAD, 40, AN_UPLOAD);
+          try (Permit large = node.scheduler().requestToAcknowledge(34, 1)) {
+            assertThat(large.awaitAdmission(Duration.ZERO)).isFalse();
+          }
+          try (Permit first = node.scheduler().requestToAcknowledge(FULL_SIZE, 1);
+              Permit second = node.scheduler().requestToAcknowledge(FULL_SIZE, 1)) {
+            assertThat(first.awaitAdmission(Duration.ZERO)).isTrue();
+            assertThat(second.awaitAdmission(Duration.ZERO)).isFalse();
+          }
+        });
+  }
+
+  @Test
   void aNodeCountsAsBusyThroughTheGapsOfANightAndNotAfterIt() {
     SimulatedCluster.play(
         0,
