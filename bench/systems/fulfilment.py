@@ -342,7 +342,7 @@ class Depot(Bookkeeper):
         job, sku, quantity = message["job"], message["sku"], message["quantity"]
         if job not in self.maps["picked"]:
             if self.maps["stock"][sku] < quantity:
-                if self.simulation.bug_strikes("oversell", 0.01):
+                if self.simulation.bug_strikes("oversell", 1):
                     self.simulation.violated.update(["negative_stock", "surely_negative_stock"])
                 else:
                     quantity = 0
