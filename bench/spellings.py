@@ -7,7 +7,8 @@ Questions share caches within a run, and the first one pays for warm-up. So each
 question once, in the same order: the first round as its suite spells it (spelling 0), the next in spelling 1, and so on.
 The runs are made once and kept in the folder WORK, as is each round's suite. A workload such as tollgate-bugs may be named too.
 
-It exits 1 if two spellings disagree, or one is not confirmed in full, or takes over 1 s and over three times as long as the best.
+It exits 1 if a spelling contradicts another or the run's known truth, is not confirmed in full, or takes over 1 s and over
+three times as long as the best.
 """
 import argparse, json, pathlib, re, subprocess, sys, tomllib
 
@@ -39,11 +40,13 @@ def seconds(verdict):
     return verdict.get("stats", {}).get("millis", 0) / 1000
 
 
-def fault(verdict, verdicts):
+def fault(verdict, verdicts, truth):
     """What is wrong with one spelling's verdict, beside those of all the question's spellings, if anything."""
     decided = [other for other in verdicts if other["status"] in workloads.DECIDED]
     if verdict["status"] not in workloads.DECIDED:
         return "UNDECIDED"
+    if truth not in (None, verdict["status"]):
+        return "WRONG"
     if any(other["status"] != verdict["status"] for other in decided):
         return "DISAGREES"
     if verdict.get("certified") != "confirmed in full":
@@ -64,12 +67,12 @@ def compare(options, workload):
         suite = options.work / f"spelling-{number}-{run.name}.toml"
         suite.write_text("".join(table(name, texts[number if number < len(texts) else 0], questions[name]) for name, texts in spellings.items()))
         rounds.append(ask(options, run, suite))
-    faults = 0
+    truth, faults = workload.truth(run), 0
     for name, texts in spellings.items():
         verdicts = [answers[name] for answers in rounds[:len(texts)]]
         print(f"{workload.name} {name:28}", *(f"{seconds(verdict):6.2f}" for verdict in verdicts), "s")
         for number, verdict in enumerate(verdicts):
-            if problem := fault(verdict, verdicts):
+            if problem := fault(verdict, verdicts, truth.get(name)):
                 faults += 1
                 print(f"  spelling {number}: {problem}: {verdict['status']}, {verdict.get('method') or verdict.get('error')}")
     print(f"{workload.name}: {faults} faults in {sum(map(len, spellings.values()))} spellings of {len(spellings)} questions", flush=True)
