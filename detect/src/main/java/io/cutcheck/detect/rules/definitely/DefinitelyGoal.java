@@ -10,6 +10,7 @@ import io.cutcheck.detect.plan.Goal;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
 import io.cutcheck.detect.search.ScheduleTrials;
+import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Derivation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Comparator;
@@ -63,6 +64,19 @@ public final class DefinitelyGoal implements Goal {
       possibly = context.solve(new WholeFormulaGoal(order, formula()));
     }
     return possibly;
+  }
+
+  /**
+   * As {@link #possibly}, which then has its answer.
+   *
+   * @throws OutOfSteps if it takes more than so many passes
+   */
+  Conclusion possiblyWithin(int passes) {
+    WholeFormulaGoal goal = new WholeFormulaGoal(order, formula());
+    PlanningContext brief = context.nested(context.stepsOfPasses(passes));
+    Conclusion conclusion = brief.solve(goal);
+    possibly = conclusion instanceof Conclusion.Open ? null : conclusion;
+    return conclusion;
   }
 
   ScheduleTrials trials() {

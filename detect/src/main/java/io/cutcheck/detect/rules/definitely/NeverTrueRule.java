@@ -6,11 +6,16 @@ import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
 import java.util.Optional;
 
-/** Every schedule avoids a formula that is true at no cut. The refutation is the evidence. */
+/**
+ * Every schedule avoids a formula that is true at no cut. The refutation is the evidence. It gets
+ * few steps, since any schedule would do as evidence too, and the next rule tries some.
+ */
 public final class NeverTrueRule implements Rule<DefinitelyGoal> {
+  private static final int PASSES = 100;
+
   @Override
   public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
-    return goal.possibly() instanceof Conclusion.Refuted(Derivation refutation)
+    return goal.possiblyWithin(PASSES) instanceof Conclusion.Refuted(Derivation refutation)
         ? Optional.of(Conclusion.neverTrue(goal.order(), refutation))
         : Optional.empty();
   }
