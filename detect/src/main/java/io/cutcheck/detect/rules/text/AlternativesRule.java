@@ -1,5 +1,6 @@
 package io.cutcheck.detect.rules.text;
 
+import io.cutcheck.detect.bind.ExpressionShapes;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -11,11 +12,14 @@ import io.cutcheck.query.proof.Derivation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * {@code possibly a or b} is {@code possibly a} or {@code possibly b}. Splitting before anything is
  * written out lets each operand have its own rule, such as a join. It costs one binding for each
- * operand, so a long list of them is left whole.
+ * operand, so a long list of them is left whole. So are operands with the same aggregates, such as
+ * {@code a > b or a < b}.
  */
 public final class AlternativesRule implements Rule<SymbolicGoal> {
   private static final int MOST_OPERANDS = 16;
@@ -25,7 +29,11 @@ public final class AlternativesRule implements Rule<SymbolicGoal> {
     if (goal.modality() != Modality.POSSIBLY
         || !(goal.predicate() instanceof Expr.Or(List<Expr> operands, Span span))
         || operands.size() > MOST_OPERANDS
-        || operands.stream().noneMatch(AlternativesRule::hasAggregate)) {
+        || operands.stream()
+                .map(it -> aggregatesIn(it).collect(Collectors.toSet()))
+                .distinct()
+                .count()
+            == 1) {
       return Optional.empty();
     }
     List<Conclusion> conclusions = new ArrayList<>();
@@ -58,8 +66,9 @@ public final class AlternativesRule implements Rule<SymbolicGoal> {
             .toList());
   }
 
-  private static boolean hasAggregate(Expr expr) {
+  private static Stream<Object> aggregatesIn(Expr expr) {
     return expr instanceof Expr.Aggregate
-        || expr.children().stream().anyMatch(AlternativesRule::hasAggregate);
+        ? Stream.of(ExpressionShapes.of(expr))
+        : expr.children().stream().flatMap(AlternativesRule::aggregatesIn);
   }
 }
