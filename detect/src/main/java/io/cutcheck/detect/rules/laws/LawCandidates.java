@@ -123,7 +123,7 @@ final class LawCandidates {
     }
     long first = atStart.valueOf(left) - atStart.valueOf(right);
     Hope hope = null;
-    if (hasManyProducts(addends)) {
+    if (hasManyProducts(addends, place)) {
       hope = Hope.LINEAR;
     } else if (onEdge) {
       hope = Hope.WITNESS;
@@ -142,11 +142,14 @@ final class LawCandidates {
   }
 
   /** A product for each process is left to the rules that split into cases. */
-  private boolean hasManyProducts(List<Term> addends) {
-    return addends.stream()
+  private boolean hasManyProducts(List<Term> addends, Object place) {
+    long products =
+        addends.stream()
             .filter(addend -> addend instanceof Term.Choice || addend instanceof Term.Product)
-            .count()
-        > Math.max(LEAST_PRODUCTS, context.trace().processNames().size());
+            .count();
+    return products > LEAST_PRODUCTS
+        && (products > context.trace().processNames().size()
+            || products > context.processesOf(place).length);
   }
 
   private static boolean areLocal(List<Term> addends) {

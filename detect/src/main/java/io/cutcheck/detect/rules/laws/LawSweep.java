@@ -37,6 +37,7 @@ final class LawSweep {
   private final EventInduction induction;
   private final Int2ObjectMap<Changes> changes = new Int2ObjectOpenHashMap<>();
   private int[] witness;
+  private int tries;
   private int misses;
 
   LawSweep(
@@ -67,13 +68,13 @@ final class LawSweep {
   }
 
   private boolean changed(int sum, int event, OptionalLong amount) {
-    if (amount.isEmpty() || !changes.containsKey(sum)) {
-      witness = induction.tellingCuts().stream().filter(isWitness).findFirst().orElse(null);
-      if (witness != null || ++misses > MOST_MISSES) {
-        induction.stop();
-      }
-    }
     boolean goesOn = amount.isPresent() && candidates.get(sum).hope() == Hope.LINEAR;
+    if ((!goesOn || !changes.containsKey(sum)) && tries++ < MOST_MISSES) {
+      witness = induction.tellingCuts().stream().filter(isWitness).findFirst().orElse(null);
+    }
+    if (witness != null || !goesOn && ++misses > MOST_MISSES) {
+      induction.stop();
+    }
     if (goesOn) {
       context.formulas().memory().keep(WORDS_PER_CHANGE);
       Changes all = changes.computeIfAbsent(sum, _ -> new Changes());
