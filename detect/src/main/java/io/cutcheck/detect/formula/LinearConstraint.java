@@ -1,5 +1,6 @@
 package io.cutcheck.detect.formula;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
 import java.util.List;
 
@@ -15,6 +16,20 @@ public record LinearConstraint(List<StepFunction> parts, long bound, boolean exa
   /** The sum can be no greater, even if every process were free of the others. */
   public long ceiling() {
     return parts.stream().mapToLong(part -> part.range().greatest()).sum();
+  }
+
+  /** As {@link #ceiling}, for the cuts from this one on. */
+  public long ceilingFrom(int[] least, Meter meter) {
+    long total = 0;
+    for (StepFunction part : parts) {
+      long greatest = Long.MIN_VALUE;
+      for (int step = part.stepAt(least[part.process()]); step < part.size(); step++) {
+        greatest = Math.max(greatest, part.value(step));
+      }
+      meter.charge(part.size());
+      total += greatest;
+    }
+    return total;
   }
 
   /** By how much each event changes the sum. */

@@ -1,10 +1,13 @@
 package io.cutcheck.detect.rules.possibly;
 
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Finds the least cut at which a conjunction's linear parts hold, or the greatest for its
@@ -18,11 +21,30 @@ public final class EliminationRule implements Rule<ConjunctionGoal> {
         goal.conjuncts().hasLinearParts()
             ? judge(goal.leastCut(), goal, context)
             : Optional.empty();
+    if (conclusion.isEmpty() && goal.conjuncts().hasLinearParts() && isOutOfReach(goal, context)) {
+      return Optional.of(Conclusion.refuted(Derivation.ELIMINATION));
+    }
     if (conclusion.isEmpty() && goal.conjuncts().hasPostLinearParts()) {
       context.chargePasses(goal.order(), 1);
       return judge(goal.conjuncts().greatestCut(), goal, context);
     }
     return conclusion;
+  }
+
+  /**
+   * Whether some other part compares only sums that can't get to their bounds from the least cut
+   * on. So it is with a conservation law that holds once all processes have passed some point.
+   */
+  private static boolean isOutOfReach(ConjunctionGoal goal, PlanningContext context) {
+    int[] least = goal.leastCut().orElseThrow();
+    Predicate<Formula> fallsShort =
+        part ->
+            context
+                .linear(part)
+                .filter(sum -> sum.ceilingFrom(least, context.meter()) < sum.bound())
+                .isPresent();
+    return goal.conjuncts().irregularParts().stream()
+        .anyMatch(part -> FormulaFactory.disjuncts(part).stream().allMatch(fallsShort));
   }
 
   private static Optional<Conclusion> judge(
