@@ -29,11 +29,10 @@ def table(name, query, question):
     return f"[{name}]\nquery = '''{query}'''\n{skew}\n"
 
 
-def ask(options, run, suite):
-    """Each question's verdict by its name, from the repeat in which it was quickest."""
-    command = [options.tool, "check", run, "--suite", suite, "--json", "--threads", "1"]
-    reports = [json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout) for _ in range(options.repeats)]
-    return {repeats[0]["name"]: min(repeats, key=seconds) for repeats in zip(*(report["verdicts"] for report in reports))}
+def ask(tool, run, suite):
+    """Each question's verdict, by its name."""
+    report = subprocess.run([tool, "check", run, "--suite", suite, "--json", "--threads", "1"], stdout=subprocess.PIPE).stdout
+    return {verdict["name"]: verdict for verdict in json.loads(report)["verdicts"]}
 
 
 def seconds(verdict):
@@ -61,15 +60,17 @@ def compare(options, workload):
     run = workload.run(options.work, options.seed)
     questions = tomllib.loads(workload.suite(run).read_text())
     spellings = {name: all_spellings(questions[name], others) for name, others in SPELLINGS[workload.name.split("-")[0]].items()}
-    rounds = []
+    suites = []
     for number in range(max(map(len, spellings.values()))):
         # A question that has run out of spellings is asked in its first, so that the later ones find the same caches.
         suite = options.work / f"spelling-{number}-{run.name}.toml"
         suite.write_text("".join(table(name, texts[number if number < len(texts) else 0], questions[name]) for name, texts in spellings.items()))
-        rounds.append(ask(options, run, suite))
+        suites.append(suite)
+    # The repeats of one round lie far apart, so that a busy minute does not spoil them all.
+    repeats = [[ask(options.tool, run, suite) for suite in suites] for _ in range(options.repeats)]
     truth, faults = workload.truth(run), 0
     for name, texts in spellings.items():
-        verdicts = [answers[name] for answers in rounds[:len(texts)]]
+        verdicts = [min((rounds[number][name] for rounds in repeats), key=seconds) for number in range(len(texts))]
         print(f"{workload.name} {name:28}", *(f"{seconds(verdict):6.2f}" for verdict in verdicts), "s")
         for number, verdict in enumerate(verdicts):
             if problem := fault(verdict, verdicts, truth.get(name)):
