@@ -38,7 +38,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [planted-truth](planted-truth.md) | knowing a generated run's verdicts without checking it |
 | | [wrong-verdicts](wrong-verdicts.md) | the wrong verdicts that deliberate attacks on the engine found, and what held up |
 | | [wrong-verdicts](wrong-verdicts.md) | what an adversary got out of the detectors, and what held up |
-| | [blind-questions](blind-questions.md) | 100 questions about two other systems, written from the contract alone |
+| | [blind-questions](blind-questions.md) | 160 questions about three other systems, written from the contract alone; other spellings |
 | | [real-systems](real-systems.md) | what Apache Ratis and our own cluster showed, and what could not be asked |
 | the cluster | [zookeeper](zookeeper.md) | one ensemble for all agreement, and how far it goes |
 | | [old-disks](old-disks.md) | a ZooKeeper server never trusts its own disk |

@@ -37,3 +37,80 @@ Linearizability and cycles of any length can't be expressed. The five slow ones,
 - One person wrote the questions and the logs, so the logs have just the fields that the questions need.
 - Only nine questions are `definitely`, and most of those are true at the end of the run, so they try its rules very little.
 - No question used a bound on skew.
+
+## A second round: `definitely`, skew, conservation laws and spellings
+
+When both joins had been replaced and induction added, we did it again, aiming at the last two gaps above. Again the writer had read
+the contract, and neither the engine, the checker nor any suite. The system is a job scheduler with timed leases, quotas and work
+stealing, over warehouses that move stock between them (`bench/systems/fulfilment.py`). Of its 60 questions, 15 are `definitely`,
+19 use skew, and 30 do one or both. A dozen are conservation laws: whole, per key, in flight, across watermarks, and for each period of a snapshot.
+All were committed before any was tried, except on a tiny run to find the `invalid` ones: two needed `unset`.
+
+The score is that of 82fcb96, the first commit with both new joins, which had no change for these questions. Each run has 512 processes and
+2 million events (seed 7). The whole suite was asked in one process, with one thread, a 4 GiB heap and the default budget. Times are of one
+run each, old and new side by side on an otherwise idle machine, with reading and certifying.
+
+| 0a21eca → 82fcb96 | healthy | all six bugs | stopped under load |
+| --- | --- | --- | --- |
+| decided, of 60 | 60 → 59 | 59 → 58 | 60 → 59 |
+| confirmed in full | 56 → 56 | 58 → 58 | 56 → 56 |
+| contradict a known answer | none of 41 | none of 15 | none of 30 |
+| contradict the other version | none | none | none |
+| seconds | 176 → 134 | 109 → 74 | 175 → 134 |
+| the median question, seconds | 0.36 → 0.37 | 0.36 → 0.36 | 0.35 → 0.32 |
+
+**On a system that it had not met, the new engine was 1.3 to 1.5 times as fast, not twice, and it confirmed no more.** The equal counts
+hide four gains and four losses, and the guard had seen none of the losses on the suites that it had. On the healthy run:
+
+| question | its shape | 0a21eca | 82fcb96 |
+| --- | --- | --- | --- |
+| `stock_per_sku` | a law for each key, with messages in flight | 25 s, not confirmed | 0.8 s |
+| `stock_per_sku_skew` | the same with skew | 9.7 s | 0.4 s |
+| `revenue_conserved` | a law across watermarks | 7.8 s, not confirmed | 2.4 s |
+| `revenue_conserved_skew` | the same with skew | 14 s, not confirmed | 2.1 s |
+| `moving_jobs_conserved` | counters against keys that a peer lacks | 5.2 s | 1.2 s |
+| `two_leases_one_worker` | two keys of one map with equal values | 24 s, not confirmed | 1.0 s |
+| `queued_over_quota` | a count over one process's keys, of their holders elsewhere | 4.5 s | **`incomplete`**, 16 s |
+| `expiry_before_stop` | events joined to messages by a key of the previous state, with skew | 1.3 s | **not confirmed**, 12 s |
+| `stock_take_adds_up` | a law for each period, which holds only once all have reached it | 8.7 s | **not confirmed**, 10 s |
+| `busy_past_deadline` | one process's deadline against another's clock, with skew | 29 s | **not confirmed**, 35 s |
+| `surely_two_workers_one_job` | `definitely` of an equality between pairs | 19 s | 25 s |
+| `surely_stock_on_the_road`, buggy run | `definitely` of a sum in flight | `incomplete`, 14 s | `incomplete`, 14 s |
+
+Induction carried over to laws that it had never seen. The five slow questions take 98 of the healthy run's 134 seconds, so what
+a new system costs is set by its few cliffs, and hardly by the speed of the typical question.
+
+### Spellings
+
+`bench/spellings.toml` has 100 more spellings of 32 costly questions of payments, Tollgate and this system, also written untried.
+The bar is that none takes over three times as long as its question's best, or 1 s if that is more. No two decided spellings
+disagreed, on healthy or buggy runs.
+
+| of 132 spellings, on healthy runs | 0a21eca | 82fcb96 |
+| --- | --- | --- |
+| undecided | 6 | 2 |
+| not confirmed in full | 8 | 2 |
+| confirmed, but over the bar | 5 | 9 |
+
+**So the bar was missed, by 13 spellings of 8 questions.** Spelling 0 is the suite's own.
+
+| question | spelling | at 82fcb96 | the best |
+| --- | --- | --- | --- |
+| `two_workers_one_job` | 1: for each key, a count of the processes whose variable equals it | `incomplete`, 19 s | 1.8 s |
+| | 2: for each process, a count of those that equal it | not confirmed, 11 s | |
+| `job_at_two_schedulers` | 2: a key in either of two maps, on both sides | 8.0 s | 1.5 s |
+| `in_doubt_time` | 2: `min` over the history, for `any` | 4.5 s | 0.7 s |
+| `backpressure` | 4: an inbox named by a message in it | 7.4 s | 1.2 s |
+| `q03_account_conserved` | 3: `x if c else 0`, for a filter | not confirmed, 11 s | 1.7 s |
+| | 4: `max(abs(…)) > 0`, for `any(… != 0)` | 14 s | |
+| `q15_reversed_but_captured` | 2: the loops in the other order | 2.8 s | 0.13 s |
+| | 3: `sum(count(…)) > 0`, for `any` | 23 s | |
+| `q35_end_to_end` | 1: `all(… <= r)`, for `max(…) <= r` | `incomplete`, 15 s | 9.3 s |
+| `q46_good_but_expired` | 0, 1, 3: the gateway's keys first | 11, 10 and 3.4 s | 0.5 s |
+
+Nested against flat loops, `not all`, `count(…) > 0`, filters against conjuncts, terms moved across, and `sent` less `received`
+made no difference by themselves. What hurts is an aggregate that stands for a quantifier, and a checker that finds a key's holders
+in one order of loops only.
+
+A wrong guess: that one run of each spelling would do on a busy machine. The same work took three times as long from one minute to the
+next, which listed 30 faults where there were 13. Use an idle machine, or `--repeats`.
