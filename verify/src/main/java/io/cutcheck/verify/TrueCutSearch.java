@@ -10,7 +10,6 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.JoinPlan;
-import io.cutcheck.verify.ground.QueryRelaxation;
 import io.cutcheck.verify.join.CheckedPredicate;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
@@ -19,6 +18,7 @@ import io.cutcheck.verify.rules.GroundChecker;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Looks for a cut at which a predicate is true, in the hope that there is none. It replays the
@@ -51,9 +51,6 @@ record TrueCutSearch(
         }
         yield cut;
       }
-      case Derivation.Relaxation it ->
-          anywhere(QueryRelaxation.of(predicate, it), it.rest())
-              .flatMap(_ -> anywhere(predicate, Optional.empty()));
       default -> {
         JoinPlan plan = step instanceof Derivation.Join join ? join.plan() : JoinPlan.AS_WRITTEN;
         CutBox whole = CutBox.whole(joins.clocks().run());
@@ -61,9 +58,35 @@ record TrueCutSearch(
             share -> joins.trueCut(new CheckedPredicate(predicate, skew), whole, plan, share);
         Attempt grounding = share -> ground.trueCut(predicate, step, share);
         yield step instanceof Derivation.Join
+                || sweepsPairs(step)
+                || isPlain(step) && hasPairs(predicate)
             ? either(joining, grounding)
             : either(grounding, joining);
       }
+    };
+  }
+
+  /** Whether the engine compared pairs of intervals, for which the checker has only the join. */
+  private static boolean sweepsPairs(Derivation step) {
+    return step instanceof Derivation.PairSweep || parts(step).anyMatch(TrueCutSearch::sweepsPairs);
+  }
+
+  /** Whether the step tells grounding nothing that it could use. */
+  private static boolean isPlain(Derivation step) {
+    return step instanceof Derivation.Bounds
+        || step instanceof Derivation.Elimination
+        || (step instanceof Derivation.Cases || step instanceof Derivation.Conjuncts)
+            && parts(step).allMatch(TrueCutSearch::isPlain);
+  }
+
+  private static Stream<Derivation> parts(Derivation step) {
+    return switch (step) {
+      case Derivation.Cases it ->
+          Stream.concat(it.cases().stream().map(Derivation.Case::refutation), Stream.of(it.rest()));
+      case Derivation.StateSplit it -> it.cases().stream();
+      case Derivation.Conjuncts it -> Stream.of(it.rest());
+      case Derivation.CountWeakening it -> Stream.of(it.rest());
+      default -> Stream.empty();
     };
   }
 
@@ -72,7 +95,9 @@ record TrueCutSearch(
     Attempt joining =
         share -> joins.trueCutOn(new CheckedPredicate(predicate, skew), schedule, share);
     Attempt grounding = share -> ground.trueCutOn(predicate, schedule, share);
-    return isRelational(predicate) ? either(joining, grounding) : either(grounding, joining);
+    return isRelational(predicate) || hasPairs(predicate)
+        ? either(joining, grounding)
+        : either(grounding, joining);
   }
 
   private Optional<int[]> either(Attempt first, Attempt second) {
@@ -94,6 +119,15 @@ record TrueCutSearch(
     return joins
         || expr instanceof Expr.Before
         || expr.children().stream().anyMatch(TrueCutSearch::isRelational);
+  }
+
+  /** Whether it asks for some pair of processes, of which grounding would write out all. */
+  private static boolean hasPairs(Expr expr) {
+    return expr instanceof Expr.Aggregate it
+        ? (it.fold() == Fold.ANY || it.fold() == Fold.ALL)
+            && it.clauses().stream()
+                .anyMatch(clause -> clause.domain() instanceof Domain.ProcessPairs)
+        : expr.children().stream().anyMatch(TrueCutSearch::hasPairs);
   }
 
   private static boolean isOfTheCut(Domain domain) {

@@ -71,7 +71,7 @@ public final class Verifier {
   Verifier(Run run, long steps) {
     this.run = run;
     this.joins = new JoinChecker(run);
-    this.groundings = new GroundingCache(run);
+    this.groundings = new GroundingCache(joins.columns());
     this.steps = Math.min(steps, Long.MAX_VALUE / 8);
     this.freeSteps =
         Math.min(steps, FREE_STEPS) + FREE_STEPS_AN_EVENT * ((long) run.events() + run.messages());
@@ -222,10 +222,7 @@ public final class Verifier {
             Meter.unlimited(),
             _ ->
                 new GroundChecker(
-                    joins.clocks().order(skew),
-                    groundings,
-                    joins.clocks(),
-                    CheckerLimits.SEARCH_FACTOR * steps));
+                    joins.clocks().order(skew), groundings, CheckerLimits.SEARCH_FACTOR * steps));
     return new VerdictCheck(
             run, joins, ground, UnsetKeys.resolved(question, run), proof, freeSteps + steps, meter)
         .of(outcome);

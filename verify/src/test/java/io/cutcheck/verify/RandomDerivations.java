@@ -1,16 +1,16 @@
 package io.cutcheck.verify;
 
-import io.cutcheck.query.Expr;
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Query;
-import io.cutcheck.query.Span;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.Flow;
 import io.cutcheck.query.proof.Staircase;
 import io.cutcheck.query.proof.SumBound;
+import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.ground.Grounding;
 import io.cutcheck.verify.ground.GroundingCache;
-import io.cutcheck.verify.order.HappenedBefore;
+import io.cutcheck.verify.order.RunClocks;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.term.GroundTerm;
@@ -18,9 +18,7 @@ import io.cutcheck.verify.term.GroundTerm.Sum;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
 import io.cutcheck.verify.term.TermBuilder;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -32,24 +30,21 @@ import java.util.stream.Stream;
 final class RandomDerivations {
   private final Run run;
   private final Random random;
-  private final List<Span> spans = new ArrayList<>();
   private final LongArrayList sumIds = LongArrayList.of(0);
 
   RandomDerivations(Run run, Query query, Random random) {
     this.run = run;
     this.random = random;
-    addSpans(query.predicate());
-    var order = new HappenedBefore(run, Optional.empty());
+    var order = new RunClocks(run).order(ClockSkew.UNBOUNDED);
     Meter meter = Meter.unlimited();
     addSums(
         Grounding.of(
-            query.predicate(), order, new GroundingCache(run), new TermBuilder(meter), meter),
+            query.predicate(),
+            order,
+            new GroundingCache(new RunColumns(run)),
+            new TermBuilder(meter),
+            meter),
         new LinearForms(run, meter));
-  }
-
-  private void addSpans(Expr expr) {
-    spans.add(expr.span());
-    expr.children().forEach(this::addSpans);
   }
 
   private void addSums(GroundTerm term, LinearForms forms) {
@@ -60,9 +55,7 @@ final class RandomDerivations {
   }
 
   Derivation next() {
-    return random.nextInt(4) == 0
-        ? new Derivation.Relaxation(List.of(any(spans)), List.of(any(spans), any(spans)), next(2))
-        : random.nextInt(4) == 0 ? new Derivation.Induction(next(2)) : next(3);
+    return random.nextInt(4) == 0 ? new Derivation.Induction(next(2)) : next(3);
   }
 
   private Derivation next(int depth) {

@@ -23,13 +23,6 @@ public sealed interface Derivation {
   record Alternatives(List<Derivation> operands) implements Derivation {}
 
   /**
-   * The predicate is false even if the {@code assumed} conditions come out in its favour. The
-   * {@code dropped} quantifiers then no longer read their names, and are replaced by their bodies.
-   */
-  record Relaxation(List<Span> assumed, List<Span> dropped, Derivation rest)
-      implements Derivation {}
-
-  /**
    * An existential predicate has no satisfying tuple. The checker joins the tuples again.
    *
    * @param order the domains of the quantified names, in the order in which the engine bound them.
@@ -69,9 +62,6 @@ public sealed interface Derivation {
 
   /** Some conjuncts are false together even without the others. Each is named by its processes. */
   record Conjuncts(List<int[]> kept, Derivation rest) implements Derivation {}
-
-  /** The rest needs only these processes, which ascend, and the messages between them. */
-  record Projected(int[] processes, Derivation rest) implements Derivation {}
 
   /**
    * A split by the state of one process. The states from {@code starts[i]} up to the next start
@@ -134,12 +124,6 @@ public sealed interface Derivation {
    * on those cuts.
    */
   record Bottleneck(int[] after, int[] before, Derivation inside) implements Unavoidable {}
-
-  /**
-   * The predicate equates a bound and a value that moves in steps of 1. {@code reached} shows that
-   * getting as far as the bound is unavoidable.
-   */
-  record IntermediateValue(Derivation reached) implements Unavoidable {}
 
   /**
    * In the disjunct about these processes, the conjuncts that are false at the start are

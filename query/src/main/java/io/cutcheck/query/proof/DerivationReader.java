@@ -11,11 +11,8 @@ import io.cutcheck.query.proof.Derivation.Cases;
 import io.cutcheck.query.proof.Derivation.Conjuncts;
 import io.cutcheck.query.proof.Derivation.CountWeakening;
 import io.cutcheck.query.proof.Derivation.FirstTime;
-import io.cutcheck.query.proof.Derivation.IntermediateValue;
 import io.cutcheck.query.proof.Derivation.Join;
 import io.cutcheck.query.proof.Derivation.MutualExclusion;
-import io.cutcheck.query.proof.Derivation.Projected;
-import io.cutcheck.query.proof.Derivation.Relaxation;
 import io.cutcheck.query.proof.Derivation.SchedulesSearched;
 import io.cutcheck.query.proof.Derivation.Searched;
 import io.cutcheck.query.proof.Derivation.Staircases;
@@ -61,7 +58,6 @@ final class DerivationReader {
   private Derivation step() {
     return switch (text("step")) {
       case "alternatives" -> new Alternatives(children());
-      case "relaxation" -> new Relaxation(spans("assumed"), spans("dropped"), child("rest"));
       case "join" -> new Join(spans("order"), joinPlan());
       case "bounds" -> Derivation.BOUNDS;
       case "elimination" -> Derivation.ELIMINATION;
@@ -71,7 +67,6 @@ final class DerivationReader {
       case "searched" -> new Searched(number("steps"));
       case "cases" -> new Cases(objects("cases", DerivationReader::oneCase), child("rest"));
       case "conjuncts" -> new Conjuncts(list("kept", DerivationReader::toInts), child("rest"));
-      case "projected" -> new Projected(ints("processes"), child("rest"));
       case "state_split" ->
           new StateSplit(integer("process"), ints("starts"), ints("case_of_stretch"), children());
       case "time_split" -> new TimeSplit(ints("chain"), children());
@@ -88,7 +83,6 @@ final class DerivationReader {
       case "invariant" -> Derivation.INVARIANT;
       case "end_of_run" -> Derivation.END_OF_RUN;
       case "bottleneck" -> new Bottleneck(ints("after"), ints("before"), child("inside"));
-      case "intermediate_value" -> new IntermediateValue(child("reached"));
       case "first_time" -> new FirstTime(ints("processes"), child("reached"), child("missed"));
       case "schedules_searched" -> new SchedulesSearched(ints("processes"), number("steps"));
       default -> throw new IllegalArgumentException("no step is called " + text("step"));

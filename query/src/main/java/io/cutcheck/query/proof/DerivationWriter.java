@@ -12,12 +12,9 @@ import io.cutcheck.query.proof.Derivation.CountWeakening;
 import io.cutcheck.query.proof.Derivation.Elimination;
 import io.cutcheck.query.proof.Derivation.EndOfRun;
 import io.cutcheck.query.proof.Derivation.FirstTime;
-import io.cutcheck.query.proof.Derivation.IntermediateValue;
 import io.cutcheck.query.proof.Derivation.Join;
 import io.cutcheck.query.proof.Derivation.MutualExclusion;
 import io.cutcheck.query.proof.Derivation.PairSweep;
-import io.cutcheck.query.proof.Derivation.Projected;
-import io.cutcheck.query.proof.Derivation.Relaxation;
 import io.cutcheck.query.proof.Derivation.SchedulesSearched;
 import io.cutcheck.query.proof.Derivation.Searched;
 import io.cutcheck.query.proof.Derivation.Staircases;
@@ -47,11 +44,6 @@ final class DerivationWriter {
     json.writeStartObject();
     switch (derivation) {
       case Alternatives it -> step("alternatives").list("children", it.operands(), this::write);
-      case Relaxation it ->
-          step("relaxation")
-              .list("assumed", it.assumed(), this::span)
-              .list("dropped", it.dropped(), this::span)
-              .child("rest", it.rest());
       case Join it ->
           step("join")
               .list("order", it.order(), this::span)
@@ -67,8 +59,6 @@ final class DerivationWriter {
           step("cases").list("cases", it.cases(), this::oneCase).child("rest", it.rest());
       case Conjuncts it ->
           step("conjuncts").list("kept", it.kept(), this::ints).child("rest", it.rest());
-      case Projected it ->
-          step("projected").ints("processes", it.processes()).child("rest", it.rest());
       case StateSplit it ->
           step("state_split")
               .number("process", it.process())
@@ -103,7 +93,6 @@ final class DerivationWriter {
               .ints("after", it.after())
               .ints("before", it.before())
               .child("inside", it.inside());
-      case IntermediateValue it -> step("intermediate_value").child("reached", it.reached());
       case FirstTime it ->
           step("first_time")
               .ints("processes", it.processes())

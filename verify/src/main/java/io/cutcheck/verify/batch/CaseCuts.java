@@ -160,9 +160,9 @@ public final class CaseCuts {
       } else if (ordered && (raises(range, row) || caps(range, row))) {
         isLoose |= !order.areGrouped(process, other);
         least[row] = Math.max(least[row], order.leastBeside(other, from[range][row], process));
-        if (caps(range, row) && least[row] <= greatest[row]) {
+        if (to[range] != null) {
           greatest[row] =
-              order.greatestBeside(other, to[range][row], process, least[row], greatest[row]);
+              Math.min(greatest[row], order.greatestBeside(other, to[range][row], process));
         }
       }
     }

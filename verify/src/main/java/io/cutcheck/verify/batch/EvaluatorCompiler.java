@@ -4,6 +4,7 @@ import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Apply;
 import io.cutcheck.verify.formula.JoinFormula.Attribute;
+import io.cutcheck.verify.formula.JoinFormula.Axis;
 import io.cutcheck.verify.formula.JoinFormula.Before;
 import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Operation;
@@ -12,6 +13,8 @@ import io.cutcheck.verify.formula.JoinFormula.Position;
 import io.cutcheck.verify.formula.JoinFormula.Reached;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.formula.JoinFormula.Time;
+import io.cutcheck.verify.formula.Name;
+import io.cutcheck.verify.formula.StatePath;
 import java.util.List;
 import java.util.function.Function;
 
@@ -36,6 +39,15 @@ public record EvaluatorCompiler(BlockContext context, Function<JoinFormula, Eval
       case Apply it -> SimpleEvaluators.of(context, it, compile(it.operand()));
       case Before it -> new BeforeEvaluator(context, it, this);
       case Reached it -> new ReachedEvaluator(context, it, this);
+      case Operation(Operator operator, List<JoinFormula> sides)
+          when operator == Operator.AT_MOST
+              && sides.getFirst()
+                  instanceof Position(StatePath(Name.States name, _, int back), Axis axis)
+              && name.tense() == Name.Tense.HISTORY
+              && back == 0
+              && axis == Axis.STATE ->
+          SimpleEvaluators.inHistory(
+              context, name, compile(sides.getFirst()), compile(sides.getLast()));
       case Operation it -> operation(it.operator(), it.operands());
       case Aggregate _ -> throw new IllegalArgumentException("an aggregate needs a join");
     };

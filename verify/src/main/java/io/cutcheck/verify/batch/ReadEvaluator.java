@@ -1,5 +1,6 @@
 package io.cutcheck.verify.batch;
 
+import io.cutcheck.verify.column.StepIndex;
 import io.cutcheck.verify.column.StepTable;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 
@@ -16,11 +17,6 @@ public final class ReadEvaluator extends Evaluator {
   private final StepTable table;
   private final Evaluator key;
 
-  /** By process, the step that was read last. The next one is most often near. */
-  private final int[] cursors;
-
-  private int series;
-
   ReadEvaluator(BlockContext context, Read read, Evaluator key) {
     super(context);
     this.state = new StateLocator(context, read.state());
@@ -28,51 +24,69 @@ public final class ReadEvaluator extends Evaluator {
     this.key = key;
     this.firstStep = new int[low.length];
     this.lastStep = new int[low.length];
-    this.cursors = new int[context.run.processes()];
   }
 
   @Override
   public void evaluate(RowBatch batch) {
-    key.evaluate(batch);
     state.locate(batch);
     context.charge((long) STEPS_PER_ROW * batch.size);
-    for (int row = 0; row < batch.size; row++) {
+    if (table.index != null) {
+      readVariable(table.index, batch.size);
+    } else {
+      key.evaluate(batch);
+      readEntries(batch.size);
+    }
+  }
+
+  private void readVariable(StepIndex index, int count) {
+    int[] processes = state.processes;
+    for (int row = 0; row < count; row++) {
+      int first = index.stepAt(processes[row], state.from[row]);
+      read(
+          row,
+          processes[row],
+          table.values[first],
+          first,
+          index.stepAt(processes[row], state.to[row]));
+    }
+  }
+
+  private void readEntries(int count) {
+    for (int row = 0, guess = 0; row < count; row++) {
+      int series = table.series((int) key.low[row], state.processes[row], guess);
+      if (series == StepTable.NO_SERIES) {
+        read(row, series, 0, 0, 0);
+      } else {
+        int start = table.firstStep[series];
+        int end = table.firstStep[series + 1];
+        int first = table.stepAt(state.from[row], start, end);
+        int last = table.stepAt(state.to[row], first + 1, end);
+        read(row, series, first < start ? 0 : table.values[first], first, last);
+        guess = series;
+      }
       if (key.low[row] != key.high[row]) {
         lastStep[row] = firstStep[row];
         set(row, table.least, table.greatest, key.hints[row]);
-        continue;
-      }
-      int found = table.series((int) key.low[row], state.processes[row], series);
-      if (found == StepTable.NO_SERIES) {
-        lastStep[row] = firstStep[row];
-        set(row, 0, 0, SplitHint.NONE);
-      } else {
-        series = found;
-        read(row);
       }
     }
   }
 
-  private void read(int row) {
-    int process = state.processes[row];
-    int start = table.firstStep[series];
-    int first = table.stepAt(series, state.from[row], cursors[process]);
-    int last = first;
-    if (first + 1 < table.firstStep[series + 1] && table.states[first + 1] <= state.to[row]) {
-      last = table.stepAt(series, state.to[row], first + 1);
-    }
-    cursors[process] = last;
+  private void read(int row, int series, long initial, int first, int last) {
     firstStep[row] = first;
     lastStep[row] = last;
-    long initial = first < start ? 0 : table.values[first];
-    if (first == last) {
-      set(row, initial, initial, SplitHint.NONE);
-    } else {
-      set(
-          row,
-          Math.min(initial, table.extreme(false, series, first + 1, last)),
-          Math.max(initial, table.extreme(true, series, first + 1, last)),
-          state.hint(row, table.states[(first + last + 1) >> 1], last - first, true));
+    low[row] = initial;
+    high[row] = initial;
+    hints[row] = SplitHint.NONE;
+    if (first != last) {
+      widen(row, series, first, last);
     }
+  }
+
+  private void widen(int row, int series, int first, int last) {
+    set(
+        row,
+        Math.min(low[row], table.extreme(false, series, first + 1, last)),
+        Math.max(high[row], table.extreme(true, series, first + 1, last)),
+        state.hint(row, table.states[(first + last + 1) >> 1], last - first, true));
   }
 }

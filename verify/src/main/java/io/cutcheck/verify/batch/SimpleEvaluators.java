@@ -3,8 +3,11 @@ package io.cutcheck.verify.batch;
 import io.cutcheck.verify.formula.JoinFormula.Apply;
 import io.cutcheck.verify.formula.JoinFormula.Attribute;
 import io.cutcheck.verify.formula.JoinFormula.Axis;
+import io.cutcheck.verify.formula.JoinFormula.Operator;
 import io.cutcheck.verify.formula.JoinFormula.Position;
 import io.cutcheck.verify.formula.JoinFormula.Time;
+import io.cutcheck.verify.formula.MessageField;
+import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.order.ChainLabels;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongUnaryOperator;
@@ -14,13 +17,15 @@ final class SimpleEvaluators {
   private SimpleEvaluators() {}
 
   static Evaluator of(BlockContext context, Attribute attribute) {
-    IntToLongFunction function = attribute.function();
+    IntToLongFunction function =
+        attribute.function() instanceof MessageField field ? field.values() : attribute.function();
     return new Evaluator(context) {
       @Override
       public void evaluate(RowBatch batch) {
         int[] members = batch.members(attribute.name().number());
         for (int row = 0; row < batch.size; row++) {
-          low[row] = function.applyAsLong(members[row]);
+          boolean repeats = row > 0 && members[row] == members[row - 1];
+          low[row] = repeats ? low[row - 1] : function.applyAsLong(members[row]);
         }
         System.arraycopy(low, 0, high, 0, batch.size);
         context.charge(batch.size);
@@ -58,6 +63,34 @@ final class SimpleEvaluators {
           high[row] = context.order.future(chain, state.processes[row], state.to[row]);
         }
         context.charge(2L * batch.size);
+      }
+    };
+  }
+
+  /**
+   * Whether a state of a history comes no later than the last one. Halving would walk down the
+   * diagonal, so its hint is to part first the states that surely do from the others.
+   */
+  static Evaluator inHistory(BlockContext context, Name name, Evaluator state, Evaluator last) {
+    Evaluator atMost = new OperationEvaluator(context, Operator.AT_MOST, state, last);
+    int dimension = SplitHint.dimensionOf(name);
+    return new Evaluator(context) {
+      @Override
+      public void evaluate(RowBatch batch) {
+        atMost.evaluate(batch);
+        for (int row = 0; row < batch.size; row++) {
+          long parting =
+              SplitHint.of(
+                  SplitHint.Rank.OWN_POSITION,
+                  SplitHint.HEAVIEST,
+                  dimension,
+                  (int) last.low[row] + 1);
+          set(
+              row,
+              atMost.low[row],
+              atMost.high[row],
+              state.low[row] <= last.low[row] && last.low[row] >= 0 ? parting : atMost.hints[row]);
+        }
       }
     };
   }

@@ -6,6 +6,10 @@ import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -20,6 +24,7 @@ public final class RunColumns {
   private final Run run;
   private final MeteredCache<String, StepTable> tables =
       new MeteredCache<>(CheckerLimits.CACHED_CHANGES, StepTable::steps);
+  private final MeteredCache<String, List<IntArrayList>> groups = new MeteredCache<>(2);
 
   public RunColumns(Run run) {
     this.run = run;
@@ -52,8 +57,44 @@ public final class RunColumns {
         own -> byKey(run.map(map).orElseThrow(), presence, own));
   }
 
-  /** Reads a part of the envelope from a message. */
-  public static IntToLongFunction envelope(Run run, Expr.Envelope part) {
+  /** All messages, in groups that agree on a field. Shared: only read them. */
+  public List<IntArrayList> messagesBy(String field, Meter meter) {
+    return groups.get(field, meter, own -> divide(List.of(allMessages()), run.field(field), own));
+  }
+
+  public IntArrayList allMessages() {
+    return IntArrayList.wrap(IntStream.range(0, run.messages()).toArray());
+  }
+
+  /** Divides each group of messages into groups that agree on the attribute. */
+  public static List<IntArrayList> divide(
+      List<IntArrayList> groups, IntToLongFunction attribute, Meter meter) {
+    List<IntArrayList> divided = new ArrayList<>();
+    for (IntArrayList group : groups) {
+      meter.charge(10 + 4L * group.size());
+      var byValue = new Long2ObjectOpenHashMap<IntArrayList>(4, 0.5f);
+      for (int i = 0; i < group.size(); i++) {
+        int message = group.getInt(i);
+        long value = attribute.applyAsLong(message);
+        IntArrayList alike = byValue.get(value);
+        if (alike == null) {
+          byValue.put(value, alike = new IntArrayList(2));
+          divided.add(alike);
+        }
+        alike.add(message);
+      }
+    }
+    return divided;
+  }
+
+  /** Reads a field, or a part of the envelope, from a message. */
+  public IntToLongFunction attribute(Expr read) {
+    return read instanceof Expr.FieldOf it
+        ? run.field(it.field())
+        : envelope(((Expr.EnvelopeOf) read).part());
+  }
+
+  public IntToLongFunction envelope(Expr.Envelope part) {
     long[] names = run.names().stream().mapToLong(run::code).toArray();
     return switch (part) {
       case SRC -> message -> names[run.processOf(run.send(message))];
@@ -66,7 +107,7 @@ public final class RunColumns {
   private StepTable assigned(IntFunction<Run.Assignments> source, Meter meter) {
     int total = IntStream.range(0, run.processes()).map(p -> source.apply(p).size() + 1).sum();
     meter.charge(total);
-    var builder = new StepTableBuilder(true, 1, total);
+    var builder = StepTableBuilder.ofVariable(run, total);
     for (int process = 0; process < run.processes(); process++) {
       builder.start(0, process);
       copy(source.apply(process), builder);
@@ -81,7 +122,7 @@ public final class RunColumns {
   }
 
   private StepTable ofEvents(Expr.Property property, Meter meter) {
-    var builder = new StepTableBuilder(true, 1, run.events() + run.processes());
+    var builder = StepTableBuilder.ofVariable(run, run.events() + run.processes());
     for (int process = 0; process < run.processes(); process++) {
       meter.charge(run.length(process));
       builder.start(0, process);
@@ -122,7 +163,7 @@ public final class RunColumns {
         values[place] = !presence ? map.value(change) : map.isRemoval(change) ? 0 : 1;
       }
     }
-    var builder = new StepTableBuilder(false, map.keyCount(), count);
+    var builder = StepTableBuilder.ofMap(map.keyCount(), states, values);
     for (int key = 0, place = 0; place < count; key++) {
       for (int process = -1; place < next[key]; place++) {
         if (processes[place] != process) {

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 public final class StepTable {
   public static final int NO_SERIES = -1;
 
+  private static final int LONGEST_SCAN = 8;
+
   /** By key, its first series; and at the end the total. */
   public final int[] firstSeries;
 
@@ -34,18 +36,20 @@ public final class StepTable {
 
   public final long greatest;
 
-  private final boolean isVariable;
+  /** For a variable, which steps there are; null for a map. */
+  public final StepIndex index;
+
   private final boolean[] rising;
   private RangeExtremes extremes;
 
   StepTable(
-      boolean isVariable,
+      StepIndex index,
       int[] firstSeries,
       char[] processes,
       int[] firstStep,
       int[] states,
       long[] values) {
-    this.isVariable = isVariable;
+    this.index = index;
     this.firstSeries = firstSeries;
     this.processes = processes;
     this.firstStep = firstStep;
@@ -79,41 +83,28 @@ public final class StepTable {
 
   /** The series of this key and process. The key may be negative. The guess only saves time. */
   public int series(int key, int process, int guess) {
-    if (isVariable) {
-      return process;
-    }
     if (key < 0) {
       return NO_SERIES;
     }
     int start = firstSeries[key];
     int end = firstSeries[key + 1];
-    for (int near = Math.max(start, guess); near < end && near <= guess + 1; near++) {
-      if (processes[near] == process) {
-        return near;
+    int near = guess >= start && guess < end && processes[guess] <= process ? guess : start;
+    for (int stop = Math.min(end, near + LONGEST_SCAN); near < stop; near++) {
+      if (processes[near] >= process) {
+        return processes[near] == process ? near : NO_SERIES;
       }
     }
-    return Math.max(NO_SERIES, Arrays.binarySearch(processes, start, end, (char) process));
+    return Math.max(NO_SERIES, Arrays.binarySearch(processes, near, end, (char) process));
   }
 
   /**
-   * The series' last step at or before the state; or else the one before its first. It gallops from
-   * the guess, which may be any number.
+   * The last step before the end that starts at or before the state; or else the one before the
+   * start. Both are steps of one series.
    */
-  public int stepAt(int series, int state, int guess) {
-    int start = firstStep[series];
-    int end = firstStep[series + 1];
-    int low = Math.clamp(guess, start, end - 1);
-    int high = low + 1;
-    for (int stride = 1; low >= start && states[low] > state; stride *= 2) {
-      high = low;
-      low = Math.max(start - 1, low - stride);
-    }
-    for (int stride = 1; high < end && states[high] <= state; stride *= 2) {
-      low = high;
-      high = Math.min(end, high + stride);
-    }
-    while (high - low > 1) {
-      int middle = (low + high) >>> 1;
+  public int stepAt(int state, int start, int end) {
+    int low = start - 1;
+    for (int high = end; high - low > 1; ) {
+      int middle = (low + high) >> 1;
       if (states[middle] <= state) {
         low = middle;
       } else {
@@ -139,12 +130,15 @@ public final class StepTable {
 
   /** Whether this is a variable that never changes on these processes. */
   public boolean isSteadyOn(int[] some) {
-    return isVariable && IntStream.of(some).allMatch(p -> firstStep[p + 1] == firstStep[p] + 1);
+    return index != null && IntStream.of(some).allMatch(p -> firstStep[p + 1] == firstStep[p] + 1);
   }
 
   /** A function of each value. For a map it must take 0 to 0. */
   public StepTable mapped(LongUnaryOperator function) {
-    var builder = new StepTableBuilder(isVariable, keys(), 0);
+    var builder =
+        index != null
+            ? StepTableBuilder.ofVariable(index.run, 0)
+            : StepTableBuilder.ofMap(keys(), new int[1], new long[1]);
     for (int key = 0; key < keys(); key++) {
       for (int series = firstSeries[key]; series < firstSeries[key + 1]; series++) {
         builder.start(key, processes[series]);
@@ -156,11 +150,11 @@ public final class StepTable {
     return builder.build();
   }
 
-  /** The table that is always 1 where this one has a series. */
+  /** The table that is always 1 where this one, of a map, has a series. */
   public StepTable everHeld() {
     int[] ownStep = IntStream.rangeClosed(0, processes.length).toArray();
     long[] ones = new long[processes.length];
     Arrays.fill(ones, 1);
-    return new StepTable(isVariable, firstSeries, processes, ownStep, new int[ones.length], ones);
+    return new StepTable(null, firstSeries, processes, ownStep, new int[ones.length], ones);
   }
 }

@@ -1,5 +1,6 @@
 package io.cutcheck.verify.column;
 
+import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.chars.CharArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -9,7 +10,9 @@ import java.util.Arrays;
  * change a value, and of a map only the series that have one.
  */
 final class StepTableBuilder {
-  private final boolean isVariable;
+  /** Null for a map. */
+  private final Run run;
+
   private final int[] firstSeries;
   private final CharArrayList processes = new CharArrayList();
   private final IntArrayList firstStep = new IntArrayList();
@@ -22,11 +25,23 @@ final class StepTableBuilder {
   private boolean isOpen;
   private long value;
 
-  StepTableBuilder(boolean isVariable, int keys, int expectedSteps) {
-    this.isVariable = isVariable;
+  private StepTableBuilder(Run run, int keys, int[] states, long[] values) {
+    this.run = run;
     this.firstSeries = new int[keys + 1];
-    this.states = new int[expectedSteps + 1];
-    this.values = new long[states.length];
+    this.states = states;
+    this.values = values;
+  }
+
+  static StepTableBuilder ofVariable(Run run, int expectedSteps) {
+    return new StepTableBuilder(run, 1, new int[expectedSteps + 1], new long[expectedSteps + 1]);
+  }
+
+  /**
+   * It takes the arrays over, which may not be empty, and writes at most one entry for each step
+   * given.
+   */
+  static StepTableBuilder ofMap(int keys, int[] states, long[] values) {
+    return new StepTableBuilder(null, keys, states, values);
   }
 
   /** Goes on to a later series. */
@@ -35,7 +50,7 @@ final class StepTableBuilder {
     process = newProcess;
     isOpen = false;
     value = 0;
-    if (isVariable) {
+    if (run != null) {
       add(0, 0);
     }
   }
@@ -70,12 +85,13 @@ final class StepTableBuilder {
       firstSeries[next] += firstSeries[next - 1];
     }
     firstStep.add(steps);
+    int[] firstSteps = firstStep.toIntArray();
     boolean isRoomy = steps < states.length / 2;
     return new StepTable(
-        isVariable,
+        run == null ? null : new StepIndex(run, firstSteps, states),
         firstSeries,
         processes.toCharArray(),
-        firstStep.toIntArray(),
+        firstSteps,
         isRoomy ? Arrays.copyOf(states, steps) : states,
         isRoomy ? Arrays.copyOf(values, steps) : values);
   }

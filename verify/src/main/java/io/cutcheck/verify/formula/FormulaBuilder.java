@@ -8,6 +8,7 @@ import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Apply;
+import io.cutcheck.verify.formula.JoinFormula.Attribute;
 import io.cutcheck.verify.formula.JoinFormula.Axis;
 import io.cutcheck.verify.formula.JoinFormula.Before;
 import io.cutcheck.verify.formula.JoinFormula.Constant;
@@ -131,6 +132,9 @@ public final class FormulaBuilder {
       if (left instanceof Read read) {
         return reads.tested(read, test);
       }
+      if (left instanceof Attribute) {
+        return new Apply(test, left, 0, 1);
+      }
       // A count is never negative, so some comparisons only ask whether there is a member.
       if (left instanceof Aggregate(Fold fold, Block members, JoinFormula value)
           && fold == Fold.SUM
@@ -190,8 +194,8 @@ public final class FormulaBuilder {
 
   private JoinFormula entry(Expr.MapRef map, Expr key, boolean presence, Map<String, Name> scope) {
     JoinFormula number =
-        key instanceof Expr.KeyName it && reads.isKeyOf(map.map(), scope.get(it.name()))
-            ? JoinFormula.member(scope.get(it.name()))
+        key instanceof Expr.KeyName it
+            ? reads.keyNumber(map.map(), (Name.Keys) scope.get(it.name()))
             : reads.keyNumber(map.map(), build(key, scope), isText(key, scope));
     return reads.entry(state(map.state(), scope), map.map(), number, presence);
   }
@@ -277,9 +281,11 @@ public final class FormulaBuilder {
             JoinFormula.compare(Operator.AT_MOST, Axis.STATE, state, last));
       }
       case Expr.Domain.PresentKeys(_, Expr.MapRef map, _) -> {
-        Name key = new Name.Keys(newNumber(), written, reads.map(map.map()));
+        var key = new Name.Keys(newNumber(), written, reads.map(map.map()));
         yield only(
-            key, reads.entry(state(map.state(), scope), map.map(), JoinFormula.member(key), true));
+            key,
+            reads.entry(
+                state(map.state(), scope), map.map(), reads.keyNumber(map.map(), key), true));
       }
     };
   }

@@ -30,6 +30,13 @@ public sealed interface JoinFormula {
     public boolean isEntry() {
       return !(key instanceof Constant);
     }
+
+    /** Whether it is an entry whose key is just this name. */
+    public boolean isAt(Name name) {
+      return key instanceof Attribute it
+          && it.name.equals(name)
+          && it.function instanceof KeyTranslation;
+    }
   }
 
   /** A function of the message or key that the name stands for. */

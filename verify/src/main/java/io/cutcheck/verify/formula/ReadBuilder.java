@@ -122,8 +122,10 @@ final class ReadBuilder {
     return atZero == 0 ? differs : differs.negated();
   }
 
-  boolean isKeyOf(String map, Name name) {
-    return ((Name.Keys) name).map() == map(map);
+  /** The number that the map has for the key that a name stands for. */
+  JoinFormula keyNumber(String map, Name.Keys key) {
+    // Where either map is missing, no entry is ever read.
+    return new Attribute(key, new KeyTranslation(key.map(), map(map)));
   }
 
   /** The number that the map has for a key, which is an integer or the code of a text. */
@@ -151,11 +153,11 @@ final class ReadBuilder {
   }
 
   JoinFormula field(Name message, String name) {
-    return attribute(message, List.of(name), () -> run.field(name));
+    return attribute(message, List.of(name), () -> new MessageField(name, run.field(name)));
   }
 
   JoinFormula envelope(Name message, Expr.Envelope part) {
-    return attribute(message, List.of(part), () -> RunColumns.envelope(run, part));
+    return attribute(message, List.of(part), () -> columns.envelope(part));
   }
 
   private JoinFormula attribute(

@@ -1,7 +1,6 @@
 package io.cutcheck.verify.ground;
 
 import io.cutcheck.query.Expr;
-import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.verify.ground.AggregateTerms.Tuple;
 import io.cutcheck.verify.ground.Bindings.State;
@@ -15,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** Runs the loops of one aggregate, and folds the tuples that can match at some cut into a term. */
 final class AggregateExpansion {
@@ -25,15 +23,12 @@ final class AggregateExpansion {
   private final LoopPlan plan;
   private final boolean isRunningTotal;
   private final boolean isExpandedOnce;
-  private Boolean isRefutedByValues;
 
   /** Whether the body is neither among the conditions nor in the counts. */
   private final boolean hasValue;
 
   /** By loop, its members for each state that they are taken from, or for null. */
   private final List<Map<State, MemberLookup>> indexes = new ArrayList<>();
-
-  private final Map<MemberLookup, Optional<InequalityJoin>> inequalityJoins = new HashMap<>();
 
   AggregateExpansion(Grounding grounding, Expr.Aggregate aggregate) {
     this.grounding = grounding;
@@ -55,24 +50,10 @@ final class AggregateExpansion {
     }
     var tuples = new AggregateTerms(aggregate.fold(), terms);
     GroundTerm selected = grounding.all(plan.first(), outer);
-    if (selected.max() != 0 && !isRefutedByValues(outer)) {
+    if (selected.max() != 0) {
       expand(0, outer, Constant.ONE, selected, tuples);
     }
     return tuples.term();
-  }
-
-  /** Worth a try only before a long loop over processes, that no lookup shortens. */
-  private boolean isRefutedByValues(Bindings outer) {
-    if (isRefutedByValues == null) {
-      Loop last = plan.loops().getLast();
-      isRefutedByValues =
-          (last.domain() instanceof Domain.Processes
-                  || last.domain() instanceof Domain.ProcessPairs)
-              && index(plan.loops().size() - 1, outer).isLongScan()
-              && last.joining().stream()
-                  .anyMatch(condition -> ValueCombinations.refute(condition, grounding));
-    }
-    return isRefutedByValues;
   }
 
   private void expand(
@@ -87,15 +68,6 @@ final class AggregateExpansion {
     Loop loop = plan.loops().get(depth);
     MemberLookup index = index(depth, outer);
     Bindings.Value partner = loop.partner() == null ? null : outer.get(loop.partner());
-    Optional<InequalityJoin> join =
-        depth == plan.loops().size() - 1
-            ? byMaximum(loop, index, partner, outer)
-            : Optional.empty();
-    if (join.isPresent()) {
-      GroundTerm some = join.get().someMatch(grounding, outer);
-      tuples.add(new Tuple(count, terms.and(selected, some), Constant.ONE));
-      return;
-    }
     for (Member member : index.candidates(outer)) {
       grounding.meter.charge(8);
       Bindings inner = new Bindings(loop.name(), member.value, outer);
@@ -127,23 +99,6 @@ final class AggregateExpansion {
       indexes.get(depth).put(source, index);
     }
     return index;
-  }
-
-  /** In a pair, the maximum takes in the partner too, which must not match itself. */
-  private Optional<InequalityJoin> byMaximum(
-      Loop loop, MemberLookup index, Bindings.Value partner, Bindings outer) {
-    if (!LoopPlan.isLogical(aggregate.fold())) {
-      return Optional.empty();
-    }
-    return inequalityJoins
-        .computeIfAbsent(index, _ -> InequalityJoin.of(grounding, loop, index.all()))
-        .filter(
-            _ ->
-                partner == null
-                    || grounding
-                            .all(loop.joining(), new Bindings(loop.name(), partner, outer))
-                            .max()
-                        == 0);
   }
 
   /** For {@code any} and {@code all}, it only matters whether a count is positive. */

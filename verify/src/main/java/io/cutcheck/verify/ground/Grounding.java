@@ -4,13 +4,14 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.MapRef;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.trace.ValueType;
+import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.ground.Bindings.Key;
 import io.cutcheck.verify.ground.Bindings.State;
 import io.cutcheck.verify.ground.LoopPlan.Condition;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.run.TextTypes;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Part;
@@ -23,7 +24,6 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -33,7 +33,7 @@ public final class Grounding {
   private static final int NODE_STEPS = 8;
 
   final Run run;
-  final GroundingCache columns;
+  final RunColumns columns;
   final Meter meter;
   final TermBuilder terms;
   final StateReader states;
@@ -65,7 +65,7 @@ public final class Grounding {
 
   private Grounding(HappenedBefore order, GroundingCache columns, TermBuilder terms, Meter meter) {
     this.run = order.run();
-    this.columns = columns;
+    this.columns = columns.shared();
     this.meter = meter;
     this.terms = terms;
     this.states = new StateReader(order, columns, terms, meter);
@@ -284,23 +284,7 @@ public final class Grounding {
   }
 
   private boolean isString(Expr expr, Bindings bindings) {
-    return switch (expr) {
-      case Expr.StringLiteral _, Expr.NameOf _ -> true;
-      case Expr.VariableOf it -> isString(run.variableType(it.variable()));
-      case Expr.FieldOf it -> isString(run.fieldType(it.field()));
-      case Expr.MapEntry it ->
-          isString(states.map(it.map().map()).map(map -> map.changes().type()));
-      case Expr.KeyName it -> !((Key) bindings.get(it.name())).map().changes().hasIntegerKeys();
-      case Expr.StateProperty it -> it.property() == Expr.Property.LABEL;
-      case Expr.EnvelopeOf it -> it.part() == Expr.Envelope.SRC || it.part() == Expr.Envelope.DST;
-      case Expr.Conditional it -> isString(it.then(), bindings);
-      default -> false;
-    };
-  }
-
-  /** What the run lacks reads as 0. Where it is declared a string, it has been written as "". */
-  private static boolean isString(Optional<ValueType> type) {
-    return type.orElse(null) == ValueType.STRING;
+    return TextTypes.isText(expr, run, name -> ((Key) bindings.get(name)).map().changes());
   }
 
   private GroundTerm attribute(Expr read, int message) {

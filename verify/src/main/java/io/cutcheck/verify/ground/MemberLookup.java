@@ -70,14 +70,6 @@ final class MemberLookup {
     }
   }
 
-  List<Member> all() {
-    return members;
-  }
-
-  boolean isLongScan() {
-    return lookups.isEmpty() && members.size() >= InequalityJoin.FEWEST_MEMBERS;
-  }
-
   /** The shortest list that has every member that can match. */
   List<Member> candidates(Bindings outer) {
     List<Member> fewest = members;

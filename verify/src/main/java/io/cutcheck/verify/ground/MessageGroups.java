@@ -2,6 +2,7 @@ package io.cutcheck.verify.ground;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.column.RunColumns;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -11,25 +12,26 @@ import java.util.function.IntPredicate;
 
 /** Some of a run's messages, in groups that agree on the attributes named so far. None is empty. */
 final class MessageGroups {
-  private final GroundingCache columns;
+  private final RunColumns columns;
   private final Meter meter;
-  private final Set<String> attributes = new HashSet<>();
+  private final Set<Object> attributes = new HashSet<>();
 
   /** Null while all messages are one group. */
   private List<IntArrayList> groups;
 
-  MessageGroups(GroundingCache columns, Meter meter) {
+  MessageGroups(RunColumns columns, Meter meter) {
     this.columns = columns;
     this.meter = meter;
   }
 
   /** Divides the groups by a field, or by a part of the envelope. */
   void divideBy(Expr read) {
-    if (attributes.add(GroundingCache.attributeName(read))) {
-      groups =
-          groups == null
-              ? columns.messagesBy(read, meter)
-              : GroundingCache.divide(groups, columns.attribute(read), meter);
+    if (read instanceof Expr.FieldOf it && groups == null) {
+      attributes.add(it.field());
+      groups = columns.messagesBy(it.field(), meter);
+    } else if (attributes.add(
+        read instanceof Expr.FieldOf it ? it.field() : ((Expr.EnvelopeOf) read).part())) {
+      groups = RunColumns.divide(list(), columns.attribute(read), meter);
     }
   }
 

@@ -3,6 +3,7 @@ package io.cutcheck.verify.ground;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.column.StepTable;
 import io.cutcheck.verify.ground.Bindings.State;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.PastCursor;
@@ -17,13 +18,13 @@ import io.cutcheck.verify.term.TermBuilder;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /** The terms for what a query can read of a state: variables, maps, properties and order. */
 final class StateReader {
@@ -36,9 +37,8 @@ final class StateReader {
   private final TermBuilder terms;
   private final Meter meter;
   private final StepFunctions pieces = new StepFunctions();
-  private final Map<Expr, GroundTerm[]> columnsRead = new IdentityHashMap<>();
+  private final Map<Object, GroundTerm[]> columnsRead = new HashMap<>();
   private final Map<String, Optional<ChangesByKey>> maps = new HashMap<>();
-  private final Map<Expr.Property, GroundTerm[]> properties = new EnumMap<>(Expr.Property.class);
   private final Long2ObjectMap<GroundTerm> clocks = new Long2ObjectOpenHashMap<>();
   private final Map<EntryPlace, GroundTerm> longEntries = new HashMap<>();
 
@@ -67,29 +67,35 @@ final class StateReader {
     return maps.computeIfAbsent(name, _ -> columns.map(name, meter));
   }
 
-  /** A variable, or the size of a map. */
+  /** A variable, or the size of a map that the run has. */
   GroundTerm column(Expr read, State state) {
-    return at(
-        state,
-        columnsRead.computeIfAbsent(read, _ -> columns.column(read, meter))[state.process()]);
+    return read instanceof Expr.VariableOf it
+        ? read(it.variable(), () -> columns.shared().variable(it.variable(), meter), state)
+        : size(((Expr.MapSize) read).map().map(), state);
+  }
+
+  private GroundTerm size(String map, State state) {
+    return read(List.of(map), () -> columns.shared().size(map, meter), state);
   }
 
   GroundTerm property(Expr.Property property, State state) {
-    GroundTerm[] known = properties.computeIfAbsent(property, _ -> new GroundTerm[run.processes()]);
-    int process = state.process();
-    if (known[process] == null) {
-      terms.made(run.length(process));
-      for (int number = 1; number <= run.length(process); number++) {
-        int event = run.first(process) + number - 1;
-        if (property != Expr.Property.TS) {
-          pieces.change(number, property == Expr.Property.SEQ ? number : run.label(event));
-        } else if (run.hasTimestamp(event)) {
-          pieces.change(number, run.timestampFloor(event));
-        }
-      }
-      known[process] = pieces.build(process);
+    return read(property, () -> columns.shared().property(property, meter), state);
+  }
+
+  /** The locals share the table's arrays. */
+  private GroundTerm read(Object name, Supplier<StepTable> source, State state) {
+    GroundTerm[] locals = columnsRead.get(name);
+    if (locals == null) {
+      StepTable table = source.get();
+      locals = new GroundTerm[run.processes()];
+      Arrays.setAll(
+          locals,
+          p ->
+              Local.of(
+                  p, table.states, table.values, table.firstStep[p], table.firstStep[p + 1] - 1));
+      columnsRead.put(name, locals);
     }
-    return at(state, known[process]);
+    return at(state, locals[state.process()]);
   }
 
   /** Whether the cut has at least so many events of the process. */

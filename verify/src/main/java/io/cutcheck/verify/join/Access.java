@@ -1,16 +1,25 @@
 package io.cutcheck.verify.join;
 
 import io.cutcheck.query.Glob;
+import io.cutcheck.trace.ValueType;
 import io.cutcheck.verify.batch.BlockContext;
+import io.cutcheck.verify.formula.Block;
 import io.cutcheck.verify.formula.JoinFormula;
+import io.cutcheck.verify.formula.JoinFormula.Apply;
+import io.cutcheck.verify.formula.JoinFormula.Attribute;
 import io.cutcheck.verify.formula.JoinFormula.Axis;
 import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Operator;
 import io.cutcheck.verify.formula.JoinFormula.Read;
+import io.cutcheck.verify.formula.KeyTranslation;
+import io.cutcheck.verify.formula.MessageField;
 import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.formula.StatePath;
+import io.cutcheck.verify.run.MapChanges;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 
 /**
@@ -35,8 +44,18 @@ record Access(
     boolean proves,
     JoinFormula restriction) {
 
-  static Access members(BlockContext context, Name name) {
-    return of(List.of(name), next -> Scans.members(context, name, next), it -> it, Constant.TRUE);
+  /** Messages come from an index, if a conjunct tests a field that is a string, such as a kind. */
+  static Access members(BlockContext context, Name name, Block block) {
+    UnaryOperator<Sink> scan = next -> Scans.members(context, name, next);
+    for (JoinFormula conjunct : block.conjuncts().reversed()) {
+      if (conjunct instanceof Apply(LongUnaryOperator test, Attribute read, _, _)
+          && read.name().equals(name)
+          && read.function() instanceof MessageField field
+          && context.run.fieldType(field.name()).orElse(null) == ValueType.STRING) {
+        scan = next -> Scans.messages(context, (Name.Messages) name, field, test, next);
+      }
+    }
+    return of(List.of(name), scan, it -> it, Constant.TRUE);
   }
 
   private static Access of(
@@ -48,14 +67,20 @@ record Access(
   }
 
   /** The entry's state and key together. It is a conjunct, so it is not 0 in any binding. */
-  static Access entries(BlockContext context, Read entry, Name key, boolean canSplit) {
+  static Access entries(BlockContext context, Read entry, Name key, boolean trimmed) {
     var state = (Name.States) entry.state().name();
-    boolean trimmed = canSplit && entry.state().back() == 0;
     return of(
         List.of(state, key),
-        next -> Scans.holders(context, entry.table(), state, key, trimmed, next),
+        next ->
+            Scans.holders(context, entry.table(), entry.state(), key, keyOf(entry), trimmed, next),
         it -> it,
         Constant.TRUE);
+  }
+
+  /** From a key of the entry's map to the name's own number for it. */
+  private static IntToLongFunction keyOf(Read entry) {
+    KeyTranslation translation = (KeyTranslation) ((Attribute) entry.key()).function();
+    return translation.from() == null ? _ -> MapChanges.NO_KEY : translation.inverse();
   }
 
   /** The keys at which the entry, a conjunct, is ever true on the process of its known state. */
@@ -65,7 +90,7 @@ record Access(
     StatePath term = StatePath.of(twin);
     return new Access(
         List.of(twin, key),
-        next -> Scans.holders(context, entry.table(), twin, key, true, next),
+        next -> Scans.holders(context, entry.table(), term, key, keyOf(entry), true, next),
         formula ->
             formula.rewritten(
                 it ->
@@ -91,22 +116,33 @@ record Access(
     JoinFormula key = JoinFormula.member(twin);
     return new Access(
         List.of(state, twin),
-        next -> Scans.holders(context, entry.table(), state, twin, trimmed, next),
+        next ->
+            Scans.holders(
+                context, entry.table(), entry.state(), twin, JoinFormula.ITSELF, trimmed, next),
         formula ->
             formula.rewritten(
                 it ->
-                    it instanceof Read read
-                            && read.state().name().equals(state)
-                            && read.key().contains(entry.key()::equals)
-                        ? new Read(
-                            read.state(),
-                            read.table(),
-                            read.key().rewritten(part -> part.equals(entry.key()) ? key : part))
+                    it instanceof Read read && read.state().name().equals(state)
+                        ? atTwin(read, entry.key(), twin)
                         : it),
         List.of(JoinFormula.of(Operator.EQUAL, key, entry.key())),
         List.of(),
         true,
         Constant.TRUE);
+  }
+
+  /** The read with the twin in place of the key, if it is at that key of any map. */
+  private static Read atTwin(Read read, JoinFormula key, Name twin) {
+    if (read.key().equals(key)) {
+      return new Read(read.state(), read.table(), JoinFormula.member(twin));
+    }
+    if (read.key() instanceof Attribute(Name name, KeyTranslation other)
+        && key instanceof Attribute(Name same, KeyTranslation own)
+        && name.equals(same)) {
+      var translation = new KeyTranslation(own.to(), other.to());
+      return new Read(read.state(), read.table(), new Attribute(twin, translation));
+    }
+    return read;
   }
 
   /** The states of all other processes, in which the entry is always 0. */

@@ -77,10 +77,7 @@ final class BindingOrder {
   private static Optional<Read> neededEntry(Name state, Name key, Block block) {
     return rarestEntry(
         block,
-        it ->
-            state instanceof Name.States
-                && it.state().name().equals(state)
-                && it.key().equals(JoinFormula.member(key)));
+        it -> state instanceof Name.States && it.state().name().equals(state) && it.isAt(key));
   }
 
   /** Of the conjuncts that are a map's entry and pass the test, the one with the fewest holders. */

@@ -2,12 +2,15 @@ package io.cutcheck.verify.join;
 
 import io.cutcheck.verify.batch.Evaluator;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Numbers the distinct tuples of some exact values from 0, in order of arrival. */
 final class BucketIndex {
   static final int ABSENT = -1;
+
+  private static final int MOST_DIRECT = 1 << 21;
 
   /**
    * By fingerprint, a bucket. A single value is its own fingerprint. A tuple whose fingerprint is
@@ -17,19 +20,37 @@ final class BucketIndex {
 
   private final LongArrayList tuples = new LongArrayList();
 
+  /** For a single value that is small, as processes, keys and strings are: its bucket plus one. */
+  private int[] direct = new int[0];
+
+  private int size;
+
   BucketIndex() {
     buckets.defaultReturnValue(ABSENT);
   }
 
   int size() {
-    return buckets.size();
+    return size;
   }
 
   /** Gives each row's bucket. A new tuple gets a new one, or without {@code adding} none. */
   void find(Evaluator[] keys, int count, boolean adding, int[] found) {
     for (int row = 0; row < count; row++) {
-      found[row] = row > 0 && repeats(keys, row) ? found[row - 1] : find(keys, row, adding);
+      long single = keys.length == 1 ? keys[0].low[row] : -1;
+      if (single >= 0 && single < MOST_DIRECT) {
+        found[row] = findDirectly((int) single, adding);
+      } else {
+        found[row] = row > 0 && repeats(keys, row) ? found[row - 1] : find(keys, row, adding);
+      }
     }
+  }
+
+  private int findDirectly(int value, boolean adding) {
+    if (adding) {
+      direct = IntArrays.grow(direct, value + 1);
+      direct[value] = direct[value] == 0 ? ++size : direct[value];
+    }
+    return value < direct.length ? direct[value] - 1 : ABSENT;
   }
 
   private static boolean repeats(Evaluator[] keys, int row) {
@@ -51,7 +72,7 @@ final class BucketIndex {
       bucket = buckets.get(++fingerprint);
     }
     if (bucket == ABSENT && adding) {
-      bucket = buckets.size();
+      bucket = size++;
       buckets.put(fingerprint, bucket);
       for (int i = 0; keys.length > 1 && i < keys.length; i++) {
         tuples.add(keys[i].low[row]);

@@ -133,13 +133,11 @@ abstract class Nest {
       return List.of(Access.entries(context, pair.get(), key, canSplit(pair.get().state().name())));
     }
     if (!(name instanceof Name.States)) {
-      Predicate<Read> hasKey =
-          it -> it.key().equals(JoinFormula.member(name)) && !unbound.contains(it.state().name());
+      Predicate<Read> hasKey = it -> it.isAt(name) && !unbound.contains(it.state().name());
       return List.of(
           BindingOrder.rarestEntry(block, hasKey)
-              .filter(_ -> name instanceof Name.Keys)
               .map(entry -> Access.keysOf(context, entry, name))
-              .orElseGet(() -> Access.members(context, name)));
+              .orElseGet(() -> Access.members(context, name, block)));
     }
     Predicate<Read> atKnownKey =
         it ->
@@ -150,8 +148,7 @@ abstract class Nest {
                 && !it.key().contains(part -> part instanceof Aggregate || part instanceof Before);
     Optional<Read> needed = BindingOrder.rarestEntry(block, atKnownKey);
     if (needed.isPresent()) {
-      boolean trimmed = canSplit(name) && needed.get().state().back() == 0;
-      return List.of(Access.holders(context, needed.get(), trimmed));
+      return List.of(Access.holders(context, needed.get(), canSplit(name)));
     }
     return Stream.concat(block.conjuncts().stream(), Stream.of(value))
         .filter(it -> !it.hasAggregate())
@@ -160,7 +157,7 @@ abstract class Nest {
         .map(Read.class::cast)
         .findFirst()
         .map(it -> List.of(Access.holders(context, it, false), Access.nonHolders(context, it)))
-        .orElseGet(() -> List.of(Access.members(context, name)));
+        .orElseGet(() -> List.of(Access.members(context, name, block)));
   }
 
   /** The operator that gives the rows of a table: those that may meet its own conjuncts. */
@@ -203,6 +200,8 @@ abstract class Nest {
         tests.stream()
             .filter(it -> it.bit() != 0)
             .filter(it -> it.soleRead().filter(read -> canSplit(read.state().name())).isPresent())
+            // A key's entry changes least, and so leaves the others less to cut.
+            .sorted(Comparator.comparing(it -> !it.soleRead().orElseThrow().isEntry()))
             .toList();
     Sink sink = next;
     for (Conjunct conjunct : cutting.reversed()) {
@@ -231,7 +230,9 @@ abstract class Nest {
             .distinct()
             .toList()
             .reversed()) {
-      sink = canSplit(read.state().name()) ? RangeSplitter.at(read, compiler, sink) : sink;
+      var name = (Name.States) read.state().name();
+      boolean cuts = canSplit(name) && !read.table().isSteadyOn(name.processes());
+      sink = cuts ? RangeSplitter.at(read, compiler, sink) : sink;
     }
     return sink;
   }

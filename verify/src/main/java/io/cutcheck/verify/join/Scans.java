@@ -2,12 +2,16 @@ package io.cutcheck.verify.join;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.verify.batch.BlockContext;
-import io.cutcheck.verify.batch.RowBatch;
 import io.cutcheck.verify.column.StepTable;
+import io.cutcheck.verify.formula.MessageField;
 import io.cutcheck.verify.formula.Name;
+import io.cutcheck.verify.formula.StatePath;
+import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
-import java.util.Arrays;
-import java.util.function.Consumer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
 /** The operators that bind a name, in a batch of one row, to all that it can stand for. */
@@ -25,73 +29,109 @@ final class Scans {
                     0, process, firstState(context, it, process), lastState(context, process));
               }
             }
-            case Name.Messages it -> addMessages(context.run, it.stage(), buffer);
-            case Name.Keys it -> addAll(it.map() == null ? 0 : it.map().keyCount(), buffer);
+            case Name.Messages it ->
+                addMessages(context.run, it, context.run.messages(), index -> index, buffer);
+            case Name.Keys it -> {
+              for (int key = 0; it.map() != null && key < it.map().keyCount(); key++) {
+                buffer.add(0, key);
+              }
+            }
           }
         });
   }
 
-  private static void addMessages(Run run, Expr.MessageStage stage, RowBuffer buffer) {
-    for (int message = 0, count = run.messages(); message < count; message++) {
-      if (stage != Expr.MessageStage.RECEIVED || run.receive(message) != Run.LOST) {
-        buffer.add(0, message);
-      }
-    }
+  /** Leaves out the messages whose field fails the test. */
+  static Sink messages(
+      BlockContext context,
+      Name.Messages name,
+      MessageField field,
+      LongUnaryOperator test,
+      Sink next) {
+    var buffer = new RowBuffer(context, name.number(), false, next);
+    return buffer.filledBy(
+        _ -> {
+          for (IntArrayList group : context.columns.messagesBy(field.name(), context.meter)) {
+            if (test.applyAsLong(field.applyAsLong(group.getInt(0))) != 0) {
+              addMessages(context.run, name, group.size(), group::getInt, buffer);
+            }
+          }
+        });
   }
 
-  private static void addAll(int count, RowBuffer buffer) {
-    for (int member = 0; member < count; member++) {
-      buffer.add(0, member);
+  private static void addMessages(
+      Run run, Name.Messages name, int count, IntUnaryOperator messageAt, RowBuffer buffer) {
+    boolean mayBeLost = name.stage() != Expr.MessageStage.RECEIVED;
+    for (int index = 0; index < count; index++) {
+      int message = messageAt.applyAsInt(index);
+      if (mayBeLost || run.receive(message) != Run.LOST) {
+        buffer.add(0, message);
+      }
     }
   }
 
   /**
    * Binds a state and a key to each series of a table.
    *
+   * @param keyOf gives the name's number for a key of the table, or none
    * @param trimmed whether to leave out the states before and after all in which it is not 0
    */
   static Sink holders(
       BlockContext context,
       StepTable table,
-      Name.States state,
+      StatePath path,
       Name key,
+      IntToLongFunction keyOf,
       boolean trimmed,
       Sink next) {
+    var state = (Name.States) path.name();
     boolean[] isAllowed = new boolean[context.run.processes()];
     IntStream.of(state.processes()).forEach(process -> isAllowed[process] = true);
-    // Until the buffer has passed a row on, the place of its process has its series.
-    var buffer =
-        new RowBuffer(context, state.number(), true, Sink.of(keyFinder(table, state, key), next));
-    return buffer.filledBy(
+    var series = new RowBuffer(context, state.number(), true, next);
+    Sink toSeries =
+        series.filledBy(
+            batch -> {
+              int[] keys = batch.members(key.number());
+              for (int row = 0; row < batch.size; row++) {
+                int own = keys[row];
+                keys[row] = (int) keyOf.applyAsLong(own);
+                for (int at = table.firstSeries[own];
+                    at < table.firstSeries[own + 1] && keys[row] != MapChanges.NO_KEY;
+                    at++) {
+                  if (isAllowed[table.processes[at]]) {
+                    addSeries(context, table, path, at, trimmed, row, series);
+                  }
+                }
+              }
+            });
+    var keys = new RowBuffer(context, key.number(), false, toSeries);
+    return keys.filledBy(
         _ -> {
-          for (int series = 0; series < table.processes.length; series++) {
-            int process = table.processes[series];
-            int from = firstState(context, state, process);
-            int to = lastState(context, process);
-            if (trimmed) {
-              int last = table.firstStep[series + 1] - 1;
-              from = Math.max(from, table.states[table.firstStep[series]]);
-              to = table.values[last] == 0 ? Math.min(to, table.states[last] - 1) : to;
+          for (int own = 0; own < table.keys(); own++) {
+            if (table.firstSeries[own] < table.firstSeries[own + 1]) {
+              keys.add(0, own);
             }
-            buffer.add(0, series, from, isAllowed[process] ? to : -1);
           }
         });
   }
 
-  /** Turns ascending series into their processes and keys. */
-  private static Consumer<RowBatch> keyFinder(StepTable table, Name state, Name key) {
-    return batch -> {
-      int[] processes = batch.members(state.number());
-      int[] keys = batch.members(key.number());
-      int found = Arrays.binarySearch(table.firstSeries, processes[0]);
-      for (int row = 0, at = found >= 0 ? found : -found - 2; row < batch.size; row++) {
-        while (table.firstSeries[at + 1] <= processes[row]) {
-          at++;
-        }
-        keys[row] = at;
-        processes[row] = table.processes[processes[row]];
-      }
-    };
+  private static void addSeries(
+      BlockContext context,
+      StepTable table,
+      StatePath path,
+      int series,
+      boolean trimmed,
+      int row,
+      RowBuffer buffer) {
+    int process = table.processes[series];
+    int from = firstState(context, (Name.States) path.name(), process);
+    int to = lastState(context, process);
+    if (trimmed) {
+      int last = table.firstStep[series + 1] - 1;
+      int start = table.states[table.firstStep[series]];
+      from = Math.max(from, start == 0 ? 0 : start + path.back());
+      to = table.values[last] == 0 ? Math.min(to, table.states[last] + path.back() - 1) : to;
+    }
+    buffer.add(row, process, from, to);
   }
 
   private static int firstState(BlockContext context, Name.States name, int process) {

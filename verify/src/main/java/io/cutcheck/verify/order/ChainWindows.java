@@ -63,7 +63,7 @@ public final class ChainWindows implements Windows {
   private static Optional<ChainWindows> ofWholeRun(CutInterval whole, int[] chain, Meter meter) {
     Run run = whole.run();
     meter.charge(6L * run.events());
-    ChainLabels labels = ChainLabels.ofEvents(run, chain, meter);
+    ChainLabels labels = whole.order().clocks.sweep().labels(chain, meter);
     int[] past = labels.past();
     for (int i = 0; i < chain.length; i++) {
       int before = run.number(chain[i]) > 1 ? past[chain[i] - 1] : 0;

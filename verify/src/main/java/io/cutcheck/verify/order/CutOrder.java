@@ -21,6 +21,7 @@ public final class CutOrder {
   private final Run run;
   private final Meter meter;
   private final int[] first;
+  private final int[] lastAnswers;
 
   /** The one chain of all events, if only the cuts of a schedule count; or null. */
   private final ChainLabels[] schedule;
@@ -32,6 +33,7 @@ public final class CutOrder {
     this.run = events.order().run();
     this.meter = meter;
     this.first = IntStream.rangeClosed(0, run.processes()).map(run::first).toArray();
+    this.lastAnswers = new int[run.processes()];
     this.schedule = schedule.map(it -> new ChainLabels[] {it}).orElse(null);
     this.onlyMessagesOrder = schedule.isEmpty() && !events.order().hasTicks();
   }
@@ -99,41 +101,46 @@ public final class CutOrder {
     return group == null ? 0 : group.known(events.memberOf(process), state, events.memberOf(other));
   }
 
-  /**
-   * The last state in a range of the other process that, by their group's clocks, needs no more
-   * than this state; or the one before the range.
-   */
-  public int greatestBeside(int process, int state, int other, int from, int to) {
+  /** The last state of the other process that, by those clocks, needs no later state than this. */
+  public int greatestBeside(int process, int state, int other) {
     GroupVectorClocks group = events.clocksOf(process, other);
     return group == null
-        ? to
-        : group.lastKnowingAtMost(
-            events.memberOf(other), from, to, events.memberOf(process), state);
+        ? Integer.MAX_VALUE
+        : group.latest(events.memberOf(process), state, events.memberOf(other));
   }
 
   /** The last state in the range that the chain's position needs; or the first of the range. */
   public int leastWith(ChainLabels chain, int position, int process, int from, int to) {
-    return lastBelow(chain.future(), position + 1, first[process], from, to);
+    return lastBelow(chain.future(), position + 1, process, from, to);
   }
 
   /** The last state in the range that does not need the position; or the first of the range. */
   public int greatestWithout(ChainLabels chain, int position, int process, int from, int to) {
-    return lastBelow(chain.past(), position, first[process], from, to);
+    return lastBelow(chain.past(), position, process, from, to);
   }
 
-  private static int lastBelow(int[] labels, int label, int firstEvent, int from, int to) {
-    if (from == to || labels[firstEvent + from] >= label) {
-      return from;
+  /** It gallops from the last answer for this process, since cases mostly come in order of time. */
+  private int lastBelow(int[] labels, int label, int process, int from, int to) {
+    int before = first[process] - 1;
+    int low = Math.clamp(lastAnswers[process], from, to);
+    int high = low + 1;
+    for (int stride = 2; low > from && labels[before + low] >= label; stride *= 4) {
+      high = low;
+      low = Math.max(from, low - stride);
     }
-    int low = labels[firstEvent + to - 1] < label ? to : from + 1;
-    for (int high = to; high - low > 1; ) {
+    for (int stride = 2; high <= to && labels[before + high] < label; stride *= 4) {
+      low = high;
+      high = Math.min(to + 1, high + stride);
+    }
+    while (high - low > 1) {
       int middle = (low + high) >>> 1;
-      if (labels[firstEvent + middle - 1] < label) {
+      if (labels[before + middle] < label) {
         low = middle;
       } else {
         high = middle;
       }
     }
+    lastAnswers[process] = low;
     return low;
   }
 

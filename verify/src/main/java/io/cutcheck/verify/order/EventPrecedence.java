@@ -61,7 +61,7 @@ public final class EventPrecedence {
     this.groupClocks = new GroupVectorClocks[run.processes()];
     long room = CheckerLimits.CLOCK_ENTRIES;
     for (int[] group : groups) {
-      long entries = IntStream.of(group).mapToLong(p -> run.length(p) + 1).sum() * group.length;
+      long entries = 2 * IntStream.of(group).mapToLong(p -> run.length(p) + 1).sum() * group.length;
       for (int member = 0; entries <= room && member < group.length; member++) {
         groupOf[group[member]] = group;
         memberOf[group[member]] = member;
@@ -190,7 +190,7 @@ public final class EventPrecedence {
         labelledProcesses.removeInt(0);
       }
       int[] own = IntStream.range(run.first(process), run.first(process + 1)).toArray();
-      processLabels.add(ChainLabels.ofEvents(run, own, meter));
+      processLabels.add(clocks.sweep().labels(own, meter));
       labelledProcesses.add(process);
       chains = null;
       Arrays.fill(walked, 0);

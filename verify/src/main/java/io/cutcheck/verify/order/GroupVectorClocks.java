@@ -15,6 +15,9 @@ final class GroupVectorClocks {
   /** By member, the clock of each of its states, one after the other. */
   private final int[][] clocks;
 
+  /** In the same layout, the last state of each member that knows no more of it than that state. */
+  private final int[][] latest;
+
   /** The processes ascend. */
   GroupVectorClocks(Run run, int[] processes, Meter meter) {
     size = processes.length;
@@ -33,10 +36,26 @@ final class GroupVectorClocks {
       }
       meter.poll(16L * size);
     }
+    latest = new int[size][];
+    Arrays.setAll(latest, member -> new int[clocks[member].length]);
+    for (int pair = 0; pair < size * size; pair++) {
+      invert(pair / size, pair % size);
+    }
+  }
+
+  private void invert(int member, int other) {
+    int[] theirs = clocks[other];
+    int[] own = latest[member];
+    for (int state = 0, at = member; at < theirs.length; state++, at += size) {
+      own[theirs[at] * size + other] = state;
+    }
+    for (int at = size + other; at < own.length; at += size) {
+      own[at] = Math.max(own[at], own[at - size]);
+    }
   }
 
   long entries() {
-    return Stream.of(clocks).mapToLong(own -> own.length).sum();
+    return Stream.of(clocks).mapToLong(own -> 2L * own.length).sum();
   }
 
   /** Plays the process until it waits for another member's message; false if it already does. */
@@ -78,25 +97,8 @@ final class GroupVectorClocks {
     return clocks[member][state * size + other];
   }
 
-  /**
-   * The member's last state in the range that knows at most so many of the other's events; or the
-   * one before the range.
-   */
-  int lastKnowingAtMost(int member, int from, int to, int other, int events) {
-    if (known(member, to, other) <= events) {
-      return to;
-    }
-    int low = from - 1;
-    int high = to;
-    // The answer is most often near the start, so the steps begin small.
-    for (int step = 4; high - low > 1; step = Math.min(4 * step, high - low)) {
-      int middle = low + Math.min(step, (high - low) / 2);
-      if (known(member, middle, other) <= events) {
-        low = middle;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+  /** The other member's last state whose past has no later state of this member. */
+  int latest(int member, int state, int other) {
+    return latest[member][state * size + other];
   }
 }

@@ -16,6 +16,7 @@ public final class HappenedBefore {
   /** Stands for the receive of a lost message: no cut has it. */
   static final int NEVER = Integer.MAX_VALUE - 1;
 
+  final RunClocks clocks;
   private final Run run;
   private final int[] first;
   private ChainLabels tickLabels;
@@ -32,8 +33,9 @@ public final class HappenedBefore {
   /** The events at the other ends of event e's messages are in slots first[e] to first[e + 1]. */
   record Links(int[] first, int[] events, char[] processes) {}
 
-  public HappenedBefore(Run run, Optional<Ticks> ticks) {
-    this.run = run;
+  HappenedBefore(RunClocks clocks, Optional<Ticks> ticks) {
+    this.clocks = clocks;
+    this.run = clocks.run();
     int count = ticks.map(Ticks::count).orElse(0);
     first = new int[run.processes() + 2];
     Arrays.setAll(first, p -> p <= run.processes() ? run.first(p) : run.events() + count);
@@ -124,7 +126,7 @@ public final class HappenedBefore {
       int[] future = firstTickAfter.clone();
       int beyond = first[processes()] - first[tickProcess()] + 1;
       Arrays.setAll(future, event -> future[event] == beyond ? ChainLabels.NEVER : future[event]);
-      tickLabels = ChainLabels.spread(run, lastTickBefore.clone(), future, meter);
+      tickLabels = clocks.sweep().spread(lastTickBefore.clone(), future, meter);
     }
     return tickLabels;
   }

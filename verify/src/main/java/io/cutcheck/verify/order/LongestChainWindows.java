@@ -35,13 +35,20 @@ final class LongestChainWindows implements Windows {
   public int mayReach(int process, int state) {
     return state > run.length(process)
         ? size
-        : labels.past()[run.first(process) + state - 1] >> shift;
+        : firstWith(run, run.first(process) + state - 1, true);
   }
 
   @Override
   public int mustReach(int process, int state) {
     return state > run.length(process)
         ? size
-        : Math.min(size - 1, labels.future()[run.first(process) + state - 1] - 1 >> shift) + 1;
+        : firstWith(run, run.first(process) + state - 1, false);
+  }
+
+  @Override
+  public int firstWith(Run ofEvent, int event, boolean may) {
+    return may
+        ? labels.past()[event] >> shift
+        : Math.min(size - 1, labels.future()[event] - 1 >> shift) + 1;
   }
 }

@@ -7,6 +7,7 @@ import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.Ticks;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,6 +22,7 @@ public final class RunClocks {
   private final MeteredCache<IntList, GroupVectorClocks> groups =
       new MeteredCache<>(CheckerLimits.CLOCK_ENTRIES, GroupVectorClocks::entries);
   private List<int[]> clusters;
+  private CausalSweep sweep;
   private int[] lamportTimes;
   private ChainLabels longestChain;
 
@@ -32,43 +34,33 @@ public final class RunClocks {
     return run;
   }
 
+  synchronized CausalSweep sweep() {
+    if (sweep == null) {
+      sweep = new CausalSweep(run);
+    }
+    return sweep;
+  }
+
   /** By event, the length of the longest causal chain that ends in it. */
-  public synchronized int[] lamportTimes() {
+  synchronized int[] lamportTimes() {
     if (lamportTimes == null) {
-      int[] times = new int[run.events()];
-      ChainLabels.pullForwards(run, times, 0, times.length, 1);
-      lamportTimes = times;
+      lamportTimes = sweep().depths(allEvents());
     }
     return lamportTimes;
   }
 
   /** Labels against a longest causal chain, which order nearly all events that are far apart. */
-  public synchronized ChainLabels longestChain(Meter meter) {
+  synchronized ChainLabels longestChain(Meter meter) {
     if (longestChain == null) {
-      longestChain = ChainLabels.ofEvents(run, findLongestChain(), meter);
+      longestChain = sweep().labels(sweep().longestChain(allEvents(), lamportTimes()), meter);
     }
     return longestChain;
   }
 
-  private int[] findLongestChain() {
-    int[] times = lamportTimes();
-    int event = 0;
-    for (int other = 1; other < times.length; other++) {
-      event = times[other] > times[event] ? other : event;
-    }
-    int[] chain = new int[times.length == 0 ? 0 : times[event]];
-    int[] firstReceipts = run.firstReceipts();
-    int[] sends = run.sendsReceived();
-    for (int time = chain.length; time > 0; time--) {
-      chain[time - 1] = event;
-      // Following a message where there is a choice takes the chain past more processes.
-      int previous = -1;
-      for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
-        previous = times[sends[slot]] == time - 1 ? Math.max(previous, sends[slot]) : previous;
-      }
-      event = previous >= 0 ? previous : event - 1;
-    }
-    return chain;
+  private BitSet allEvents() {
+    BitSet all = new BitSet();
+    all.set(0, run.events());
+    return all;
   }
 
   /** The order of the events under a bound on clock skew. */
@@ -76,7 +68,7 @@ public final class RunClocks {
     return orders.get(
         skew,
         Meter.unlimited(),
-        _ -> new HappenedBefore(run, skew.bound().map(bound -> Ticks.of(run, bound))));
+        _ -> new HappenedBefore(this, skew.bound().map(bound -> Ticks.of(run, bound))));
   }
 
   /** Groups of processes that talk much with each other, for a proof that names none. */

@@ -15,10 +15,9 @@ public final class WindowCache {
   private final CutInterval whole;
   private final RunClocks clocks;
   private final MeteredCache<IntArrayList, Optional<ChainWindows>> byChain = new MeteredCache<>(3);
-  private final MeteredCache<BitSet, int[]> longestChains = new MeteredCache<>(4);
 
-  public WindowCache(HappenedBefore order, RunClocks clocks) {
-    this.clocks = clocks;
+  public WindowCache(HappenedBefore order) {
+    this.clocks = order.clocks;
     this.whole = CutInterval.whole(order);
   }
 
@@ -52,8 +51,8 @@ public final class WindowCache {
 
   /** The windows of a long chain among these events. */
   public ChainWindows along(BitSet events, Meter meter) {
-    int[] chain =
-        longestChains.get(events, meter, own -> LongestChain.among(events, whole.run(), own));
+    meter.charge(3L * whole.run().events());
+    int[] chain = clocks.sweep().longestChain(events, clocks.sweep().depths(events));
     return ofThinned(chain, meter).orElseThrow();
   }
 }

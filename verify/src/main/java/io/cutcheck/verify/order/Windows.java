@@ -1,5 +1,6 @@
 package io.cutcheck.verify.order;
 
+import io.cutcheck.verify.run.Run;
 import java.util.BitSet;
 
 /**
@@ -21,4 +22,11 @@ public interface Windows {
 
   /** The first window in which the process must have got to this state; {@link #size} if none. */
   int mustReach(int process, int state);
+
+  /** The first window that may have the event, or else the first that must. */
+  default int firstWith(Run run, int event, boolean may) {
+    int process = run.processOf(event);
+    int state = event - run.first(process) + 1;
+    return may ? mayReach(process, state) : mustReach(process, state);
+  }
 }

@@ -10,7 +10,6 @@ import io.cutcheck.verify.ground.GroundingCache;
 import io.cutcheck.verify.induction.ConservationCheck;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
-import io.cutcheck.verify.order.RunClocks;
 import io.cutcheck.verify.order.WindowCache;
 import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.term.GroundTerm;
@@ -30,12 +29,11 @@ public final class GroundChecker {
   private final long longestSearch;
 
   /** A search that looks like taking more than {@code longestSearch} further steps is given up. */
-  public GroundChecker(
-      HappenedBefore order, GroundingCache columns, RunClocks clocks, long longestSearch) {
+  public GroundChecker(HappenedBefore order, GroundingCache columns, long longestSearch) {
     this.longestSearch = longestSearch;
     this.order = order;
     this.columns = columns;
-    this.windowCache = new WindowCache(order, clocks);
+    this.windowCache = new WindowCache(order);
   }
 
   /** A consistent cut at which the predicate is true, or nothing if there is none. */
@@ -52,7 +50,6 @@ public final class GroundChecker {
     var refutations = refutations(forms, meter);
     var replay = new UnavoidabilityReplay(windowCache.whole(), forms, refutations, meter);
     return replay.shows(term, derivation)
-        || replay.shows(term, new Derivation.IntermediateValue(derivation))
         || !AvoidanceSearch.canAvoid(term, windowCache.whole(), meter);
   }
 

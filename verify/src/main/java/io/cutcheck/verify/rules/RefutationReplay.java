@@ -74,7 +74,6 @@ final class RefutationReplay {
           it.cases().stream().anyMatch(c -> hasHints(c.refutation())) || hasHints(it.rest());
       case Derivation.StateSplit it -> it.cases().stream().anyMatch(RefutationReplay::hasHints);
       case Derivation.Conjuncts it -> hasHints(it.rest());
-      case Derivation.Projected it -> hasHints(it.rest());
       case Derivation.Induction it -> hasHints(it.rest());
       case Derivation.MutualExclusion _,
           Derivation.Factoring _,
@@ -99,9 +98,8 @@ final class RefutationReplay {
     return switch (step) {
       case Derivation.Cases it when hasHints(it) -> cases(it, open, facts);
       case Derivation.StateSplit it when hasHints(it) -> stateSplit(it, open, facts);
-      // Keeping the other conjuncts, or the other processes' messages, only leaves fewer cuts.
+      // Keeping the other conjuncts only leaves fewer cuts.
       case Derivation.Conjuncts it -> replay(it.rest(), open, facts);
-      case Derivation.Projected it -> replay(it.rest(), open, facts);
       case Derivation.Induction it -> replay(it.rest(), open, facts);
       case Derivation.Invariant _ ->
           InvariantCheck.refutes(open.term(), open.cuts().order(), refuter, meter)

@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Closes the cases whose steps carry no hints: by bounds, by elimination, by sweeps, and failing
+ * Closes the cases whose steps carry no hints: by bounds, by elimination, by windows, and failing
  * those by splitting. Given steps enough, this always ends with no case open or with a cut at which
  * the term is true.
  */
@@ -91,13 +91,9 @@ final class Refuter implements CaseCloser {
         : Optional.of(new OpenCase(term, cuts, given.stage()));
   }
 
-  private List<OpenCase> divide(OpenCase given) {
-    if (given.stage() == Stage.SEARCH) {
-      return splitter.inTwoOrMore(given);
-    }
-    OpenCase open = given.with(new PivotSweep(given.cuts(), meter).withoutRefuted(given.term()));
-    if (open.term().max() == 0) {
-      return List.of();
+  private List<OpenCase> divide(OpenCase open) {
+    if (open.stage() == Stage.SEARCH) {
+      return splitter.inTwoOrMore(open);
     }
     return splitter
         .byFewDisjuncts(open)

@@ -52,11 +52,6 @@ final class UnavoidabilityReplay {
               .counterexample(
                   terms.not(term), BottleneckCheck.inside(it, whole, meter), it.inside())
               .isEmpty();
-      case Derivation.IntermediateValue it ->
-          term.disjuncts().stream()
-              .flatMap(disjunct -> IntermediateValueRule.goal(disjunct, forms, meter).stream())
-              .limit(MOST_DISJUNCTS)
-              .anyMatch(goal -> shows(goal, it.reached()));
       case Derivation.FirstTime it ->
           about(it.processes(), term).stream()
               .limit(MOST_DISJUNCTS)

@@ -6,17 +6,25 @@ import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
 /** Adds up by how much each event changes a sum. */
 public final class EventWeightsBuilder {
-  /** With changes at more than one event in so many, an array is quicker than a hash table. */
+  /** With a message for more than one event in so many, an array is quicker than sorting. */
   private static final int DENSE = 64;
 
   private final Run run;
   private final Meter meter;
   private final long[] dense;
-  private final Int2LongOpenHashMap sparse = new Int2LongOpenHashMap();
+
+  /** Without the array: what has been added, which may have an event twice. */
+  private final IntArrayList events = new IntArrayList();
+
+  private final LongArrayList amounts = new LongArrayList();
+  private boolean ascending = true;
   private long constant;
 
   EventWeightsBuilder(Run run, boolean isDense, Meter meter) {
@@ -29,10 +37,7 @@ public final class EventWeightsBuilder {
   public static EventWeightsBuilder ofLinearParts(GroundTerm term, Run run, Meter meter) {
     long changes = 0;
     for (Part part : Inequality.partsOf(term)) {
-      changes +=
-          part.term() instanceof Traffic traffic
-              ? 2L * traffic.messages().length
-              : part.term() instanceof Local local ? local.pieces() : 4;
+      changes += part.term() instanceof Traffic traffic ? 2L * traffic.messages().length : 0;
     }
     var table = new EventWeightsBuilder(run, changes * DENSE > run.events(), meter);
     table.addConstant(Inequality.constantOf(term));
@@ -48,7 +53,9 @@ public final class EventWeightsBuilder {
     if (dense != null) {
       dense[event] = Math.addExact(dense[event], amount);
     } else {
-      sparse.put(event, Math.addExact(sparse.get(event), amount));
+      ascending &= events.isEmpty() || events.topInt() <= event;
+      events.add(event);
+      amounts.add(amount);
     }
   }
 
@@ -81,12 +88,12 @@ public final class EventWeightsBuilder {
 
   /** The form of this sum plus something that lies between the two values. */
   public LinearForm toForm(long low, long high) {
-    int[] events = changingEvents();
-    long[] weights = new long[events.length];
+    collect();
+    int[] events = this.events.toIntArray();
+    long[] weights = amounts.toLongArray();
     long unit = 0;
-    for (int i = 0; i < events.length; i++) {
-      weights[i] = dense != null ? dense[events[i]] : sparse.get(events[i]);
-      unit = unit == 1 ? 1 : gcd(weights[i], unit);
+    for (int i = 0; i < events.length && unit != 1; i++) {
+      unit = gcd(weights[i], unit);
     }
     unit = events.length == 0 ? 1 : Long.signum(weights[0]) * unit;
     for (int i = 0; unit != 1 && i < events.length; i++) {
@@ -99,22 +106,41 @@ public final class EventWeightsBuilder {
         Math.addExact(constant, high));
   }
 
-  private int[] changingEvents() {
-    if (dense == null) {
-      meter.charge(10L * sparse.size());
-      return sparse.keySet().intStream().filter(event -> sparse.get(event) != 0).sorted().toArray();
+  /** Leaves in the lists each event that changes the sum, once and in order. */
+  private void collect() {
+    if (dense != null) {
+      meter.charge(dense.length);
+      for (int event = 0; event < dense.length; event++) {
+        if (dense[event] != 0) {
+          events.add(event);
+          amounts.add(dense[event]);
+        }
+      }
+      return;
     }
-    meter.charge(dense.length);
+    if (!ascending) {
+      sort();
+    }
     int count = 0;
-    for (long weight : dense) {
+    for (int next = 0; next < events.size(); ) {
+      int event = events.getInt(next);
+      long weight = 0;
+      for (; next < events.size() && events.getInt(next) == event; next++) {
+        weight = Math.addExact(weight, amounts.getLong(next));
+      }
+      events.set(count, event);
+      amounts.set(count, weight);
       count += weight != 0 ? 1 : 0;
     }
-    int[] events = new int[count];
-    for (int event = 0, found = 0; found < count; event++) {
-      events[found] = event;
-      found += dense[event] != 0 ? 1 : 0;
-    }
-    return events;
+    events.size(count);
+    amounts.size(count);
+  }
+
+  private void sort() {
+    meter.charge(10L * events.size());
+    long[] keys = events.intStream().asLongStream().toArray();
+    LongArrays.radixSort(keys, amounts.elements(), 0, keys.length);
+    Arrays.setAll(events.elements(), i -> i < keys.length ? (int) keys[i] : 0);
   }
 
   private static long gcd(long a, long b) {

@@ -53,7 +53,7 @@ public sealed interface GroundTerm {
    */
   record Local(int process, int[] states, long[] values, int first, int last, long min, long max)
       implements GroundTerm {
-    static GroundTerm of(int process, int[] states, long[] values, int first, int last) {
+    public static GroundTerm of(int process, int[] states, long[] values, int first, int last) {
       long min = values[first];
       long max = min;
       for (int piece = first + 1; piece <= last; piece++) {

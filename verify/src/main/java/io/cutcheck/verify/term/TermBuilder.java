@@ -26,7 +26,6 @@ public final class TermBuilder extends ArithmeticBuilder {
   private static final long MAX_LIFTED_SIZE = 1 << 20;
   private static final long MAX_LIFTED_PRODUCT = 1 << 12;
   private static final long MAX_LIFTED_NESTED = 1 << 15;
-  private static final int MANY_OPERANDS = 16;
 
   private final Map<GroundTerm, GroundTerm> negations = new IdentityHashMap<>(2);
 
@@ -120,13 +119,6 @@ public final class TermBuilder extends ArithmeticBuilder {
 
   public GroundTerm difference(GroundTerm a, GroundTerm b) {
     return sum(0, List.of(new Part(1, a), new Part(-1, b)));
-  }
-
-  /** As {@link #atLeast}, but a minimum or maximum of many terms stays whole, and can be shared. */
-  public GroundTerm atLeastShared(GroundTerm a, GroundTerm b) {
-    return a instanceof Extreme && a.operands().size() > MANY_OPERANDS
-        ? binary(Basic.AT_LEAST, a, b)
-        : atLeast(a, b);
   }
 
   public GroundTerm atLeast(GroundTerm a, GroundTerm b) {

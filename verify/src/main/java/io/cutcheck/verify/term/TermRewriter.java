@@ -75,8 +75,7 @@ public abstract class TermRewriter {
         GroundTerm reached = terms.atLeast(first, it.bound());
         yield it.reached() ? reached : terms.not(reached);
       }
-      case Binary it when it.operation() == Basic.AT_LEAST ->
-          terms.atLeastShared(first, operands.get(1));
+      case Binary it when it.operation() == Basic.AT_LEAST -> terms.atLeast(first, operands.get(1));
       case Binary it -> terms.binary(it.operation(), first, operands.get(1));
       case Choice _ -> terms.choice(first, operands.get(1), operands.get(2));
     };

@@ -3,19 +3,38 @@ package io.cutcheck.verify.term;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.order.Windows;
 import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.term.GroundTerm.Binary;
+import io.cutcheck.verify.term.GroundTerm.Choice;
+import io.cutcheck.verify.term.GroundTerm.Constant;
+import io.cutcheck.verify.term.GroundTerm.Extreme;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
+import io.cutcheck.verify.term.GroundTerm.Sum;
+import io.cutcheck.verify.term.GroundTerm.Threshold;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
- * Bounds on terms in a list of windows. A piece of a local, or a message in flight, is possible in
- * one stretch of windows. So each adds only the changes of its bound from one window to the next,
- * and a sum costs its pieces plus the windows, not their product.
+ * Interval arithmetic on terms, one operator at a time through a list of windows. A piece of a
+ * local, or a message in flight, is possible in one stretch of windows. So each adds only the
+ * changes of its bound from one window to the next, and a sum costs its pieces plus the windows,
+ * not their product.
  */
-public final class WindowBounds extends RangeBounds {
+public final class WindowBounds {
+  private static final int MOST_REMEMBERED = 1 << 21;
+
+  private final int size;
+  private final Meter meter;
+  private final Map<GroundTerm, long[]> ceilings = new IdentityHashMap<>(8);
+  private final Map<GroundTerm, long[]> floors = new IdentityHashMap<>(8);
+  private final Map<GroundTerm, BitSet> possibleLocals = new IdentityHashMap<>(8);
   private final Run run;
   private final Windows windows;
 
@@ -24,7 +43,8 @@ public final class WindowBounds extends RangeBounds {
   private int[] gone = new int[16];
 
   public WindowBounds(Run run, Windows windows, Meter meter) {
-    super(windows.size(), meter);
+    this.size = windows.size();
+    this.meter = meter;
     this.run = run;
     this.windows = windows;
   }
@@ -34,9 +54,140 @@ public final class WindowBounds extends RangeBounds {
     return new WindowBounds(run, windows, meter).possible(condition, windows.occupied()).isEmpty();
   }
 
-  /** The totals fit 64 bits, as the bounds of their sum do, so any wrapping cancels. */
-  @Override
-  protected long[] boundOfLinear(List<Part> parts, boolean above) {
+  /** Those of the windows in which the condition may be true, as a new set. */
+  public BitSet possible(GroundTerm condition, BitSet among) {
+    meter.charge(8 + size / 64);
+    if (condition instanceof Extreme junction && junction.greatest()) {
+      BitSet some = new BitSet();
+      junction.operands().forEach(operand -> some.or(possible(operand, among)));
+      return some;
+    }
+    if (condition instanceof Extreme junction) {
+      BitSet all = among;
+      for (int i = 0; i < junction.operands().size() && (i == 0 || !all.isEmpty()); i++) {
+        all = possible(junction.operands().get(i), all);
+      }
+      return all;
+    }
+    BitSet possible = possibleLocals.get(condition);
+    if (possible == null) {
+      long[] ceiling = bound(condition, true);
+      long[] words = new long[(size + 63) / 64];
+      for (int window = 0; window < size; window++) {
+        words[window / 64] |= (ceiling[window] > 0 ? 1L : 0L) << window;
+      }
+      possible = BitSet.valueOf(words);
+      if (condition instanceof Local) {
+        possibleLocals.put(condition, possible);
+      }
+    }
+    BitSet both = (BitSet) among.clone();
+    both.and(possible);
+    return both;
+  }
+
+  /** For each window, a bound on the term from above or from below. Shared: only read it. */
+  public long[] bound(GroundTerm term, boolean above) {
+    Map<GroundTerm, long[]> known = above ? ceilings : floors;
+    long[] bounds = known.get(term);
+    meter.charge(8 + size);
+    if (bounds == null) {
+      bounds = compute(term, above);
+      if ((long) known.size() * size > MOST_REMEMBERED) {
+        known.clear();
+      }
+      known.put(term, bounds);
+    }
+    return bounds;
+  }
+
+  private long[] compute(GroundTerm term, boolean above) {
+    if (term instanceof Local || term instanceof Traffic) {
+      return boundOfLinear(List.of(new Part(1, term)), above);
+    }
+    long[] bounds = new long[size];
+    switch (term) {
+      case Constant _, Local _, Traffic _ -> Arrays.fill(bounds, term.min());
+      case Sum sum -> add(bounds, sum, above);
+      case Extreme it -> pick(bounds, it.operands(), it.greatest(), above);
+      case Threshold it -> {
+        long[] values = bound(it.term(), above == it.reached());
+        for (int window = 0; window < size; window++) {
+          bounds[window] = values[window] >= it.bound() == it.reached() ? 1 : 0;
+        }
+      }
+      case Choice it -> choose(bounds, it, above);
+      case Binary it -> binary(bounds, it, above);
+    }
+    return bounds;
+  }
+
+  /** The parts of a wide sum are seldom shared, so its linear ones are taken together. */
+  private void add(long[] bounds, Sum sum, boolean above) {
+    Arrays.fill(bounds, sum.constant());
+    List<Part> linear = new ArrayList<>();
+    for (Part part : sum.parts()) {
+      if (sum.parts().size() > 2 && part.isLinear()) {
+        linear.add(part);
+      } else {
+        add(bounds, part.factor(), bound(part.term(), above == part.factor() > 0));
+      }
+    }
+    if (!linear.isEmpty()) {
+      add(bounds, 1, boundOfLinear(linear, above));
+    }
+  }
+
+  /** The totals lie between the bounds of the sum's parts, so any wrapping on the way cancels. */
+  private void add(long[] bounds, long factor, long[] values) {
+    for (int window = 0; window < size; window++) {
+      bounds[window] += factor * values[window];
+    }
+  }
+
+  private void pick(long[] bounds, List<GroundTerm> operands, boolean greatest, boolean above) {
+    Arrays.fill(bounds, greatest ? Long.MIN_VALUE : Long.MAX_VALUE);
+    for (GroundTerm operand : operands) {
+      long[] values = bound(operand, above);
+      for (int window = 0; window < size; window++) {
+        bounds[window] =
+            greatest
+                ? Math.max(bounds[window], values[window])
+                : Math.min(bounds[window], values[window]);
+      }
+    }
+  }
+
+  private void choose(long[] bounds, Choice choice, boolean above) {
+    pick(bounds, List.of(choice.then(), choice.otherwise()), above, above);
+    long[] least = bound(choice.condition(), false);
+    long[] most = bound(choice.condition(), true);
+    long[] then = bound(choice.then(), above);
+    long[] otherwise = bound(choice.otherwise(), above);
+    for (int window = 0; window < size; window++) {
+      bounds[window] =
+          least[window] > 0 ? then[window] : most[window] == 0 ? otherwise[window] : bounds[window];
+    }
+  }
+
+  private void binary(long[] bounds, Binary binary, boolean above) {
+    long[] leftLow = bound(binary.left(), false);
+    long[] leftHigh = bound(binary.left(), true);
+    long[] rightLow = bound(binary.right(), false);
+    long[] rightHigh = bound(binary.right(), true);
+    for (int window = 0; window < size; window++) {
+      bounds[window] =
+          binary
+              .operation()
+              .bound(above, leftLow[window], leftHigh[window], rightLow[window], rightHigh[window]);
+    }
+  }
+
+  /**
+   * For each window, a bound on a sum of locals and messages. The totals fit 64 bits, as the bounds
+   * of their sum do, so any wrapping cancels.
+   */
+  private long[] boundOfLinear(List<Part> parts, boolean above) {
     long[] changes = new long[size + 1];
     for (Part part : parts) {
       boolean greatest = above == part.factor() > 0;
@@ -90,18 +241,13 @@ public final class WindowBounds extends RangeBounds {
       int message = traffic.messages()[i];
       long weight = traffic.weights()[i];
       boolean mayBe = weight > 0 == greatest;
-      int from = firstWindow(run.send(message), mayBe);
-      int to = run.receive(message) == Run.LOST ? size : firstWindow(run.receive(message), !mayBe);
+      int receive = run.receive(message);
+      int from = windows.firstWith(run, run.send(message), mayBe);
+      int to = receive == Run.LOST ? size : windows.firstWith(run, receive, !mayBe);
       if (from < to) {
         changes[from] += factor * weight;
         changes[to] -= factor * weight;
       }
     }
-  }
-
-  private int firstWindow(int event, boolean may) {
-    int process = run.processOf(event);
-    int state = event - run.first(process) + 1;
-    return may ? windows.mayReach(process, state) : windows.mustReach(process, state);
   }
 }

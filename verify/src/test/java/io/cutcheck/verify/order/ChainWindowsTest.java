@@ -2,6 +2,7 @@ package io.cutcheck.verify.order;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRuns;
@@ -23,7 +24,7 @@ class ChainWindowsTest {
     for (int seed = 0; seed < 2000; seed++) {
       Random random = new Random(seed);
       Trace trace = RandomRuns.tiny(seed).trace();
-      var order = new HappenedBefore(new TraceRun(trace), Optional.empty());
+      var order = new RunClocks(new TraceRun(trace)).order(ClockSkew.UNBOUNDED);
       int events = order.run().events();
       List<int[]> all =
           new BruteForce(trace)

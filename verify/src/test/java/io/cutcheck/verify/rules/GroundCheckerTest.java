@@ -17,13 +17,13 @@ import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Verifier;
+import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.ground.Grounding;
 import io.cutcheck.verify.ground.GroundingCache;
 import io.cutcheck.verify.induction.ConservationCheck;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.RunClocks;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.run.Ticks;
 import io.cutcheck.verify.run.TraceRun;
 import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.term.GroundTerm;
@@ -69,7 +69,7 @@ class GroundCheckerTest {
   private record Trial(HappenedBefore order, BruteForce truth, String predicate, Random random) {
     GroundChecker checker() {
       return new GroundChecker(
-          order, new GroundingCache(order.run()), new RunClocks(order.run()), Verifier.STEPS);
+          order, new GroundingCache(new RunColumns(order.run())), Verifier.STEPS);
     }
 
     Query query(String modality) {
@@ -89,7 +89,7 @@ class GroundCheckerTest {
               Grounding.of(
                   query.predicate(),
                   trial.order,
-                  new GroundingCache(run),
+                  new GroundingCache(new RunColumns(run)),
                   new TermBuilder(meter, !byInduction),
                   meter);
           if (byInduction) {
@@ -185,7 +185,7 @@ class GroundCheckerTest {
         String predicate = i < RARE_FORMS.size() ? RARE_FORMS.get(i) : queries.predicate();
         ClockSkew skew = queries.skew();
         if (fitter.fit(Question.adHoc("possibly " + predicate).withSkew(skew)).error().isEmpty()) {
-          var order = new HappenedBefore(run, skew.bound().map(bound -> Ticks.of(run, bound)));
+          var order = new RunClocks(run).order(skew);
           try {
             check.accept(new Trial(order, new BruteForce(trace, skew), predicate, random));
           } catch (AssertionError | RuntimeException e) {
