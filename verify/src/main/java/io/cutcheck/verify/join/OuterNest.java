@@ -45,6 +45,9 @@ final class OuterNest extends Nest {
 
   /** A cut of the context's box at which the block is true, or nothing if there is none. */
   static Optional<int[]> trueCut(BlockContext context, JoinPlan plan, Block block) {
+    if (block.conjuncts().stream().anyMatch(it -> ValueCombinations.refute(context, it))) {
+      return Optional.empty();
+    }
     var nest = new OuterNest(context, plan, block);
     context.outerNames =
         BindingOrder.withNamedProcesses(nest.block, BindingOrder.of(nest.block, plan));

@@ -13,8 +13,10 @@ import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.limits.InvalidStep;
 import io.cutcheck.verify.order.CutBox;
 import io.cutcheck.verify.run.TraceRun;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
@@ -22,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -116,6 +119,22 @@ class LargeBucketsTest {
         "any(p.x - max(s.x for s in history(prev(p))) + q.x >= %d for p, q in pairs(procs))",
         "any(sum(q.store[k] for q in procs) + p.x >= %d for p in procs for k in p.store)",
         "any(count(q.store[m.key] >= m.v for q in procs) + m.v >= %d for m in inflight)",
+        "any(p.x * q.x - q.team == 397 and p.x + q.x >= %d or p.x + q.x >= %1$d + 9"
+            + " for p, q in pairs(procs))",
+        "any(p.x + sum(e.x - 20 for e in events if e.team == p.team) >= %d for p in procs)",
+        "any(p.x + count(e.team == p.team for e in events) >= %d for p in procs)",
+        "any(m.v + sum(n.v - 20 for n in received if n.key == m.key) >= %d for m in inflight)",
+        "any(m.v - min(n.v for n in sent if n.key == m.key and n != m) >= %d for m in inflight)",
+        "any(min(q.store[m.key] + 1 for q in procs if q.team < 2) + m.v >= %d for m in inflight)",
+        "any(p.x - min(s.x for s in history(p) if s.store[k] > 9) >= %d for p in procs"
+            + " for k in p.store)",
+        "any(q.seen[k] + p.store[k] >= %d for p, q in pairs(procs) for k in p.store if k in"
+            + " q.seen)",
+        "any(m.key in prev(e).store and e.x + prev(e).store[m.key] >= %d and name(e) == dst(m)"
+            + " for m in inflight for e in events)",
+        "any(m.v + n.v >= %d and before(receiver(m), sender(n)) and m.key == \"k1\" for m in"
+            + " received for n in inflight)",
+        "all(p.x < 48 for p in procs) and any(p.x + q.x >= %d for p, q in pairs(procs))",
         "sum(p.x for p in procs) - 200 >= %d"
       })
   void findsTheExactThresholdOnARunOfManyProcesses(String template) {
@@ -152,6 +171,41 @@ class LargeBucketsTest {
     }
   }
 
+  @Test
+  void anEquationIsTriedOnAllValuesOfItsVariables() {
+    Trace trace = tokenRun(0);
+    var run = new TraceRun(trace);
+    var truth = new BruteForce(trace);
+    for (int product = 380; product < 420; product++) {
+      Query query =
+          Queries.parse("possibly any(p.x * q.x == " + product + " for p, q in pairs(procs))");
+      var predicate = new CheckedPredicate(query.predicate(), ClockSkew.UNBOUNDED);
+      assertThat(
+              new JoinChecker(run)
+                  .trueCut(predicate, CutBox.whole(run), JoinPlan.AS_WRITTEN, Meter.unlimited())
+                  .isPresent())
+          .as(query.text())
+          .isEqualTo(truth.cuts().stream().anyMatch(cut -> truth.isTrue(query, cut)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0 18", "-1 0", "2 1", "1 1", "0 1,1 2"})
+  void aPlanWithMalformedGroupsIsRefused(String text) {
+    List<int[]> groups =
+        Stream.of(text.split(","))
+            .map(group -> Stream.of(group.split(" ")).mapToInt(Integer::parseInt).toArray())
+            .toList();
+    var run = new TraceRun(tokenRun(0));
+    var predicate =
+        new CheckedPredicate(Queries.parse("possibly false").predicate(), ClockSkew.UNBOUNDED);
+    var plan = new JoinPlan(List.of(), groups);
+    assertThatThrownBy(
+            () ->
+                new JoinChecker(run).trueCut(predicate, CutBox.whole(run), plan, Meter.unlimited()))
+        .isInstanceOf(InvalidStep.class);
+  }
+
   /** Two tokens wander among six teams of three, mostly within a team, so that cuts stay few. */
   private static Trace tokenRun(int seed) {
     var random = new Random(seed);
@@ -169,7 +223,7 @@ class LargeBucketsTest {
           random.nextInt(5) == 0 ? random.nextInt(18) : process / 3 * 3 + random.nextInt(3);
       String line =
           """
-          {"ts":%d,"recv":[%s],"set":{"x":%d,"store":{"k%d":%d}},\
+          {"ts":%d,"recv":[%s],"set":{"x":%d,"store":{"k%d":%d},"seen":{"k%d":%s}},\
           "send":[{"id":"m%1$d","to":"n%d","data":{"key":"k%d","v":%d}}]}
           """
               .formatted(
@@ -178,6 +232,8 @@ class LargeBucketsTest {
                   random.nextInt(50),
                   random.nextInt(3),
                   random.nextInt(50),
+                  3 - random.nextInt(3),
+                  random.nextInt(3) == 0 ? null : random.nextInt(50),
                   holders[token],
                   random.nextInt(2),
                   random.nextInt(50));
