@@ -18,6 +18,7 @@ import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.meter.SafePoint;
+import io.cutcheck.query.proof.Binding;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Verifier;
 import io.cutcheck.verify.limits.CheckerLimitReached;
@@ -92,21 +93,18 @@ public final class Checker {
    */
   public Verdict check(Question question, CheckOptions options) {
     long start = System.nanoTime();
-    Map<String, Long> stats = new HashMap<>();
-    Verdict verdict = decide(question, options);
-    if (verdict.status() == Status.HELD) {
-      long decided = System.nanoTime();
-      verdict =
-          explainer(question.query(), question.skew(), options.safePoint())
-              .complete(verdict, question, certifier);
-      stats.put("reason_millis", millisSince(decided));
-    }
+    Verdict verdict = answer(question, options, true);
+    Map<String, Long> stats = new HashMap<>(verdict.stats());
     stats.put("millis", millisSince(start));
     return verdict.withStats(stats);
   }
 
   /** As {@link #check}, but with any confirmed witness and no reason: for follow-up questions. */
   public Verdict decide(Question question, CheckOptions options) {
+    return answer(question, options, false);
+  }
+
+  private Verdict answer(Question question, CheckOptions options, boolean explained) {
     Fit fit = fitter.fit(question);
     if (fit.error().isPresent()) {
       QueryError error = fit.error().get();
@@ -119,7 +117,14 @@ public final class Checker {
     Decision decision =
         detector.decide(
             fit.query(), question.skew(), budget, options.workers().spillingTo(options.spill()));
-    return publish(question, decision, warnings(fit, decision), budget, options);
+    Verdict verdict = publish(question, decision, warnings(fit, decision), budget, options);
+    if (explained && verdict.status() == Status.HELD && decision instanceof Decision.Held held) {
+      long start = System.nanoTime();
+      return explainer(question.query(), question.skew(), held.tuple(), options.safePoint())
+          .complete(verdict, question, certifier)
+          .withStats(Map.of("reason_millis", millisSince(start)));
+    }
+    return verdict;
   }
 
   /** A {@code definitely} that is true at the empty cut gets that cut as its witness. */
@@ -174,7 +179,12 @@ public final class Checker {
 
   /** Explains the cuts at which a query's predicate is true. */
   public WitnessExplainer explainer(Query query, ClockSkew skew, SafePoint safePoint) {
-    return new WitnessExplainer(trace, detector.traceUnder(skew), query, skew, safePoint);
+    return explainer(query, skew, List.of(), safePoint);
+  }
+
+  private WitnessExplainer explainer(
+      Query query, ClockSkew skew, List<Binding> hints, SafePoint safePoint) {
+    return new WitnessExplainer(trace, detector.traceUnder(skew), query, skew, hints, safePoint);
   }
 
   /** How a query would be decided, and the warnings that its verdict would carry. */

@@ -10,6 +10,7 @@ import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.meter.SafePoint;
+import io.cutcheck.query.proof.Binding;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.run.TraceRun;
@@ -24,9 +25,15 @@ import java.util.function.Predicate;
  * that is in proportion to the run's size, so they are the same on every machine.
  *
  * @param ordered the trace, with the ticks of the bound on skew if there is one
+ * @param hints the members that made a join true, which the evaluator tries first
  */
 public record WitnessExplainer(
-    Trace trace, Trace ordered, Query query, ClockSkew skew, SafePoint safePoint) {
+    Trace trace,
+    Trace ordered,
+    Query query,
+    ClockSkew skew,
+    List<Binding> hints,
+    SafePoint safePoint) {
   private static final long STEPS = 10_000_000;
   private static final long STEPS_PER_EVENT = 25;
 
@@ -42,7 +49,7 @@ public record WitnessExplainer(
       if (!Arrays.equals(witness.cut(), found)) {
         Meter meter = certifier.meter(0, safePoint);
         Optional<String> fault =
-            certifier.verifier().witnessFault(question, witness.cut(), List.of(), meter);
+            certifier.verifier().witnessFault(question, witness.cut(), hints, meter);
         if (fault.isPresent()) {
           throw new Unconfirmed(question, "minimizing the witness", fault.get());
         }
@@ -80,13 +87,16 @@ public record WitnessExplainer(
 
   Witness minimize(int[] cut, Predicate<CutEvaluator> test) {
     Meter meter = Meter.of(steps(), safePoint);
-    var evaluator = new CutEvaluator(new TraceRun(trace), cut, skew, meter);
+    var evaluator = evaluator(cut, meter);
     return new WitnessMinimizer(ordered, it -> test.test(evaluator.at(it)), meter).minimize(cut);
   }
 
   CutEvaluator evaluatorOfFacts(int[] cut) {
-    return new CutEvaluator(
-        new TraceRun(trace), cut, skew, Meter.of(MORE_FOR_FACTS * steps(), safePoint));
+    return evaluator(cut, Meter.of(MORE_FOR_FACTS * steps(), safePoint));
+  }
+
+  private CutEvaluator evaluator(int[] cut, Meter meter) {
+    return new CutEvaluator(new TraceRun(trace), cut, skew, meter).trying(hints);
   }
 
   private long steps() {

@@ -101,6 +101,27 @@ class BrowserTest {
   }
 
   @Test
+  void aBrokenLawOpensOnTheDuplicateDelivery() throws IOException {
+    Path run =
+        run(
+            "topups",
+            "{\"init\":{\"credit\":900,\"holds_lease\":true}}\n"
+                + "{\"set\":{\"credit\":860},\"send\":[{\"id\":\"t\",\"to\":\"b\",\"data\":{\"credit\":40}}]}\n",
+            "{\"recv\":[\"t\"],\"set\":{\"credit\":40,\"holds_lease\":true}}\n"
+                + "{\"recv_again\":[\"t\"],\"set\":{\"credit\":80}}\n");
+    submit("books", run);
+    open("runs/topups");
+    type("possibly sum(p.credit for p in procs) + sum(m.credit for m in inflight) != 900");
+    browser.press(Keys.ENTER);
+    browser.awaitText(".guilty", "recv_again");
+    assertThat(browser.texts(".lead")).singleElement().asString().contains("b.jsonl:2", "(+40)");
+    assertThat(browser.texts(".message-label")).contains("duplicate delivery");
+    assertThat(browser.texts(".band.deciding")).containsExactly("credit = 80");
+    browser.find("[data-event='b:2'] .culprit");
+    browser.assertAccessible();
+  }
+
+  @Test
   void aLinkKeepsTheLanesAndThePlace() {
     open("runs/leases/checks/suite/two_leases?all=true");
     browser.find(".name:not(.deciding) .fold").click();

@@ -127,7 +127,9 @@ final class MessageSelector {
         + (open.get(messages.destination(message)) ? 1 : 0);
   }
 
-  /** With a second arrow for each message that the culprit receives again. */
+  /**
+   * With a second arrow, first in line for a label, for each message that the culprit gets again.
+   */
   private List<DiagramWindow.Arrow> arrows(Set<Integer> chosen) {
     Stream<DiagramWindow.Arrow> duplicates =
         IntStream.of(messages.redeliveredBy(focus.culprit()))
@@ -136,9 +138,9 @@ final class MessageSelector {
                     selection.has(messages.sendEvent(message)) && selection.has(focus.culprit()))
             .mapToObj(message -> arrow(message, focus.culprit(), "duplicate delivery"));
     return Stream.concat(
+            duplicates,
             chosen.stream()
-                .map(it -> arrow(it, messages.receiveEvent(it), focus.messages().get(it))),
-            duplicates)
+                .map(it -> arrow(it, messages.receiveEvent(it), focus.messages().get(it))))
         .toList();
   }
 

@@ -41,15 +41,15 @@ export function arrow(message, space) {
   message.fields);
 }
 
-/** What the deciding messages carry, where they cross the cut, for as many as have room. */
+/** What the deciding messages carry, at the cut or else halfway, for as many as have room. */
 export function messageLabels(messages, space) {
-  const cut = space.x(-0.5);
   const taken = [];
-  return space.shows(cut) && messages.filter((message) => message.deciding && message.in_flight).map((message) => {
+  return messages.filter((message) => message.deciding).map((message) => {
     const { x1, y1, x2, y2, loop } = endpoints(message, space);
-    const y = loop ? y1 - 18 : y1 + ((y2 - y1) * (cut - x1)) / (x2 - x1);
-    if (taken.some((other) => Math.abs(other - y) < 17)) return null;
+    const x = message.in_flight ? space.x(-0.5) : (x1 + x2) / 2;
+    const y = loop ? y1 - 18 : y1 + ((y2 - y1) * (x - x1)) / (x2 - x1 || 1);
+    if (!space.shows(x) || taken.some((other) => Math.abs(other - y) < 17)) return null;
     taken.push(y);
-    return svg('g.message-label', pill(cut, y, clipped(message.deciding, 2 * space.gap), 16));
+    return svg('g.message-label', pill(x, y, clipped(message.deciding, message.in_flight ? 2 * space.gap : 220), 16));
   });
 }

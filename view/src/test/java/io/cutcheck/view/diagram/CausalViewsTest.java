@@ -151,7 +151,7 @@ class CausalViewsTest {
             "possibly proc(\"b\").n > 1");
     assertThat(window.messages())
         .extracting(DiagramWindow.Arrow::deciding)
-        .containsExactly(null, "duplicate delivery");
+        .containsExactly("duplicate delivery", null);
   }
 
   private static DiagramWindow opening(Map<String, String> logs, String query) throws Exception {
