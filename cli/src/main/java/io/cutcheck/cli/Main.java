@@ -57,6 +57,7 @@ public final class Main {
               List.of(
                   SubmitCommand.class,
                   DigestCommand.class,
+                  IssuesCommand.class,
                   ListCommand.class,
                   CancelCommand.class,
                   PinCommand.class,

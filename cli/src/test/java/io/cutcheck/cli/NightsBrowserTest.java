@@ -6,8 +6,10 @@ import io.cutcheck.testkit.Eventually;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,23 +71,57 @@ class NightsBrowserTest {
     long fetched = assertSmallAndAccessible("home", 0);
 
     browser.find("a.name").click();
-    browser.awaitText(".changes h3", "1 still failing");
+    browser.awaitText("h2.issues", "1 new, 0 back, 1 ongoing");
+    assertThat(browser.texts(".issue .badge")).first().isEqualTo("✕new");
+    browser.awaitText(".tags", "commit=");
     browser.awaitText(".trait", "disk=slow");
     Eventually.holds(
         "both nights to be grouped",
-        () -> browser.texts("h2").stream().noneMatch(text -> text.contains("being grouped")));
+        () -> browser.texts(".heading").stream().noneMatch(text -> text.contains("being grouped")));
     fetched = assertSmallAndAccessible("batch", fetched);
 
-    browser.find(".groups li:not(:has(.new)) .smallest").click();
+    browser.findByText(".issue", "after \"crash\"", ".example").click();
     browser.find(".cut.witness");
     assertThat(browser.texts(".event[data-event^='n3:'] .label"))
         .containsExactly("on request_vote", "crash", "on request_vote");
+
+    browser.awaitText(".guilty", "\"state\": \"leader\"");
+    browser.find(".event[data-event^='n2:'] .culprit");
 
     browser.findByText("tr:has(button)", "\"crash\"", "button").click();
     browser.awaitText(
         ".detail", "n3.jsonl:3{\"label\": \"crash\", \"set\": {\"voted_for\": \"\"}}");
     browser.find(".event.chosen");
     assertSmallAndAccessible("verdict", fetched);
+    browser.assertNoErrors();
+  }
+
+  @Test
+  void anIssueHasALinkAndCanBeMutedAndMerged() throws Exception {
+    browser.open(url + "/#/suites/nightly/issues");
+    browser.awaitText(".issue .badge", "gone");
+    List<String> ids = browser.texts(".issue code");
+    browser.assertAccessible();
+    browser.find(".issue h3 a").click();
+    browser.awaitText("h1", "Issue " + ids.getFirst());
+    browser.open(browser.address());
+
+    browser.find("[name=note]").sendKeys("<b>PAY-412</b>");
+    browser.find("#mute").click();
+    browser.awaitText(".issue.muted .remark", "<b>PAY-412</b>");
+    browser.assertAccessible();
+    browser.find("#mute").click();
+    browser.find(".issue.failed");
+
+    browser.find("[name=into]").sendKeys("nonsense");
+    browser.find("#merge").click();
+    browser.awaitText(".note.failed", "nonsense");
+    browser.find("[name=into]").clear();
+    browser.find("[name=into]").sendKeys(ids.get(1));
+    browser.find("#merge").click();
+    browser.awaitText("h1", "Issue " + ids.get(1));
+    browser.find(".merged button").click();
+    browser.awaitText("h1", "Issue " + ids.getFirst());
     browser.assertNoErrors();
   }
 

@@ -30,6 +30,7 @@ class ObjectStoreTest {
     try (var s3 = startS3()) {
       Sample run = Sample.of(folder, "run", 1);
       String report;
+      String issue;
       try (var cluster = TestCluster.up(folder.resolve("first"), 3, s3.flags())) {
         run.upload(cluster.api(0)).assertIntact(cluster.api(1));
         cluster.api(2).put("/v1/runs/run?batch=night", run.bytes()).is(200);
@@ -37,6 +38,13 @@ class ObjectStoreTest {
         report = cluster.api(2).get(run.reportPath()).text();
         assertThat(cluster.underReplicated(0)).isZero();
         assertThat(cluster.node(0).data().resolve("store")).doesNotExist();
+
+        cluster.api(0).put("/v1/suites/fails", "[q]\nquery = 'possibly true'\n").is(201);
+        cluster.api(0).put("/v1/batches/night/checks/fails", "").is(202);
+        cluster.api(0).get("/v1/runs/run/checks/fails?wait=60").is(200);
+        JsonNode issues = cluster.api(1).get("/v1/suites/fails/issues").json();
+        issue = "/v1/suites/fails/issues/" + issues.at("/issues/0/id").asText();
+        cluster.api(2).put(issue + "/mute", "{\"note\":\"known\"}").is(204);
 
         cluster.api(0).put("/v1/runs/deleted", run.bytes()).is(201);
         cluster.api(1).send("DELETE", "/v1/runs/deleted", BodyPublishers.noBody()).is(204);
@@ -60,6 +68,9 @@ class ObjectStoreTest {
           assertThat(api.persist(run.reportPath()).is(200).text()).isEqualTo(report);
           assertThat(api.get("/v1/batches/night").json().get("runs")).hasToString("[\"run\"]");
           run.assertIntact(api);
+          api.put("/v1/batches/night/checks/fails", "").is(202);
+          api.get("/v1/runs/run/checks/fails?wait=60").is(200);
+          assertThat(api.get(issue).is(200).json().path("note").asText()).isEqualTo("known");
         }
       }
     }

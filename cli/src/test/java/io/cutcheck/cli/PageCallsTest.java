@@ -115,7 +115,8 @@ class PageCallsTest {
     assertThat(same.exit()).as(same.err()).isZero();
     Ran other = submitNight(suite, "wed", "{\"x\":0,\"y\":2}");
     assertThat(other.exit()).isEqualTo(1);
-    assertThat(other.err()).contains("new failure of over, as in wed: an event changing y");
+    assertThat(other.err())
+        .contains(" new, in 1 run (wed to wed): over, as in wed: an event changing y");
     assertThat(submitNight(suite, "thu", "{\"x\":0,\"y\":2}", "{\"x\":\"text\"}").exit())
         .as("an old failure does not excuse an invalid query")
         .isEqualTo(2);
@@ -126,7 +127,7 @@ class PageCallsTest {
         .isEqualTo(1);
     assertThat(cutcheck("digest", "tue", server, "--since=night").exit()).isEqualTo(2);
     assertThat(cutcheck("digest", "wed", server).out())
-        .contains("Since `tue`: **1 new**, 0 still failing, 1 stopped failing");
+        .contains("Since `tue`: 1 new, 0 back, 0 ongoing, 1 gone.");
   }
 
   private static Ran submitNight(Path suite, String batch, String... states) throws IOException {

@@ -86,6 +86,8 @@ class SecuredClusterTest {
     "PUT, /v1/runs/r/checks/x, WRITE",
     "PUT, /v1/batches/b/checks/x, WRITE",
     "DELETE, /v1/runs/r, WRITE",
+    "GET, /v1/suites/x/issues, READ",
+    "PUT, /v1/suites/x/issues/i/mute, WRITE",
     "POST, /admin/rebuild, ADMIN",
     "PUT, /v1/cluster/drain, ADMIN",
     "DELETE, /v1/cluster/drain, ADMIN",

@@ -13,6 +13,7 @@ import io.cutcheck.cluster.http.ClusterRoutes;
 import io.cutcheck.cluster.http.DigestRoutes;
 import io.cutcheck.cluster.http.DrainRoutes;
 import io.cutcheck.cluster.http.HttpServer;
+import io.cutcheck.cluster.http.IssueRoutes;
 import io.cutcheck.cluster.http.NodeStatus;
 import io.cutcheck.cluster.http.PageRoutes;
 import io.cutcheck.cluster.http.PeerRoutes;
@@ -30,6 +31,7 @@ import io.cutcheck.cluster.jobs.SuiteVersionTable;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.reports.IssueService;
 import io.cutcheck.cluster.s3.S3Service;
 import io.cutcheck.cluster.s3.SourceBuckets;
 import io.cutcheck.cluster.services.Handover;
@@ -150,8 +152,15 @@ public final class Node implements AutoCloseable {
     new CheckRoutes(lookup, jobs.submitter(), jobs.canceller(), jobs.reports()).addTo(routes);
     new BatchRoutes(lookup, jobs.submitter(), jobs.canceller(), housekeeping).addTo(routes);
     new PageRoutes(lookup, jobs).addTo(routes);
+    var issues = new IssueService(catalog, jobs.history(), lookup::storedSuite, tasks.clock());
+    new IssueRoutes(lookup, issues).addTo(routes);
     new DigestRoutes(
-            lookup, jobs.digests(), jobs.recentDigests(), jobs.history(), settings.place().url())
+            lookup,
+            jobs.digests(),
+            jobs.recentDigests(),
+            jobs.history(),
+            issues,
+            settings.place().url())
         .addTo(routes);
     new PeerRoutes(store, jobs).addTo(routes);
 

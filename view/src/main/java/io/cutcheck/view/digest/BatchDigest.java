@@ -1,5 +1,6 @@
 package io.cutcheck.view.digest;
 
+import io.cutcheck.view.issues.Issue;
 import java.util.List;
 import java.util.Map;
 
@@ -14,8 +15,10 @@ import java.util.Map;
  *     incomplete verdict
  * @param passed how many have only verdicts as expected, and no warning
  * @param ungrouped how many verdicts are in groups without a key because it is not yet read, here
- *     or in the earlier batch
- * @param since the earlier batch with which this one is compared, or null
+ *     or in an earlier batch
+ * @param since the latest of the earlier batches with which this one is compared, or null
+ * @param tags the commonest tags of its runs, such as the commit
+ * @param issues those that it has, and those that the batch before had; the most urgent first
  * @param notices what is wrong with whole runs
  * @param some the first of the runs, whatever their verdicts
  */
@@ -29,12 +32,11 @@ public record BatchDigest(
     int passed,
     int ungrouped,
     String since,
+    List<TagCount> tags,
+    List<Issue> issues,
     List<Group> notices,
     List<Row> queries,
     List<String> some) {
-
-  static final String NEW = "new";
-  static final String STILL_FAILING = "still_failing";
 
   /** The kinds of problem, the most severe first. */
   public enum Kind {
@@ -65,15 +67,14 @@ public record BatchDigest(
       int partlyConfirmed,
       boolean unreached,
       PeakSpread peak,
-      List<Group> groups,
-      List<Stopped> stopped) {
+      List<Group> groups) {
     boolean needsAttention() {
       return unreached || !groups.isEmpty();
     }
   }
 
-  /** A failure that so many runs of the earlier batch had, and that none has now. */
-  public record Stopped(String key, int before) {}
+  /** A tag, as {@code key=value}, that so many of the batch's runs have. */
+  public record TagCount(String tag, int runs) {}
 
   /** A tag that {@code runs} of a group have, but only {@code passingWith} of the passing runs. */
   public record CommonTag(String tag, int runs, int passingWith, int passing) {}
@@ -85,8 +86,7 @@ public record BatchDigest(
    * @param runs the first of them, from the smallest
    * @param fewestEvents the size of the smallest, or 0 where that is not known
    * @param leadUp the sorts of event that lie on the way to the failure in most of them
-   * @param change "new" or "still_failing"; null if it is no failure, or was not compared
-   * @param before how many runs of the earlier batch failed like this
+   * @param issue the id of the issue that it belongs to; null if it is no failure, or has none
    */
   public record Group(
       String kind,
@@ -96,8 +96,7 @@ public record BatchDigest(
       int fewestEvents,
       List<CommonTag> tags,
       List<String> leadUp,
-      String change,
-      int before) {}
+      String issue) {}
 
   /** For a chat or a ticket. Runs link to the page at {@code site}, unless that is empty. */
   public String markdown(String site) {

@@ -39,6 +39,19 @@ final class CommonTraits {
         .toList();
   }
 
+  /** The commonest tags. One that differs from run to run, as a seed does, is left out. */
+  static List<BatchDigest.TagCount> commonest(Map<String, Integer> counts, int runs) {
+    return counts.entrySet().stream()
+        .filter(tag -> tag.getValue() >= Math.min(runs, Math.max(FEWEST_RUNS, runs / 10)))
+        .sorted(
+            Map.Entry.<String, Integer>comparingByValue()
+                .reversed()
+                .thenComparing(Map.Entry.comparingByKey()))
+        .limit(2 * MOST_LISTED)
+        .map(tag -> new BatchDigest.TagCount(tag.getKey(), tag.getValue()))
+        .toList();
+  }
+
   /** The sorts of event that lie on the way to the failure in most of the group's runs. */
   static List<String> events(List<List<String>> leadUps) {
     return common(leadUps.stream(), leadUps.size()).keySet().stream().limit(MOST_LISTED).toList();

@@ -6,6 +6,11 @@ import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.view.digest.BatchDigest.Kind;
+import io.cutcheck.view.issues.Fingerprint;
+import io.cutcheck.view.issues.Issue;
+import io.cutcheck.view.issues.IssueTracker;
+import io.cutcheck.view.issues.NightFailures;
+import io.cutcheck.view.issues.NightFailures.Failure;
 import io.cutcheck.view.text.Truncation;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,11 +20,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Counts runs into a {@link BatchDigest}, which names only a bounded number of them. */
 public final class DigestAccumulator {
   private static final int LONGEST_QUERY = 2000;
+  private static final int MOST_ISSUES = 100;
 
   private final List<Question> questions;
   private final int mostNames;
@@ -30,6 +37,8 @@ public final class DigestAccumulator {
   private final int[] partlyConfirmed;
   private final RunGroups notices;
   private final List<String> some = new ArrayList<>();
+  private final Map<String, List<Failure>> failures = new LinkedHashMap<>();
+  private final Map<String, Integer> tags = new HashMap<>();
   private int runs;
   private int running;
   private int failed;
@@ -79,7 +88,7 @@ public final class DigestAccumulator {
 
   /** A run with a summary for each query. {@code warning} is the run's own, or null. */
   public void add(RunTraits run, List<VerdictSummary> verdicts, String warning) {
-    boolean fails = false;
+    List<Failure> ofRun = new ArrayList<>();
     boolean troubled = warning != null;
     for (int index = 0; index < verdicts.size(); index++) {
       VerdictSummary verdict = verdicts.get(index);
@@ -95,7 +104,11 @@ public final class DigestAccumulator {
                 run,
                 verdict.leadUp());
         ungrouped += verdict.key() == null ? 1 : 0;
-        fails |= kind == Kind.FAILED;
+        if (kind == Kind.FAILED) {
+          ofRun.add(
+              new Failure(
+                  new Fingerprint(questions.get(index).name(), verdict.key()), verdict.subjects()));
+        }
         troubled = true;
       } else if (verdict.status() != Status.RUNNING) {
         passing.get(index).add(run);
@@ -107,6 +120,9 @@ public final class DigestAccumulator {
     if (some.size() < mostNames) {
       some.add(run.name());
     }
+    failures.put(run.name(), ofRun);
+    run.tags().forEach(tag -> tags.merge(tag, 1, Integer::sum));
+    boolean fails = !ofRun.isEmpty();
     boolean runsOn = verdicts.stream().anyMatch(verdict -> verdict.status() == Status.RUNNING);
     runs++;
     running += runsOn ? 1 : 0;
@@ -150,7 +166,7 @@ public final class DigestAccumulator {
   }
 
   private int failedOf(int index) {
-    return groups.get(index).failures().values().stream().mapToInt(Integer::intValue).sum();
+    return groups.get(index).failures();
   }
 
   private int decidedOf(int index) {
@@ -179,22 +195,33 @@ public final class DigestAccumulator {
         questions.get(index).query().modality(), peaks.getOrDefault(index, List.of()), mostNames);
   }
 
-  /** The failures, for a later batch to be compared with. */
-  public Baseline baseline(String batch) {
-    Map<String, Map<String, Integer>> failures = new LinkedHashMap<>();
+  /** The failures, to be sorted into issues with those of other nights. */
+  public NightFailures failures(String batch, String suite) {
+    var night =
+        new NightFailures(
+            batch, suite, questions.stream().map(Question::name).collect(Collectors.toSet()));
+    failures.forEach(night::add);
     for (int index = 0; index < questions.size(); index++) {
-      failures.put(Baseline.identity(questions.get(index)), groups.get(index).failures());
+      if (decidedOf(index) < runs - rejected) {
+        night.addOpen(questions.get(index).name(), counts.get(index).containsKey(Status.RUNNING));
+      }
     }
-    return new Baseline(batch, failures, ungrouped, running);
+    return night;
   }
 
-  public BatchDigest digest(String batch, String suite, Optional<Baseline> earlier) {
+  /** The tracker's last night must be this batch's {@link #failures}. */
+  public BatchDigest digest(String batch, String suite, Optional<IssueTracker> tracker) {
     List<BatchDigest.Row> rows =
         IntStream.range(0, questions.size())
             .boxed()
             .sorted(Comparator.comparing(groups::get, RunGroups.MOST_SEVERE_FIRST))
-            .map(index -> row(index, earlier))
+            .map(index -> row(index, tracker))
             .toList();
+    List<NightFailures> earlier =
+        tracker
+            .map(IssueTracker::nights)
+            .map(all -> all.subList(0, all.size() - 1))
+            .orElse(List.of());
     return new BatchDigest(
         batch,
         suite,
@@ -203,21 +230,20 @@ public final class DigestAccumulator {
         failed,
         doubtful,
         passed,
-        ungrouped + earlier.map(Baseline::ungrouped).orElse(0),
-        earlier.map(Baseline::batch).orElse(null),
-        notices.list(List.of(), Optional.empty()),
+        ungrouped + earlier.stream().mapToInt(NightFailures::unread).sum(),
+        earlier.isEmpty() ? null : earlier.getLast().batch(),
+        CommonTraits.commonest(tags, runs),
+        tracker.map(IssueTracker::issues).orElse(List.of()).stream()
+            .filter(Issue::isRecent)
+            .limit(MOST_ISSUES)
+            .toList(),
+        notices.list(List.of(), _ -> null),
         rows,
         some);
   }
 
-  private BatchDigest.Row row(int index, Optional<Baseline> earlier) {
+  private BatchDigest.Row row(int index, Optional<IssueTracker> tracker) {
     Question question = questions.get(index);
-    Optional<Map<String, Integer>> before = earlier.map(baseline -> baseline.failuresOf(question));
-    // A failure has not stopped while a verdict that may show it is missing.
-    boolean allDecided =
-        decidedOf(index) > 0
-            && decidedOf(index)
-                == counts.get(index).values().stream().mapToInt(Integer::intValue).sum();
     Map<String, Integer> byWord = new LinkedHashMap<>();
     counts.get(index).forEach((status, count) -> byWord.put(status.word(), count));
     return new BatchDigest.Row(
@@ -230,7 +256,13 @@ public final class DigestAccumulator {
         partlyConfirmed[index],
         isUnreached(index),
         spreadOf(index),
-        groups.get(index).list(passing.get(index), before),
-        before.filter(_ -> allDecided).map(groups.get(index)::stopped).orElse(List.of()));
+        groups
+            .get(index)
+            .list(
+                passing.get(index),
+                key ->
+                    tracker
+                        .map(it -> it.issueOf(new Fingerprint(question.name(), key)))
+                        .orElse(null)));
   }
 }

@@ -3,8 +3,8 @@ package io.cutcheck.view.digest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import io.cutcheck.view.issues.Issue;
 import java.net.URLEncoder;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 
@@ -33,8 +33,17 @@ record DigestMarkdown(BatchDigest digest, String site) {
       text.append(
           "\nSome verdicts are counted but not yet grouped by reason; ask again for that.\n");
     }
-    if (digest.since() != null) {
-      text.append(changes());
+    if (!digest.tags().isEmpty()) {
+      text.append(
+          digest.tags().stream()
+              .map(
+                  it ->
+                      code(it.tag())
+                          + (it.runs() < digest.runs() ? " (" + runs(it.runs()) + ")" : ""))
+              .collect(joining(", ", "\nTags: ", ".\n")));
+    }
+    if (!digest.issues().isEmpty()) {
+      text.append(issues());
     }
     for (BatchDigest.Row row : digest.queries()) {
       if (row.needsAttention()) {
@@ -59,31 +68,63 @@ record DigestMarkdown(BatchDigest digest, String site) {
     return text.toString();
   }
 
-  private String changes() {
-    StringBuilder text = new StringBuilder();
-    List<String> changes =
-        digest.queries().stream()
-            .flatMap(row -> row.groups().stream())
-            .map(group -> String.valueOf(group.change()))
-            .toList();
+  private String issues() {
+    StringBuilder text = new StringBuilder("\n## Issues\n\n");
+    text.append(digest.since() == null ? "" : "Since " + code(digest.since()) + ": ");
     text.append(
-        "\nSince %s: **%d new**, %d still failing, %d stopped failing.\n"
-            .formatted(
-                code(digest.since()),
-                Collections.frequency(changes, BatchDigest.NEW),
-                Collections.frequency(changes, BatchDigest.STILL_FAILING),
-                digest.queries().stream().mapToInt(row -> row.stopped().size()).sum()));
-    String heading = "\n## Stopped failing\n\n";
-    for (BatchDigest.Row row : digest.queries()) {
-      for (BatchDigest.Stopped stopped : row.stopped()) {
-        text.append(heading)
-            .append(
-                "- %s, %s: was in %s\n"
-                    .formatted(code(row.name()), code(stopped.key()), runs(stopped.before())));
-        heading = "";
-      }
-    }
+        Issue.STATES.stream()
+            .map(
+                state ->
+                    digest.issues().stream().filter(it -> it.state().equals(state)).count()
+                        + " "
+                        + state)
+            .collect(joining(", ", "", ".\n\n")));
+    digest.issues().forEach(issue -> text.append(item(issue)));
     return text.toString();
+  }
+
+  private String item(Issue issue) {
+    String state =
+        issue.state()
+            + (issue.escalating() ? ", escalating" : "")
+            + (issue.muted() ? ", muted" : "");
+    String seen =
+        issue.runs() == 0
+            ? "last seen in " + code(issue.lastSeen())
+            : "in "
+                + runs(issue.runs())
+                + (issue.state().equals("new") ? "" : ", first seen in " + code(issue.firstSeen()));
+    Issue.Symptom lead = issue.symptoms().getFirst();
+    return "- %s %s, %s: %s, as by %s%s\n"
+            .formatted(
+                issue.alarming() ? "**" + state + "**" : state,
+                link(issue),
+                seen,
+                issue.symptoms().stream()
+                    .map(Issue.Symptom::question)
+                    .distinct()
+                    .map(DigestMarkdown::code)
+                    .collect(joining(", ")),
+                code(lead.key()),
+                issue.note() == null ? "" : ". Note: " + code(issue.note()))
+        + variants(issue);
+  }
+
+  private String variants(Issue issue) {
+    return issue.symptoms().stream()
+        .filter(it -> !issue.state().equals("new") && it.firstSeen().equals(digest.batch()))
+        .map(
+            it ->
+                "  - a rare variant, seen for the first time: %s, by %s\n"
+                    .formatted(code(it.question()), code(it.key())))
+        .collect(joining());
+  }
+
+  private String link(Issue issue) {
+    return site.isEmpty()
+        ? code(issue.id())
+        : "[%s](%s/#/suites/%s/issues/%s)"
+            .formatted(code(issue.id()), site, encoded(digest.suite()), issue.id());
   }
 
   private static String traits(BatchDigest.Group group) {
@@ -143,14 +184,9 @@ record DigestMarkdown(BatchDigest digest, String site) {
             .map(run -> linked ? link(run, query) : code(run))
             .collect(joining(", ", "", group.count() > group.runs().size() ? ", ..." : ""));
     String key = group.key().isEmpty() ? "" : ", " + code(group.key());
-    String change =
-        switch (group.change()) {
-          case null -> "";
-          case BatchDigest.NEW -> " (**new**)";
-          default -> String.format(Locale.ROOT, " (was %,d)", group.before());
-        };
+    String issue = group.issue() == null ? "" : " (issue " + code(group.issue()) + ")";
     return "- **%s** in %s%s%s: %s\n"
-            .formatted(group.kind(), runs(group.count()), change, key, names)
+            .formatted(group.kind(), runs(group.count()), issue, key, names)
         + traits(group);
   }
 

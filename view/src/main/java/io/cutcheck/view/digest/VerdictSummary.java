@@ -7,6 +7,7 @@ import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.view.digest.BatchDigest.Kind;
+import io.cutcheck.view.issues.Subjects;
 import io.cutcheck.view.text.Truncation;
 import java.util.List;
 import java.util.Optional;
@@ -18,8 +19,19 @@ import java.util.Optional;
  * @param leadUp the sorts of event on the way to its failure, each once
  */
 public record VerdictSummary(
-    Status status, boolean warned, boolean partlyConfirmed, String key, List<String> leadUp) {
+    Status status,
+    boolean warned,
+    boolean partlyConfirmed,
+    String key,
+    List<String> leadUp,
+    Subjects subjects) {
   static final int LONGEST_KEY = 200;
+
+  /** Of a verdict whose reason is not known. */
+  public VerdictSummary(
+      Status status, boolean warned, boolean partlyConfirmed, String key, List<String> leadUp) {
+    this(status, warned, partlyConfirmed, key, leadUp, Subjects.NONE);
+  }
 
   public static VerdictSummary of(Verdict verdict) {
     String warning = verdict.warnings().isEmpty() ? "" : verdict.warnings().getFirst();
@@ -45,7 +57,8 @@ public record VerdictSummary(
             .flatMap(found -> found.leadUp().stream())
             .map(event -> Truncation.truncate(event.description(), LONGEST_KEY).intern())
             .distinct()
-            .toList());
+            .toList(),
+        reason.map(Subjects::of).orElse(Subjects.NONE));
   }
 
   /** Null if the verdict needs no attention, or is still running. */

@@ -4,6 +4,7 @@ import { firstSuite, queryBox } from 'page/query-box.js';
 import { cancelButton, resumeButton } from 'page/cancel.js';
 import { copyButton, html, link, number, path, plural, refill, refresh, tile } from 'page/dom.js';
 import { groupRow } from 'page/groups.js';
+import { issuesOfBatch } from 'page/issues.js';
 import { runChips, runFinder } from 'page/home.js';
 import { coverage, peakSpread } from 'page/spread.js';
 import { badge, bar, description, severity, kindOf } from 'page/status.js';
@@ -34,26 +35,11 @@ function queryCard(row, digest, expand) {
     row.peak && peakSpread(row.peak, target), row.expect === 'sometimes' && coverage(row),
     row.partly_confirmed > 0 && html('p.note.warned',
       `The independent checker confirmed ${number(row.partly_confirmed)} of these only in part.`),
-    row.groups.length > 0 && html('ul.groups', row.groups.map((g) => groupRow(g, target, expand))));
+    row.groups.length > 0 && html('ul.groups', row.groups.map((g) => groupRow(g, target, expand, digest.suite))));
 }
 
-/** What is new, what still fails and what has stopped, since the batch before. */
-function changes({ since, queries, suite, ungrouped }) {
-  const failures = (change) => queries.flatMap((row) => row.groups
-    .filter((group) => group.change === change).map((group) => ({ ...group, name: row.name })));
-  const stopped = queries.flatMap((row) => row.stopped.map((one) => ({ ...one, name: row.name })));
-  const column = (kind, words, items, count) => html(`div.${items.length ? kind : ''}`,
-    html('h3', `${items.length} ${words}`),
-    html('ul', items.map((item) => html('li',
-      item.runs ? html('a', { href: link('runs', item.runs[0], 'checks', suite, item.name) }, item.name) : item.name,
-      html('span.quiet', ` ${count(item)}`)))));
-  return [html('h2', 'Causes of failure since ', html('a', { href: link('batches', since) }, since),
-    ungrouped > 0 && html('span.quiet', ' (still being grouped)')),
-  html('section.card.changes',
-    column('failed', 'new', failures('new'), ({ count }) => `in ${plural(count, 'run')}`),
-    column('warned', 'still failing', failures('still_failing'), ({ before, count }) => `${number(before)} → ${plural(count, 'run')}`),
-    column('passed', 'stopped failing', stopped, ({ before, key }) => `was in ${plural(before, 'run')}: ${key}`))];
-}
+const tagChips = ({ tags, runs }) => tags.length > 0 && html('p.chips.tags', tags.map(({ tag, runs: tagged }) =>
+  html('code.chip', tag, tagged < runs && html('span.quiet', ` in ${plural(tagged, 'run')}`))));
 
 function overview(digest, expand) {
   const { runs, failed, passed, running } = digest;
@@ -64,6 +50,7 @@ function overview(digest, expand) {
   const target = (run) => link('runs', run, 'checks', digest.suite);
   const check = path('v1', 'batches', digest.batch, 'checks', digest.suite);
   return [
+    tagChips(digest),
     html('div.tiles', tile(runs, 'runs'), tile(failed, 'failed', 'failed'),
       tile(digest.doubtful, 'rejected, undecided or warned', 'warned'),
       tile(passed, 'passed', 'passed'), tile(running, 'still running', 'running')),
@@ -71,7 +58,7 @@ function overview(digest, expand) {
       html('progress', { max: runs, value: runs - running, 'aria-label': 'Progress' }),
       `${number(runs - running)} of ${plural(runs, 'run')} finished`, cancelButton(check)),
     !running && digest.queries.some((row) => row.counts.cancelled || row.counts.failed) && html('p', resumeButton(check)),
-    digest.since && changes(digest),
+    issuesOfBatch(digest),
     (troubled.length > 0 || digest.notices.length > 0) && html('h2', 'Needs attention'),
     cards(troubled.filter(fails)),
     digest.notices.length > 0 && html(`section.card.tally.${digest.notices[0].kind}`,

@@ -1,6 +1,7 @@
 // One group of runs with the same problem, and what its runs have in common.
 import { button, html, number, plural } from 'page/dom.js';
 import { runChips } from 'page/home.js';
+import { issueLink } from 'page/issues.js';
 import { badge } from 'page/status.js';
 
 const percent = (part, whole) => `${Math.round((100 * part) / whole)}%`;
@@ -14,7 +15,7 @@ function traits({ count, tags = [], lead_up: leadUp = [] }) {
 }
 
 /** `target` gives a run's link, and `expand`, if there is one, asks for more names. */
-export function groupRow(group, target, expand) {
+export function groupRow(group, target, expand, suite) {
   const hidden = group.count - group.runs.length;
   const more = `${number(hidden)} more`;
   const linked = group.kind !== 'rejected' && target;
@@ -22,9 +23,8 @@ export function groupRow(group, target, expand) {
   return html('li',
     badge(group.kind, `${number(group.count)} ${group.kind}`),
     html('span.cause',
-      html('span', group.change === 'new' && html('b.new', 'new'),
-        html('span.key', group.key || html('i.quiet', 'being grouped…')),
-        group.change === 'still_failing' && html('span.quiet', ` (was ${number(group.before)})`)),
+      html('span', html('span.key', group.key || html('i.quiet', 'being grouped…')),
+        group.issue && html('span.quiet.of-issue', ' issue ', issueLink(suite, group.issue))),
       traits(group)),
     html('span.chips',
       smallest && html('a.chip.smallest', { href: target(smallest) },

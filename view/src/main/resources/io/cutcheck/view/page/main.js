@@ -4,6 +4,7 @@ import { batchScreen } from 'page/batch.js';
 import { clusterScreen } from 'page/cluster.js';
 import { button, errorNote, html, link, refill } from 'page/dom.js';
 import { homeScreen } from 'page/home.js';
+import { issueScreen, issuesScreen } from 'page/issues.js';
 import { listenForKeys } from 'page/keyboard.js';
 import { runScreen } from 'page/run.js';
 import { verdictScreen } from 'page/verdict.js';
@@ -15,6 +16,7 @@ function openScreen(context, [place, name, kind, check, query]) {
   if (place === 'runs' && query) return verdictScreen(context, name, { suite: check, name: query });
   if (place === 'runs') return runScreen(context, name, check);
   if (place === 'batches') return batchScreen(context, name, check);
+  if (place === 'suites') return check ? issueScreen(context, name, check) : issuesScreen(context, name);
   if (place === 'cluster') return clusterScreen(context);
   return saved ? batchScreen(context, saved.digest.batch) : homeScreen(context);
 }

@@ -4,7 +4,7 @@ import { html, number } from 'page/dom.js';
 /** The most severe first, each with a sign, so that nothing depends on colour alone. */
 const SIGNS = {
   failed: '✕', error: '⚠', rejected: '⊘', invalid: '!', incomplete: '?', cancelled: '?', unchecked: '?',
-  warned: '▲', running: '…', passed: '✓',
+  warned: '▲', running: '…', passed: '✓', muted: '–',
 };
 
 /** Of a decided verdict. No single run fails by what is expected only sometimes. */

@@ -75,8 +75,16 @@ export function drawTrends(element, counted, signal) {
     const section = (title, measure, chosen) => chosen.length > 0
       && [html('h2', title), html('div.trends', chosen.map((name) => plotCard(name, measure, batches, makers)))];
     const names = namesOf(({ peak, reached }) => !peak && reached == null);
+    // How far the last night is from the mean of the others, in units of the noise of such a count.
+    const change = (name) => {
+      const counts = batches.map((batch) => failures(name, batch));
+      const last = counts.pop();
+      const runs = batches.slice(0, -1).reduce((sum, batch) => sum + batch.runs, 0);
+      const expected = (counts.reduce((sum, count) => sum + count, 0) * batches.at(-1).runs) / (runs || 1);
+      return Math.abs(last - expected) / Math.sqrt(expected + 1);
+    };
     const failing = names.filter((name) => batches.some((batch) => failures(name, batch)))
-      .sort((a, b) => failures(b, batches.at(-1)) - failures(a, batches.at(-1)));
+      .sort((a, b) => change(b) - change(a));
     return [html('h2', `Runs that failed each query of ${suite}, from ${batches[0].batch} to ${batches.at(-1).batch}`),
       html('div.trends', failing.map((name) => plotCard(name, FAILURES, batches, makers))),
       names.length > failing.length && html('p.quiet',

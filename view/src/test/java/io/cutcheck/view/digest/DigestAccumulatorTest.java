@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
+import io.cutcheck.view.issues.IssueTracker;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DigestAccumulatorTest {
@@ -81,8 +80,7 @@ class DigestAccumulatorTest {
                 0,
                 List.of(),
                 List.of(),
-                null,
-                0));
+                null));
     assertThat(groups.stream().mapToInt(BatchDigest.Group::count).sum()).isEqualTo(20_000);
     assertThat(accumulator.digest("b", "s", Optional.empty()).markdown("http://a"))
         .hasSizeLessThan(3000);
@@ -107,38 +105,23 @@ class DigestAccumulatorTest {
   }
 
   @Test
-  void aRareNewFailureComesFirstAndNothingIsClaimedOfUnreadOnes() throws SuiteError {
-    List<String> old = IntStream.range(0, 40).mapToObj(run -> "old " + run % 20).toList();
-    Baseline before = failing(Stream.concat(old.stream(), Stream.of("fixed"))).baseline("then");
-    BatchDigest.Row row = compared(Stream.concat(old.stream(), Stream.of("rare")), before);
-    assertThat(row.groups().getFirst().key()).isEqualTo("rare");
-    assertThat(row.groups())
-        .extracting(BatchDigest.Group::change)
-        .startsWith("new")
-        .containsOnlyOnce("new")
-        .doesNotContainNull();
-    assertThat(row.stopped()).containsExactly(new BatchDigest.Stopped("fixed", 1));
+  void aDigestLeadsWithItsIssuesAndItsRunsTags() {
+    for (int run = 0; run < 30; run++) {
+      var failure = new VerdictSummary(Status.HELD, false, false, "x", List.of());
+      accumulator.add(
+          new RunTraits("r" + run, 9, List.of("commit=abc", "seed=" + run)),
+          List.of(FINE, run < 4 ? failure : FINE),
+          null);
+    }
+    var tracker = new IssueTracker(List.of(), List.of(accumulator.failures("b", "s")));
+    BatchDigest digest = accumulator.digest("b", "s", Optional.of(tracker));
 
-    BatchDigest.Row unread = compared(Stream.of((String) null), before);
-    assertThat(unread.groups().getFirst().change()).isNull();
-    assertThat(unread.stopped()).isEmpty();
-    Baseline partly = failing(Stream.of("old", null)).baseline("then");
-    assertThat(compared(Stream.of("other"), partly).groups().getFirst().change()).isNull();
-  }
-
-  private static BatchDigest.Row compared(Stream<String> keys, Baseline before) throws SuiteError {
-    return failing(keys).digest("now", "s", Optional.of(before)).queries().getFirst();
-  }
-
-  private static DigestAccumulator failing(Stream<String> keys) throws SuiteError {
-    var batch = new DigestAccumulator(Suite.parse("[q]\nquery = 'possibly false'"), 3);
-    keys.forEach(
-        key ->
-            batch.add(
-                RunTraits.named("r"),
-                List.of(new VerdictSummary(Status.HELD, false, false, key, List.of())),
-                null));
-    return batch;
+    String id = digest.queries().getFirst().groups().getFirst().issue();
+    assertThat(digest.markdown("http://a"))
+        .containsSubsequence(
+            "Tags: `commit=abc`.",
+            "- **new** [`%s`](http://a/#/suites/s/issues/%1$s), in 4 runs: `second`".formatted(id),
+            "## `second`");
   }
 
   @Test

@@ -45,7 +45,11 @@ public final class BatchTable {
       return Optional.empty();
     }
     int runs = found.stream().skip(2).mapToInt(shard -> shard.children()).sum();
-    String created = Instant.ofEpochMilli(found.get(0).createdMillis()).toString();
+    Znode batch = found.getFirst();
+    String created =
+        batch.data().length > 0
+            ? batch.as(String.class)
+            : Instant.ofEpochMilli(batch.createdMillis()).toString();
     return Optional.of(new Batch(name, created, runs, found.get(1).children()));
   }
 
@@ -84,6 +88,15 @@ public final class BatchTable {
     }
     if (read(batch).filter(found -> found.runs() + found.rejected() == 0).isPresent()) {
       znodes.commit(paths(batch).reversed().stream().map(p -> znodes.delete(p, -1)).toList());
+    }
+  }
+
+  /** Gives a batch that a rebuild has made anew the time at which it really began. */
+  void restoreStart(String name, String started) throws Unavailable {
+    if (read(name)
+        .filter(batch -> Instant.parse(started).isBefore(Instant.parse(batch.created())))
+        .isPresent()) {
+      znodes.commit(znodes.set(CatalogPaths.batch(name), started, -1));
     }
   }
 

@@ -61,6 +61,7 @@ public final class Catalog {
     layOut(CatalogPaths.ASKED, CatalogPaths.askedClasses());
     layOut(CatalogPaths.TOMBSTONES, CatalogPaths.tombstoneShards());
     layOut(CatalogPaths.ANNOTATIONS, CatalogPaths.annotationShards());
+    layOut(CatalogPaths.ISSUES, List.of());
     layOut(CatalogPaths.PREDECESSORS, List.of());
     layOut(CatalogPaths.DRAINING, List.of());
     layOut(CatalogPaths.BINDINGS, List.of());
@@ -180,6 +181,10 @@ public final class Catalog {
 
   public TombstoneTable tombstones() {
     return tombstones;
+  }
+
+  public IssueTable issues() {
+    return new IssueTable(znodes, listeners);
   }
 
   public DrainTable draining() {

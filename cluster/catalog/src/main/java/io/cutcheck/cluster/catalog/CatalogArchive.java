@@ -51,12 +51,22 @@ public final class CatalogArchive {
   }
 
   public SharedRecords sharedRecords() throws Unavailable {
-    var shared = new SharedRecords(new TreeMap<>(), new TreeMap<>(), catalog.bindings().export());
+    var shared =
+        new SharedRecords(
+            new TreeMap<>(),
+            new TreeMap<>(),
+            catalog.bindings().export(),
+            catalog.issues().export(),
+            new TreeMap<>());
     for (String suite : catalog.suites().names()) {
       catalog.suites().read(suite).ifPresent(text -> shared.suites().put(suite, text));
     }
     for (String batch : catalog.batches().names()) {
       shared.rejected().put(batch, catalog.batches().rejected(batch, List.of()));
+      catalog
+          .batches()
+          .read(batch)
+          .ifPresent(found -> shared.started().put(batch, found.created()));
     }
     return shared;
   }
@@ -64,6 +74,10 @@ public final class CatalogArchive {
   public void restore(SharedRecords shared) throws Unavailable {
     restoreSuites(shared.suites());
     catalog.bindings().restore(shared.bindings());
+    catalog.issues().restore(shared.issues());
+    for (var batch : shared.started().entrySet()) {
+      catalog.batches().restoreStart(batch.getKey(), batch.getValue());
+    }
     long now = catalog.clock().now();
     for (var batch : shared.rejected().entrySet()) {
       var known =

@@ -12,6 +12,9 @@ public interface CatalogListener {
   /** The run's checks or replicas may have changed. It must not block. */
   void checksChanged(String run);
 
+  /** A person has changed an issue. The writer waits for this, and fails if it does. */
+  void issueChanged(SharedRecords change) throws Unavailable;
+
   /** A suite was added. It must not block. */
   void suitesChanged();
 }

@@ -23,6 +23,7 @@ final class CatalogPaths {
   static final String STORE = "/store";
   static final String TOMBSTONES = "/deleted";
   static final String ANNOTATIONS = "/annotations";
+  static final String ISSUES = "/issues";
   static final String PREDECESSORS = "/predecessors";
 
   private static final int RUN_SHARDS = 256;

@@ -185,7 +185,7 @@ public final class ClusterClient implements AutoCloseable {
   /**
    * The batch's digest, asked for again for as long as that groups more of its failures.
    *
-   * @param since the batch to compare with, or null for the one before
+   * @param since the one batch to compare with, or null for all earlier ones
    */
   public JsonNode groupedDigest(String batch, String suite, String since)
       throws IOException, InterruptedException {
@@ -257,6 +257,40 @@ public final class ClusterClient implements AutoCloseable {
 
   public void deleteSuite(String suite) throws IOException, InterruptedException {
     json(servers.send("DELETE", "/v1/suites/" + escape(suite), noBody()));
+  }
+
+  /** The suite's {@code issues}, as of its latest batch. */
+  public ObjectNode issues(String suite) throws IOException, InterruptedException {
+    return get(issuesPath(suite));
+  }
+
+  /** The note may be null. */
+  public void setMuted(String suite, String issue, boolean muted, String note)
+      throws IOException, InterruptedException {
+    triage(suite, issue, "mute", muted ? JSON.createObjectNode().put("note", note) : null);
+  }
+
+  /** Merges the issue into another or, if that is null, takes it out again. */
+  public void setMerged(String suite, String issue, String into, String note)
+      throws IOException, InterruptedException {
+    triage(
+        suite,
+        issue,
+        "merge",
+        into == null ? null : JSON.createObjectNode().put("into", into).put("note", note));
+  }
+
+  private void triage(String suite, String issue, String action, ObjectNode body)
+      throws IOException, InterruptedException {
+    String path = issuesPath(suite) + "/" + escape(issue) + "/" + action;
+    json(
+        body == null
+            ? servers.send("DELETE", path, noBody())
+            : servers.send("PUT", path, ofString(body.toString())));
+  }
+
+  private static String issuesPath(String suite) {
+    return "/v1/suites/" + escape(suite) + "/issues";
   }
 
   /** A pinned run is kept beyond the retention time. */

@@ -4,23 +4,27 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.reports.BatchHistory;
-import io.cutcheck.cluster.reports.BatchHistory.CheckedBatch;
 import io.cutcheck.cluster.reports.DigestBuilder;
 import io.cutcheck.cluster.reports.DigestCache;
+import io.cutcheck.cluster.reports.IssueService;
 import io.cutcheck.cluster.reports.NamedSuite;
-import io.cutcheck.view.digest.Baseline;
 import io.cutcheck.view.digest.BatchDigest;
+import io.cutcheck.view.digest.DigestAccumulator;
+import io.cutcheck.view.issues.IssueTracker;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
-/** A batch's failures in groups, compared with the batch before; and its counts, for trends. */
+/** A batch's failures in groups and in issues; and its counts, for trends. */
 public record DigestRoutes(
     ResourceLookup lookup,
     DigestBuilder digests,
     DigestCache recent,
     BatchHistory history,
+    IssueService issues,
     URI self) {
   private static final int USUAL_NAMES = 10;
   private static final int MOST_NAMES = 500;
@@ -52,37 +56,40 @@ public record DigestRoutes(
     Batch batch = lookup.batch(call);
     NamedSuite suite = lookup.suiteOfBatch(batch.name(), call.name("suite"));
     Optional<String> since = call.nameParameter("since");
-    DigestCache.Source source =
-        () ->
-            digests.of(
-                batch.name(), suite, names, patience, baseline(batch, suite, since, patience));
+    DigestCache.Source source = () -> digest(batch, suite, since, names, patience);
     return call.flag("recent")
         ? recent.of(new DigestCache.Key(batch.name(), suite.displayName(), names, since), source)
         : source.make();
   }
 
-  private Optional<Baseline> baseline(
-      Batch batch, NamedSuite suite, Optional<String> since, Duration patience)
+  private BatchDigest digest(
+      Batch batch, NamedSuite suite, Optional<String> since, int names, Duration patience)
       throws IOException, InterruptedException {
-    Optional<CheckedBatch> earlier =
-        since.isPresent() ? Optional.of(named(since.get(), suite)) : history.previous(batch, suite);
-    if (earlier.isEmpty()) {
-      return Optional.empty();
+    String stored = suite.storedName();
+    List<Batch> earlier = since.isPresent() ? List.of(named(since.get())) : before(batch);
+    DigestAccumulator tonight = digests.accumulate(batch.name(), suite, names, patience);
+    var nights = new ArrayList<>(issues.nights(earlier, stored, patience));
+    if (since.isPresent() && nights.isEmpty()) {
+      throw HttpProblem.notFound("check of " + since.get() + " against " + suite.displayName());
     }
-    NamedSuite its = lookup.storedSuite(earlier.get().storedSuite());
-    return Optional.of(history.baseline(earlier.get().batch(), its, patience));
+    nights.add(tonight.failures(batch.name(), suite.displayName()));
+    IssueTracker tracker =
+        since.isPresent() ? issues.track(stored, nights) : issues.trackAndStore(stored, nights);
+    return tonight.digest(batch.name(), suite.displayName(), Optional.of(tracker));
   }
 
-  private CheckedBatch named(String name, NamedSuite suite) throws IOException {
-    Batch batch =
-        lookup
-            .catalog()
-            .batches()
-            .read(name)
-            .orElseThrow(() -> HttpProblem.notFound("batch " + name));
-    return history
-        .checked(batch, suite)
-        .orElseThrow(
-            () -> HttpProblem.notFound("check of " + name + " against " + suite.displayName()));
+  private List<Batch> before(Batch batch) throws IOException {
+    return lookup.catalog().batches().list().stream()
+        .dropWhile(other -> !other.name().equals(batch.name()))
+        .skip(1)
+        .toList();
+  }
+
+  private Batch named(String name) throws IOException {
+    return lookup
+        .catalog()
+        .batches()
+        .read(name)
+        .orElseThrow(() -> HttpProblem.notFound("batch " + name));
   }
 }

@@ -8,12 +8,13 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.SuiteVersion;
-import io.cutcheck.view.digest.Baseline;
 import io.cutcheck.view.digest.BatchResults;
+import io.cutcheck.view.issues.NightFailures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The results of earlier batches, for trends and for telling new failures from old ones. Counting a
@@ -21,11 +22,10 @@ import java.util.function.Predicate;
  * gains or loses a run, for a time in proportion to what they cost.
  */
 public final class BatchHistory {
-  private static final int MOST_KEPT = 128;
-  private static final int MOST_BATCHES_BACK = 30;
+  private static final int MOST_KEPT = 512;
   private static final int REUSE_FACTOR = 1000;
   private static final Duration CHEAP = Duration.ofMillis(50);
-  private static final Duration LONGEST_REUSE = Duration.ofMinutes(15);
+  private static final Duration LONGEST_REUSE = Duration.ofHours(2);
 
   private record Key(Class<?> type, Batch batch, String suite) {}
 
@@ -55,35 +55,14 @@ public final class BatchHistory {
     this.clock = clock;
   }
 
-  /** The latest batch that was started before this one and checked against the same suite. */
-  public Optional<CheckedBatch> previous(Batch batch, NamedSuite suite) throws Unavailable {
-    List<Batch> earlier =
-        catalog.batches().list().stream()
-            .dropWhile(other -> !other.name().equals(batch.name()))
-            .skip(1)
-            .limit(MOST_BATCHES_BACK)
-            .toList();
-    for (Batch other : earlier) {
-      Optional<CheckedBatch> found = checked(other, suite);
-      if (found.isPresent()) {
-        return found;
-      }
-    }
-    return Optional.empty();
-  }
-
-  /** The batch's check against this version of the suite, or else against another. */
-  public Optional<CheckedBatch> checked(Batch batch, NamedSuite suite) throws Unavailable {
+  /** The batch's check against this version of a suite, or else against another. */
+  public Optional<CheckedBatch> checked(Batch batch, String storedSuite) throws Unavailable {
     List<String> asked = catalog.checks().suitesOfSome(catalog.batches().runs(batch.name()));
-    String family = SuiteVersion.ofStoredName(suite.storedName()).suite();
-    return asked.stream()
-        .filter(suite.storedName()::equals)
+    String family = SuiteVersion.ofStoredName(storedSuite).suite();
+    return Stream.concat(
+            asked.stream().filter(storedSuite::equals),
+            asked.stream().filter(name -> SuiteVersion.ofStoredName(name).suite().equals(family)))
         .findFirst()
-        .or(
-            () ->
-                asked.stream()
-                    .filter(name -> SuiteVersion.ofStoredName(name).suite().equals(family))
-                    .findFirst())
         .map(stored -> new CheckedBatch(batch, stored));
   }
 
@@ -96,19 +75,22 @@ public final class BatchHistory {
         results -> results.running() == 0,
         () ->
             digests
-                .count(batch.name(), suite, Duration.ZERO)
+                .accumulate(batch.name(), suite, 0, Duration.ZERO)
                 .results(batch.name(), suite.displayName()));
   }
 
   /** Opens reports for at most {@code patience}. */
-  public Baseline baseline(Batch batch, NamedSuite suite, Duration patience)
+  NightFailures failures(Batch batch, NamedSuite suite, Duration patience)
       throws Unavailable, InterruptedException {
     return reused(
-        Baseline.class,
+        NightFailures.class,
         batch,
         suite,
-        baseline -> baseline.running() + baseline.ungrouped() == 0,
-        () -> digests.count(batch.name(), suite, patience).baseline(batch.name()));
+        NightFailures::isSettled,
+        () ->
+            digests
+                .accumulate(batch.name(), suite, 0, patience)
+                .failures(batch.name(), suite.displayName()));
   }
 
   private <T> T reused(

@@ -17,12 +17,12 @@ import io.cutcheck.cluster.jobs.VerdictPublisher;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
-import io.cutcheck.view.digest.Baseline;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.digest.BatchDigest.Kind;
 import io.cutcheck.view.digest.DigestAccumulator;
 import io.cutcheck.view.digest.RunTraits;
 import io.cutcheck.view.digest.VerdictSummary;
+import io.cutcheck.view.issues.Subjects;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -43,7 +43,7 @@ public final class DigestBuilder {
   private static final int MOST_AT_ONCE = 2;
   private static final int OPENED_AT_ONCE = 4;
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
-  private static final long CACHED_BYTES = 24 << 20;
+  private static final long CACHED_BYTES = 48 << 20;
 
   /** What a report's verdicts are grouped by, where they have anything, and its first warning. */
   private record Keys(Map<Integer, VerdictSummary> verdicts, String warning) {
@@ -56,7 +56,7 @@ public final class DigestBuilder {
     int bytes() {
       return 400
           + verdicts.values().stream()
-              .mapToInt(verdict -> 96 + 8 * verdict.leadUp().size() + verdict.key().length())
+              .mapToInt(verdict -> 256 + 8 * verdict.leadUp().size() + verdict.key().length())
               .sum();
     }
   }
@@ -81,20 +81,11 @@ public final class DigestBuilder {
     this.publisher = publisher;
   }
 
-  /** Opens reports for at most {@code patience}, and names {@code limit} runs in each group. */
-  public BatchDigest of(
-      String batch, NamedSuite named, int limit, Duration patience, Optional<Baseline> earlier)
-      throws Unavailable, InterruptedException {
-    return accumulate(batch, named, limit, patience).digest(batch, named.displayName(), earlier);
-  }
-
-  /** Counts and groups the batch, without names, sizes or tags. */
-  DigestAccumulator count(String batch, NamedSuite named, Duration patience)
-      throws Unavailable, InterruptedException {
-    return accumulate(batch, named, 0, patience);
-  }
-
-  private DigestAccumulator accumulate(String batch, NamedSuite named, int limit, Duration patience)
+  /**
+   * Opens reports for at most {@code patience}, and names {@code limit} runs in each group. With a
+   * limit of 0 it reads no sizes or tags.
+   */
+  public DigestAccumulator accumulate(String batch, NamedSuite named, int limit, Duration patience)
       throws Unavailable, InterruptedException {
     if (!clock.await(LONGEST_WAIT, making::tryAcquire)) {
       throw new Unavailable("this node is making too many digests");
@@ -174,7 +165,8 @@ public final class DigestBuilder {
                     StatusLetters.status(letters, at) == Status.CANCELLED
                         ? "cancelled"
                         : keys.of(at).map(VerdictSummary::key).orElse(null),
-                    keys.of(at).map(VerdictSummary::leadUp).orElse(List.of())))
+                    keys.of(at).map(VerdictSummary::leadUp).orElse(List.of()),
+                    keys.of(at).map(VerdictSummary::subjects).orElse(Subjects.NONE)))
         .toList();
   }
 

@@ -4,21 +4,26 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
+import org.slf4j.LoggerFactory;
 
 /**
  * Puts a run's manifest on its replicas. One that misses it catches up in its anti-entropy scan.
  */
 final class ManifestReplicator implements ManifestUpdater.Destination {
   static final String PATH = "/peer/manifests";
+  static final String SHARED_PATH = "/peer/shared-records";
+  private static final int MOST_PEERS_ASKED = 5;
 
   /** A replica that takes longer holds up no acknowledgement. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
@@ -30,6 +35,7 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
   private final NodeDisk disk;
   private final GarbageCollector collector;
   private final BackgroundTasks tasks;
+  private final ReentrantLock sharedLock = new ReentrantLock();
 
   ManifestReplicator(
       Catalog catalog,
@@ -101,9 +107,52 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
 
   @Override
   public void write(SharedRecords shared) throws IOException {
-    if (disk.replicas().catalogId().equals(Optional.of(catalog.id()))) {
-      DurableFiles.write(disk.sharedRecords(), shared);
+    store(shared);
+  }
+
+  /** False if this node's files belong to another catalog. */
+  private boolean store(SharedRecords shared) throws IOException {
+    boolean ours = disk.replicas().catalogId().equals(Optional.of(catalog.id()));
+    if (ours) {
+      sharedLock.lock();
+      try {
+        Path file = disk.sharedRecords();
+        DurableFiles.write(file, shared.replacing(DurableFiles.read(file, SharedRecords.class)));
+      } finally {
+        sharedLock.unlock();
+      }
     }
+    return ours;
+  }
+
+  /**
+   * This node and one more copy all the shared records at once. The coordinators renew their copies
+   * every minute.
+   */
+  @Override
+  public void replicate(SharedRecords change) throws IOException {
+    int copies = refreshShared() ? 1 : 0;
+    int wanted = Math.min(2, peers.all().size());
+    for (Member peer : peers.trustedFirst(peers.all()).stream().limit(MOST_PEERS_ASKED).toList()) {
+      try {
+        if (copies < wanted
+            && !peers.isSelf(peer.id())
+            && peers.post(peer, SHARED_PATH, "", Boolean.class, SILENCE)) {
+          copies++;
+        }
+      } catch (IOException e) {
+        LoggerFactory.getLogger(ManifestReplicator.class).debug("{} stored no copy", peer.id(), e);
+      }
+    }
+    if (copies < wanted) {
+      throw new Unavailable("too few nodes have stored one");
+    }
+  }
+
+  /** Stores the catalog's shared records on this node, and says so. */
+  boolean refreshShared() throws IOException {
+    catalog.catchUp();
+    return store(catalog.archive().sharedRecords());
   }
 
   @Override

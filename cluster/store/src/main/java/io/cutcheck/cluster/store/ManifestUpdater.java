@@ -27,6 +27,9 @@ public final class ManifestUpdater implements CatalogListener {
 
     void write(SharedRecords shared) throws IOException;
 
+    /** Returns once this change to the issues would survive the catalog and any one machine. */
+    void replicate(SharedRecords change) throws IOException;
+
     /** Whether this node is to renew the shared records from time to time. */
     boolean keepsSharedRecords();
   }
@@ -69,6 +72,15 @@ public final class ManifestUpdater implements CatalogListener {
   public void checksChanged(String run) {
     if (waiting.add(run)) {
       queue.add(run);
+    }
+  }
+
+  @Override
+  public void issueChanged(SharedRecords change) throws Unavailable {
+    try {
+      destination.replicate(change);
+    } catch (IOException e) {
+      throw new Unavailable("can't store a copy of the issues: " + e.getMessage(), e);
     }
   }
 

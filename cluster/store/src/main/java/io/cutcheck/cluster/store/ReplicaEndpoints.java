@@ -37,6 +37,7 @@ record ReplicaEndpoints(
         PeerEndpoint.post(
             ManifestReplicator.PATH,
             call -> manifests.accept(call.json(RunManifest.class, MOST_MANIFEST_BYTES))),
+        PeerEndpoint.post(ManifestReplicator.SHARED_PATH, _ -> manifests.refreshShared()),
         PeerEndpoint.post("/peer/census", this::countFiles),
         PeerEndpoint.post("/peer/review/{run}", this::review),
         PeerEndpoint.post("/peer/scrub/{run}", this::scrub));

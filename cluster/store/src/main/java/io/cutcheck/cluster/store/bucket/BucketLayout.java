@@ -25,6 +25,7 @@ import java.util.regex.Pattern;
  * runs/RUN/HASH-TIME-RANDOM       a trace, a report or a checkpoint
  * runs/RUN/manifest-TIME-RANDOM   a copy of the run's records
  * shared-records                  suites and rejected uploads
+ * issues/HASH                     one change that a person has made to an issue
  * catalog                         the id of the catalog that all this belongs to
  * heartbeats/CATALOG              the latest sign of life from that catalog's cluster
  * </pre>
@@ -34,6 +35,7 @@ import java.util.regex.Pattern;
  */
 record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
   static final String SHARED_RECORDS = "shared-records";
+  static final String ISSUES = "issues/";
   static final String CATALOG = "catalog";
 
   private static final String RUNS = "runs/";

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.DrainWatcher;
@@ -139,6 +140,14 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   public void write(SharedRecords shared) throws IOException {
     ownership.require();
     layout.bucket().put(BucketLayout.SHARED_RECORDS, RecordCodec.encode(shared));
+  }
+
+  /** An object of its own, which no slow writer of all the records can overwrite. */
+  @Override
+  public void replicate(SharedRecords change) throws IOException {
+    ownership.require();
+    byte[] bytes = RecordCodec.encode(change);
+    layout.bucket().put(BucketLayout.ISSUES + Sha256.of(bytes).hash(), bytes);
   }
 
   @Override

@@ -69,7 +69,12 @@ record BucketRebuildSource(
 
   @Override
   public Optional<SharedRecords> sharedRecords() throws IOException {
-    return layout.read(BucketLayout.SHARED_RECORDS, SharedRecords.class);
+    Optional<SharedRecords> all = layout.read(BucketLayout.SHARED_RECORDS, SharedRecords.class);
+    for (Bucket.ObjectInfo object : layout.bucket().list(BucketLayout.ISSUES)) {
+      Optional<SharedRecords> change = layout.read(object.key(), SharedRecords.class);
+      all = all.map(records -> records.replacing(change)).or(() -> change);
+    }
+    return all;
   }
 
   @Override

@@ -1,0 +1,89 @@
+package io.cutcheck.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.client.ClusterClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.stream.Collectors;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "issues",
+    description = "List a suite's issues over all the nights kept, or mute or merge one.",
+    customSynopsis = "cutcheck issues SUITE --server URL[,URL...] [OPTIONS]",
+    sortOptions = false,
+    footerHeading = "%nExample:%n",
+    footer = "  cutcheck issues nightly --server http://a:7700 --mute 1f0c9a33 --note 'PAY-412'")
+final class IssuesCommand extends ClientCommand {
+  @Parameters(paramLabel = "SUITE", description = "A stored suite's name.")
+  private String suite;
+
+  @ArgGroup private Change change = new Change();
+
+  @Option(names = "--into", paramLabel = "ID", description = "With --merge: the issue that stays.")
+  private String into;
+
+  @Option(names = "--note", paramLabel = "TEXT", description = "With --mute or --merge: why.")
+  private String note;
+
+  private static final class Change {
+    @Option(
+        names = "--mute",
+        paramLabel = "ID",
+        description = "Don't let --fail-on-new fail on it, unless it escalates.")
+    private String mute;
+
+    @Option(names = "--unmute", paramLabel = "ID", description = "Undo that.")
+    private String unmute;
+
+    @Option(names = "--merge", paramLabel = "ID", description = "Make it a part of another issue.")
+    private String merge;
+
+    @Option(names = "--unmerge", paramLabel = "ID", description = "Undo that.")
+    private String unmerge;
+  }
+
+  @Override
+  void run(ClusterClient cluster, PrintWriter out) throws IOException, InterruptedException {
+    if (change.merge == null ^ into == null
+        || note != null && change.mute == null && into == null) {
+      throw new UsageError(
+          "cutcheck: --merge and --into go together, and --note with those or --mute");
+    }
+    if (change.mute != null || change.unmute != null) {
+      cluster.setMuted(
+          suite, change.mute == null ? change.unmute : change.mute, change.mute != null, note);
+    } else if (change.merge != null || change.unmerge != null) {
+      cluster.setMerged(suite, change.merge == null ? change.unmerge : change.merge, into, note);
+    }
+    JsonNode answer = cluster.issues(suite);
+    answer.path("issues").forEach(issue -> out.println(line(issue)));
+    if (answer.path("ungrouped").asInt() > 0) {
+      err().println("cutcheck: some failures are not yet grouped; ask again for those");
+    }
+  }
+
+  /** As in {@code 1f0c9a33 new, in 4 runs (mon to mon): vote_once, as in seed-7: "restart" ...}. */
+  static String line(JsonNode issue) {
+    JsonNode lead = issue.path("symptoms").path(0);
+    return TextFormat.printable(
+        "%s %s%s%s, in %s (%s to %s): %s, as in %s: %s%s"
+            .formatted(
+                issue.path("id").asText(),
+                issue.path("state").asText(),
+                issue.path("escalating").asBoolean() ? ", escalating" : "",
+                issue.path("muted").asBoolean() ? ", muted" : "",
+                TextFormat.count(issue.path("runs").asInt(), "run"),
+                issue.path("first_seen").asText(),
+                issue.path("last_seen").asText(),
+                issue.path("symptoms").findValuesAsText("question").stream()
+                    .distinct()
+                    .collect(Collectors.joining(", ")),
+                lead.path("run").asText(),
+                lead.path("key").asText(),
+                issue.hasNonNull("note") ? " [" + issue.get("note").asText() + "]" : ""));
+  }
+}

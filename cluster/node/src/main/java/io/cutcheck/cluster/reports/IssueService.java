@@ -1,0 +1,120 @@
+package io.cutcheck.cluster.reports;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.catalog.BatchTable.Batch;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CatalogJson;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.SuiteVersion;
+import io.cutcheck.cluster.reports.BatchHistory.CheckedBatch;
+import io.cutcheck.view.issues.IssueTracker;
+import io.cutcheck.view.issues.KnownIssue;
+import io.cutcheck.view.issues.NightFailures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Gives a suite's issues, from the batches that were checked against any version of it and from
+ * what the catalog has stored of them. The caller has caught up with the catalog.
+ */
+public record IssueService(Catalog catalog, BatchHistory history, SuiteSource suites, Clock clock) {
+  private static final int MOST_NIGHTS = 200;
+
+  /** A mute and a merge are entries of their own, so that neither can undo the other. */
+  private static final String MUTE = ".mute";
+
+  private static final String MERGE = ".merge";
+
+  /** Finds the version with this name in the catalog. */
+  public interface SuiteSource {
+    NamedSuite storedSuite(String name) throws Unavailable;
+  }
+
+  /**
+   * The failures of those of these batches that were checked against the suite, the oldest first.
+   *
+   * @param patience for how long to open reports, for all batches together
+   */
+  public List<NightFailures> nights(List<Batch> newestFirst, String suite, Duration patience)
+      throws Unavailable, InterruptedException {
+    long start = clock.nanoTime();
+    var nights = new ArrayList<NightFailures>();
+    for (Batch batch : newestFirst) {
+      if (nights.size() == MOST_NIGHTS) {
+        break;
+      }
+      Optional<CheckedBatch> checked = history.checked(batch, suite);
+      if (checked.isPresent()) {
+        NamedSuite version = suites.storedSuite(checked.get().storedSuite());
+        nights.addFirst(history.failures(batch, version, patience.minus(clock.since(start))));
+      }
+    }
+    return nights;
+  }
+
+  public IssueTracker track(String suite, List<NightFailures> nights) throws Unavailable {
+    Map<String, KnownIssue> known = new LinkedHashMap<>();
+    for (var entry : catalog.issues().of(bareName(suite)).entrySet()) {
+      KnownIssue issue = CatalogJson.MAPPER.convertValue(entry.getValue(), KnownIssue.class);
+      // Each entry is a whole issue, but counts only for its own part.
+      KnownIssue rest =
+          known.getOrDefault(issue.id(), issue.withMuted(false, null).withMergedInto(null, null));
+      known.put(
+          issue.id(),
+          entry.getKey().endsWith(MUTE)
+              ? rest.withMuted(issue.muted(), issue.muteNote())
+              : entry.getKey().endsWith(MERGE)
+                  ? rest.withMergedInto(issue.mergedInto(), issue.mergeNote())
+                  : rest);
+    }
+    return new IssueTracker(List.copyOf(known.values()), nights);
+  }
+
+  /**
+   * As {@link #track}, for nights that leave out none before their last. It stores the issues that
+   * they have founded, which then keep their ids whatever becomes of those nights.
+   */
+  public IssueTracker trackAndStore(String suite, List<NightFailures> nights) throws Unavailable {
+    IssueTracker tracker = track(suite, nights);
+    if (nights.stream().allMatch(night -> night.unread() == 0)) {
+      for (KnownIssue issue : tracker.founded()) {
+        catalog.issues().add(bareName(suite), issue.id(), json(issue));
+      }
+    }
+    return tracker;
+  }
+
+  /** The note may be null. */
+  public void setMuted(String suite, KnownIssue issue, boolean muted, String note)
+      throws Unavailable {
+    change(suite, issue.id() + MUTE, issue.withMuted(muted, note));
+  }
+
+  public void merge(String suite, KnownIssue issue, KnownIssue into, String note)
+      throws Unavailable {
+    // The other must outlast its nights and the catalog as well, but its own mute and merge stay.
+    change(suite, into.id(), into);
+    change(suite, issue.id() + MERGE, issue.withMergedInto(into.id(), note));
+  }
+
+  public void unmerge(String suite, KnownIssue issue) throws Unavailable {
+    change(suite, issue.id() + MERGE, issue.withMergedInto(null, null));
+  }
+
+  private void change(String suite, String name, KnownIssue issue) throws Unavailable {
+    catalog.issues().change(bareName(suite), name, json(issue), clock.now().toEpochMilli());
+  }
+
+  private static JsonNode json(KnownIssue issue) {
+    return CatalogJson.MAPPER.valueToTree(issue);
+  }
+
+  private static String bareName(String suite) {
+    return SuiteVersion.ofStoredName(suite).suite();
+  }
+}

@@ -1,0 +1,104 @@
+package io.cutcheck.view.issues;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Decides which of one night's failures have a cause in common. Some failures are put down to
+ * others if they happen only in runs that have those others, and either that would be unlikely by
+ * chance or their reasons mostly name the same process or variable. A failure in one or two runs
+ * seldom shows either. Among failures that are all new, where a mistake hides nothing, it is then
+ * enough that they name the same sort of process.
+ */
+record CommonCause(NightFailures night) {
+  private static final double LEAST_SHARE_OF_RUNS = 0.95;
+  private static final double CHANCE = 0.01;
+  private static final double LEAST_SHARE_RELATED = 0.5;
+
+  /**
+   * The fingerprints in groups of one cause, each led by its commonest. Those of one question stay
+   * together, since a bug tips a question in several ways, unless another group explains only some.
+   */
+  List<List<Fingerprint>> group(Collection<Fingerprint> prints) {
+    List<List<Fingerprint>> questions =
+        prints.stream()
+            .sorted(
+                Comparator.<Fingerprint>comparingInt(it -> -night.count(it))
+                    .thenComparing(Fingerprint::key))
+            .collect(
+                Collectors.groupingBy(Fingerprint::question, TreeMap::new, Collectors.toList()))
+            .values()
+            .stream()
+            .sorted(Comparator.comparingInt(question -> -runs(question)))
+            .toList();
+    List<List<Fingerprint>> groups = new ArrayList<>();
+    for (List<Fingerprint> question : questions) {
+      Optional<List<Fingerprint>> ofAll =
+          explaining(question, groups, night.isRare(runs(question)));
+      List<Fingerprint> unexplained = new ArrayList<>();
+      for (Fingerprint print : question) {
+        ofAll
+            .or(
+                () ->
+                    groups.stream()
+                        .filter(group -> isNoCoincidence(group, List.of(print)))
+                        .findFirst())
+            .orElse(unexplained)
+            .add(print);
+      }
+      if (!unexplained.isEmpty()) {
+        groups.add(unexplained);
+      }
+    }
+    return groups;
+  }
+
+  /** Of the groups that explain these failures, the one with the fewest runs. */
+  Optional<List<Fingerprint>> explaining(
+      List<Fingerprint> effects, List<List<Fingerprint>> groups) {
+    return explaining(effects, groups, false);
+  }
+
+  private Optional<List<Fingerprint>> explaining(
+      List<Fingerprint> effects, List<List<Fingerprint>> groups, boolean bySort) {
+    return groups.stream()
+        .filter(
+            group ->
+                isNoCoincidence(group, effects)
+                    || covers(group, effects) && isRelated(group, effects, bySort))
+        .min(Comparator.comparingInt(this::runs));
+  }
+
+  private boolean covers(List<Fingerprint> causes, List<Fingerprint> effects) {
+    BitSet both = night.runsOf(effects);
+    both.and(night.runsOf(causes));
+    return both.cardinality() >= LEAST_SHARE_OF_RUNS * runs(effects);
+  }
+
+  private boolean isNoCoincidence(List<Fingerprint> causes, List<Fingerprint> effects) {
+    return covers(causes, effects)
+        && Math.pow((double) runs(causes) / night.runs, runs(effects)) < CHANCE;
+  }
+
+  private boolean isRelated(List<Fingerprint> causes, List<Fingerprint> effects, boolean bySort) {
+    return causes.stream()
+        .map(Fingerprint::question)
+        .anyMatch(
+            question ->
+                effects.stream()
+                        .map(night.failures::get)
+                        .mapToInt(it -> (bySort ? it.alike : it.related).getOrDefault(question, 0))
+                        .sum()
+                    >= LEAST_SHARE_RELATED * runs(effects));
+  }
+
+  private int runs(List<Fingerprint> prints) {
+    return night.runsOf(prints).cardinality();
+  }
+}

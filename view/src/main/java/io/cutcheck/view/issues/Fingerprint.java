@@ -1,0 +1,15 @@
+package io.cutcheck.view.issues;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.UUID;
+
+/** One way in which one question fails: its name, and the key of its reason. */
+public record Fingerprint(String question, String key) {
+  /** Eight hexadecimal digits. An issue takes the id of the fingerprint that founds it. */
+  public String id() {
+    return UUID.nameUUIDFromBytes((question + "\n" + key).getBytes(UTF_8))
+        .toString()
+        .substring(0, 8);
+  }
+}

@@ -1,0 +1,54 @@
+package io.cutcheck.view.issues;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.List;
+
+/**
+ * The failures that have one cause, over all the nights that are kept, as of the last of them.
+ *
+ * @param state "new", "back", "ongoing" or "gone"
+ * @param escalating whether one of its symptoms has suddenly become far commoner
+ * @param alarming whether {@code --fail-on-new} fails on it
+ * @param runs how many runs of the last night have it
+ * @param firstSeen a batch's name, as {@code lastSeen} is
+ * @param symptoms the commonest of the last night first
+ * @param nights the oldest first
+ * @param merged the issues that a person has merged into this one
+ */
+public record Issue(
+    String id,
+    String state,
+    boolean escalating,
+    boolean alarming,
+    boolean muted,
+    String note,
+    int runs,
+    String firstSeen,
+    String lastSeen,
+    List<Symptom> symptoms,
+    List<Night> nights,
+    List<Merged> merged) {
+  /** The most urgent first. */
+  public static final List<String> STATES = List.of("new", "back", "ongoing", "gone");
+
+  /** Whether the last night or the one before has it. */
+  @JsonIgnore
+  public boolean isRecent() {
+    return nights.reversed().stream().limit(2).anyMatch(night -> night.failed() > 0);
+  }
+
+  /**
+   * One fingerprint.
+   *
+   * @param runs how many runs of the last night have it
+   * @param run one that has it, from the latest night that has any, checked against {@code suite}
+   */
+  public record Symptom(
+      String question, String key, int runs, String firstSeen, String run, String suite) {}
+
+  /** So many of a batch's runs had the issue. */
+  public record Night(String batch, int failed, int runs) {}
+
+  /** An issue that is shown as a part of another, and why. */
+  public record Merged(String id, String note) {}
+}

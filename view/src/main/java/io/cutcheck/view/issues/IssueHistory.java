@@ -1,0 +1,125 @@
+package io.cutcheck.view.issues;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One issue's fingerprints over the nights, and what their counts say of the last night. Seeds
+ * differ from night to night, so a change counts only if chance would seldom bring it about.
+ */
+record IssueHistory(List<Fingerprint> prints, List<NightFailures> nights) {
+  private static final int MOST_SYMPTOMS = 24;
+  private static final double CHANCE_OF_ABSENCE = 0.01;
+  private static final double CHANCE_OF_SURGE = 0.001;
+
+  Issue describe(KnownIssue known, List<Issue.Merged> merged) {
+    List<Issue.Night> counts =
+        nights.stream()
+            .filter(
+                night ->
+                    night == tonight()
+                        || prints.stream().anyMatch(it -> night.asked.contains(it.question())))
+            .map(
+                night ->
+                    new Issue.Night(night.batch, night.runsOf(prints).cardinality(), night.runs))
+            .toList();
+    int last = counts.size() - 1;
+    int[] seen = IntStream.rangeClosed(0, last).filter(at -> counts.get(at).failed() > 0).toArray();
+    int runs = counts.getLast().failed();
+    int previous = seen.length > 1 ? seen[seen.length - 2] : -1;
+    String state;
+    if (runs == 0) {
+      // It is not gone while a verdict that may show it is missing.
+      state =
+          prints.stream().anyMatch(it -> tonight().open.contains(it.question()))
+              ? "ongoing"
+              : "gone";
+    } else {
+      state = previous < 0 ? "new" : previous == last - 1 ? "ongoing" : "back";
+    }
+    boolean regressed =
+        state.equals("back")
+            && !tonight().isRare(runs)
+            && wasFixed(counts.subList(seen[0], previous + 1), counts.subList(previous + 1, last));
+    boolean escalating = prints.stream().anyMatch(this::surges);
+    return new Issue(
+        known.id(),
+        state,
+        escalating,
+        escalating || !known.muted() && (regressed || state.equals("new")),
+        known.muted(),
+        known.muteNote(),
+        runs,
+        counts.get(seen[0]).batch(),
+        counts.get(seen[seen.length - 1]).batch(),
+        prints.stream()
+            .map(this::symptom)
+            .sorted(Comparator.comparingInt(symptom -> -symptom.runs()))
+            .limit(MOST_SYMPTOMS)
+            .toList(),
+        counts,
+        merged);
+  }
+
+  /** Whether it was absent for longer than its earlier rate explains. */
+  private static boolean wasFixed(List<Issue.Night> present, List<Issue.Night> absent) {
+    double rate =
+        (double) present.stream().mapToInt(Issue.Night::failed).sum()
+            / present.stream().mapToInt(Issue.Night::runs).sum();
+    return Math.pow(1 - rate, absent.stream().mapToInt(Issue.Night::runs).sum())
+        < CHANCE_OF_ABSENCE;
+  }
+
+  /**
+   * Whether a fingerprint is over twice as common as on any earlier night, and not by chance. That
+   * is how a new bug shows if it fails a question in a way that an old one sometimes does.
+   */
+  private boolean surges(Fingerprint print) {
+    NightFailures tonight = tonight();
+    List<NightFailures> earlier =
+        nights.subList(0, nights.size() - 1).stream()
+            .filter(night -> night.asked.contains(print.question()))
+            .toList();
+    int now = tonight.count(print);
+    int before = earlier.stream().mapToInt(night -> night.count(print)).sum();
+    double share =
+        (double) tonight.runs
+            / (tonight.runs + earlier.stream().mapToInt(night -> night.runs).sum());
+    return before > 0
+        && !tonight.isRare(now)
+        && earlier.stream()
+            .allMatch(night -> (long) now * night.runs > 2L * night.count(print) * tonight.runs)
+        && binomialTail(now, now + before, share) < CHANCE_OF_SURGE;
+  }
+
+  /**
+   * The chance of at least so many successes. Terms are kept as logarithms, lest they underflow.
+   */
+  private static double binomialTail(int least, int trials, double chance) {
+    double tail = 0;
+    double logTerm = trials * Math.log(chance);
+    for (int successes = trials; successes >= least; successes--) {
+      tail += Math.exp(logTerm);
+      logTerm += Math.log(successes * (1 - chance) / ((trials - successes + 1) * chance));
+    }
+    return tail;
+  }
+
+  private Issue.Symptom symptom(Fingerprint print) {
+    List<NightFailures> having = new ArrayList<>(nights);
+    having.removeIf(night -> night.count(print) == 0);
+    return new Issue.Symptom(
+        print.question(),
+        print.key(),
+        tonight().count(print),
+        having.getFirst().batch,
+        having.getLast().failures.get(print).example,
+        having.getLast().suite);
+  }
+
+  private NightFailures tonight() {
+    return nights.getLast();
+  }
+}

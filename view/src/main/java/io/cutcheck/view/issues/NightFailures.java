@@ -1,0 +1,123 @@
+package io.cutcheck.view.issues;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Which runs of one batch failed in which way. It takes a bit for each run and fingerprint, so that
+ * a node can keep those of all its nights. It does not change once all runs are added.
+ */
+public final class NightFailures {
+  /** Beyond this many, the further keys of a question count as one. */
+  private static final int MOST_FINGERPRINTS = 2048;
+
+  private static final int FEWEST_RUNS = 3;
+
+  /** One failed verdict. */
+  public record Failure(Fingerprint fingerprint, Subjects subjects) {}
+
+  /** The runs that have one fingerprint. */
+  static final class Occurrences {
+    final BitSet runs = new BitSet();
+    final String example;
+
+    /** By question, in how many of these runs that fails too, with a subject in common. */
+    final Map<String, Integer> related = new HashMap<>();
+
+    /** The same, with a subject or a sort of process in common. */
+    final Map<String, Integer> alike = new HashMap<>();
+
+    Occurrences(String example) {
+      this.example = example;
+    }
+  }
+
+  final Map<Fingerprint, Occurrences> failures = new LinkedHashMap<>();
+
+  /** The questions that some run has left open, and so may yet fail. */
+  final Set<String> open = new HashSet<>();
+
+  final String batch;
+  final String suite;
+  final Set<String> asked;
+  int runs;
+  private int unread;
+  private boolean running;
+
+  /** The suite goes by the name of the version that this batch was checked against. */
+  public NightFailures(String batch, String suite, Set<String> asked) {
+    this.batch = batch;
+    this.suite = suite;
+    this.asked = asked;
+  }
+
+  /** Adds a run with its failures, of which a key is null if its report is not yet read. */
+  public void add(String run, List<Failure> ofRun) {
+    for (Failure failure : ofRun) {
+      Fingerprint print = failure.fingerprint;
+      if (print.key() == null) {
+        unread++;
+        open.add(print.question());
+        continue;
+      }
+      if (failures.size() >= MOST_FINGERPRINTS && !failures.containsKey(print)) {
+        print = new Fingerprint(print.question(), "other reasons");
+      }
+      Occurrences found = failures.computeIfAbsent(print, _ -> new Occurrences(run));
+      found.runs.set(runs);
+      for (Failure other : ofRun) {
+        String question = other.fingerprint.question();
+        found.related.merge(
+            question, other.subjects.overlap(failure.subjects) ? 1 : 0, Integer::sum);
+        found.alike.merge(
+            question, other.subjects.resemble(failure.subjects) ? 1 : 0, Integer::sum);
+      }
+    }
+    runs++;
+  }
+
+  /** Notes that some run has no decided verdict on the question. */
+  public void addOpen(String question, boolean isRunning) {
+    open.add(question);
+    running |= isRunning;
+  }
+
+  public String batch() {
+    return batch;
+  }
+
+  /** How many failures are left out because their reports are not yet read. */
+  public int unread() {
+    return unread;
+  }
+
+  /** Whether nothing is running or unread. */
+  public boolean isSettled() {
+    return !running && unread == 0;
+  }
+
+  /** Whether so many runs are too few to go by: fewer than three, unless the night is tiny. */
+  boolean isRare(int failed) {
+    return failed < Math.min(FEWEST_RUNS, Math.ceilDiv(runs, 2));
+  }
+
+  int count(Fingerprint print) {
+    return failures.containsKey(print) ? failures.get(print).runs.cardinality() : 0;
+  }
+
+  /** The runs that have any of these. */
+  BitSet runsOf(Iterable<Fingerprint> prints) {
+    BitSet union = new BitSet();
+    for (Fingerprint print : prints) {
+      if (failures.containsKey(print)) {
+        union.or(failures.get(print).runs);
+      }
+    }
+    return union;
+  }
+}

@@ -1,0 +1,96 @@
+// A suite's issues: as cards on a batch, as a list over all nights, and one alone, to mute or merge.
+import { load, request } from 'page/api.js';
+import { button, errorNote, html, link, number, path, plural, refill, table } from 'page/dom.js';
+import { badge } from 'page/status.js';
+
+const STATES = ['new', 'back', 'ongoing', 'gone'];
+const MOST_BARS = 30;
+
+const bareName = (suite) => suite.replace(/@(v\d+|draft-[0-9a-f]+)$/, '');
+const issuesLink = (suite, ...rest) => link('suites', bareName(suite), 'issues', ...rest);
+export const issueLink = (suite, id) => html('a', { href: issuesLink(suite, id) }, html('code', id));
+
+const kindOf = ({ alarming, muted, state }) =>
+  (alarming ? 'failed' : muted ? 'muted' : state === 'gone' ? 'passed' : 'warned');
+const questionsOf = ({ symptoms }) => [...new Set(symptoms.map(({ question }) => question))];
+const batchLink = (batch) => html('a', { href: link('batches', batch) }, batch);
+const exampleLink = ({ run, suite, question }) => html('a.chip.example', { href: link('runs', run, 'checks', suite, question) }, run);
+
+const stateBadge = (issue) => badge(kindOf(issue),
+  [issue.state, issue.escalating && 'escalating', issue.muted && 'muted'].filter(Boolean).join(', '));
+
+/** A bar for each night: the share of its runs that had the issue. */
+function plot({ nights }) {
+  const shown = nights.slice(-MOST_BARS);
+  const share = ({ failed, runs }) => failed / (runs || 1);
+  const most = Math.max(...shown.map(share)) || 1;
+  const words = ({ batch, failed, runs }) => `${number(failed)} of ${number(runs)} in ${batch}`;
+  return html('div.nights', { role: 'img', 'aria-label': shown.map(words).join('; ') }, shown.map((night) =>
+    html(`i.${night.failed ? '' : 'none'}`, { title: words(night), style: { height: `${(100 * share(night)) / most}%` } })));
+}
+
+function issueCard(issue, suite) {
+  const [lead] = issue.symptoms;
+  const variants = issue.symptoms.filter((one) => one.first_seen === issue.nights.at(-1).batch);
+  return html(`section.card.tally.issue.${kindOf(issue)}`,
+    html('div',
+      html('div.top', stateBadge(issue), html('h3', html('a', { href: issuesLink(suite, issue.id) }, questionsOf(issue).join(', '))),
+        exampleLink(lead)),
+      html('p.key', lead.key),
+      html('p.quiet', html('code', issue.id), ` · ${issue.runs ? `in ${plural(issue.runs, 'run')}` : 'in no run'} · first seen in `,
+        batchLink(issue.first_seen), !issue.runs && [' · last seen in ', batchLink(issue.last_seen)]),
+      issue.state !== 'new' && variants.length > 0 && html('p.variant',
+        `A rare variant, seen for the first time: ${variants.map(({ question, key }) => `${question}, by ${key}`).join('; ')}`),
+      issue.note && html('p.remark', issue.note)),
+    plot(issue));
+}
+
+const tally = (issues) => STATES.map((state) => `${issues.filter((issue) => issue.state === state).length} ${state}`).join(', ');
+
+/** What a batch's page leads with. */
+export const issuesOfBatch = ({ issues, since, suite, ungrouped }) => issues.length > 0 && [
+  html('div.heading', html('h2.issues', `Issues: ${tally(issues)}`),
+    html('span.quiet', since && ['after ', batchLink(since)], ungrouped > 0 && ' (still being grouped)'),
+    html('a.aside', { href: issuesLink(suite) }, 'All nights’ issues')),
+  issues.map((issue) => issueCard(issue, suite))];
+
+export async function issuesScreen({ show, signal }, suite) {
+  const { issues, ungrouped } = await load(path('v1', 'suites', suite, 'issues'), { signal });
+  show([[`issues of ${suite}`, issuesLink(suite)]],
+    html('div.heading', html('h1', `Issues of ${suite}`), html('span.quiet', tally(issues))),
+    ungrouped > 0 && html('p.note.warned', 'Some failures are not yet grouped. Reload for those.'),
+    html('h2', issues.length ? 'As of the latest batch' : 'No run has failed.'),
+    issues.map((issue) => issueCard(issue, suite)));
+}
+
+function triageForm(issue, change) {
+  const note = html('input', { name: 'note', placeholder: 'A note: why, or a ticket', 'aria-label': 'Note', maxlength: 1000 });
+  const into = html('input', { name: 'into', placeholder: 'Another issue’s id', 'aria-label': 'The issue to merge it into' });
+  const said = () => ({ note: note.value || null });
+  return html('section.card.row.triage', note,
+    issue.muted ? button('Unmute', () => change('DELETE', issue.id, 'mute'), { id: 'mute' })
+      : button('Mute', () => change('PUT', issue.id, 'mute', said()), { id: 'mute' }),
+    into, button('Merge into it', () => change('PUT', issue.id, 'merge', { ...said(), into: into.value.trim() }), { id: 'merge' }));
+}
+
+export async function issueScreen({ show, signal }, suite, id) {
+  const [body, refusal] = [html('div'), html('div')];
+
+  async function draw() {
+    const issue = await load(path('v1', 'suites', suite, 'issues', id), { signal });
+    refill(body, html('h1', `Issue ${issue.id}`), html('h2', 'As of the latest batch'), issueCard(issue, suite),
+      triageForm(issue, change), refill(refusal),
+      issue.merged.map((part) => html('p.merged', html('code', part.id), ' is merged into this', part.note && `: ${part.note}`, ' ',
+        button('Undo', () => change('DELETE', part.id, 'merge'), { class: 'plain' }))),
+      table(['Question', 'How it fails', 'Runs', 'First seen', 'Latest example'], issue.symptoms.map((one) =>
+        [one.question, one.key, number(one.runs), batchLink(one.first_seen), exampleLink(one)])));
+  }
+
+  function change(method, which, action, said) {
+    return request(method, path('v1', 'suites', suite, 'issues', which, action), { body: said && JSON.stringify(said) })
+      .then(draw).catch((error) => refill(refusal, errorNote(error)));
+  }
+
+  await draw();
+  show([[`issues of ${suite}`, issuesLink(suite)], [id, location.hash]], body);
+}

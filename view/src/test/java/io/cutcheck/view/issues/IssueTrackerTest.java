@@ -1,0 +1,209 @@
+package io.cutcheck.view.issues;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.view.issues.NightFailures.Failure;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class IssueTrackerTest {
+  /** The runs from one number up to another fail a question, for a reason about one subject. */
+  private record Failing(String question, String key, int from, int to, int subject) {}
+
+  private static final Failing VOTES = new Failing("vote_once", "second vote", 0, 10, 1);
+  private static final Failing LEADERS = new Failing("two_leaders", "elected", 0, 4, 2);
+  private static final Failing MONEY = new Failing("books", "duplicate", 8, 20, 3);
+
+  private final List<NightFailures> nights = new ArrayList<>();
+
+  @Test
+  void questionsThatFailTogetherForOneCauseAreOneIssue() {
+    night(VOTES, new Failing("two_leaders", "elected", 0, 5, 2), MONEY);
+    assertThat(issues())
+        .extracting(IssueTrackerTest::questions)
+        .containsExactly("books", "vote_once two_leaders");
+  }
+
+  @Test
+  void twoBugsThatFailEveryRunStayApartUnlessTheirReasonsMeet() {
+    night(
+        new Failing("vote_once", "a", 0, 30, 1),
+        new Failing("two_leaders", "b", 0, 30, 1),
+        new Failing("books", "c", 0, 30, 3));
+    assertThat(issues())
+        .extracting(IssueTrackerTest::questions)
+        .containsExactlyInAnyOrder("books", "two_leaders vote_once");
+  }
+
+  @Test
+  void anIssueIsNewThenOngoingThenGoneThenBack() {
+    List<String> states = new ArrayList<>();
+    for (boolean fails : List.of(true, true, false, false, true)) {
+      night(fails ? new Failing[] {VOTES} : new Failing[0]);
+      Issue issue = issues().getFirst();
+      states.add(
+          issue.state()
+              + (issue.alarming() ? "!" : "")
+              + " "
+              + issue.firstSeen()
+              + issue.lastSeen());
+    }
+    assertThat(states).containsExactly("new! 00", "ongoing 01", "gone 01", "gone 01", "back! 04");
+  }
+
+  @Test
+  void aRareIssueThatSkipsANightRaisesNoAlarm() {
+    night(new Failing("books", "duplicate", 0, 2, 3));
+    night();
+    night(new Failing("books", "duplicate", 0, 3, 3));
+    assertThat(issues())
+        .singleElement()
+        .matches(issue -> issue.state().equals("back") && !issue.alarming());
+  }
+
+  @Test
+  void aRareVariantIsNotNewButABugThatReplacesAnotherIs() {
+    night(VOTES);
+    night(
+        VOTES,
+        new Failing("vote_once", "after a restart", 20, 22, 1),
+        new Failing("two_leaders", "elected", 0, 1, 1));
+    assertThat(issues())
+        .singleElement()
+        .matches(issue -> !issue.alarming() && issue.symptoms().size() == 3);
+
+    night(new Failing("vote_once", "after a timeout", 0, 3, 1));
+    assertThat(issues()).extracting(Issue::state).containsExactly("new", "gone");
+  }
+
+  @Test
+  void oneRunIsEnoughForAQuestionThatHasNothingToDoWithAKnownFailure() {
+    night(VOTES);
+    night(VOTES, new Failing("books", "duplicate", 0, 1, 3));
+    assertThat(issues().getFirst()).matches(issue -> issue.alarming() && issue.runs() == 1);
+  }
+
+  @Test
+  void aVariantThatSurgesIsAlarmingOnceEvenIfMuted() {
+    night(VOTES);
+    night(VOTES, new Failing("vote_once", "after a restart", 20, 21, 1));
+    night(VOTES);
+    List<KnownIssue> muted =
+        List.of(tracker(List.of()).founded().getFirst().withMuted(true, "known"));
+    night(VOTES, new Failing("vote_once", "after a restart", 20, 30, 1));
+    assertThat(tracker(muted).issues())
+        .singleElement()
+        .matches(issue -> issue.escalating() && issue.alarming());
+    night(VOTES, new Failing("vote_once", "after a restart", 20, 30, 1));
+    assertThat(tracker(muted).issues()).noneMatch(Issue::alarming);
+  }
+
+  @Test
+  void theSameBugsWithNewSeedsSeldomRaiseAnAlarm() {
+    Random dice = new Random(1);
+    int alarms = 0;
+    for (int night = 0; night < 200; night++) {
+      if (nights.size() == 20) {
+        nights.clear();
+      }
+      // Each key is half as common as the one before, so a new one keeps turning up.
+      night(
+          IntStream.range(0, 30)
+              .filter(_ -> dice.nextInt(3) == 0)
+              .mapToObj(
+                  run ->
+                      new Failing(
+                          "vote_once",
+                          "way " + Integer.numberOfTrailingZeros(dice.nextInt()),
+                          run,
+                          run + 1,
+                          1))
+              .toArray(Failing[]::new));
+      alarms += nights.size() > 3 && issues().stream().anyMatch(Issue::alarming) ? 1 : 0;
+    }
+    assertThat(alarms).isLessThan(5);
+  }
+
+  @Test
+  void anIssueKeepsItsIdWhenItsFirstNightExpires() {
+    night(VOTES, LEADERS, new Failing("vote_once", "after a restart", 10, 11, 1));
+    night(new Failing("vote_once", "after a restart", 0, 9, 1));
+    IssueTracker before = tracker(List.of());
+    String id = before.issueOf(new Fingerprint("vote_once", "after a restart"));
+
+    nights.removeFirst();
+    assertThat(tracker(before.founded()).issues()).extracting(Issue::id).containsExactly(id);
+    assertThat(issues()).as("without what was stored").extracting(Issue::id).doesNotContain(id);
+  }
+
+  @Test
+  void aNewIssueThatIsMergedIntoAnOldOneIsNoLongerNew() {
+    night(VOTES);
+    night(VOTES, MONEY);
+    IssueTracker tracker = tracker(List.of());
+    KnownIssue money = tracker.find(tracker.issues().getFirst().id()).orElseThrow();
+    KnownIssue votes = tracker.founded().getFirst();
+
+    assertThat(tracker(List.of(money.withMergedInto(votes.id(), "one bug"))).issues())
+        .singleElement()
+        .matches(issue -> issue.id().equals(votes.id()) && !issue.alarming() && issue.runs() == 20)
+        .extracting(Issue::merged)
+        .isEqualTo(List.of(new Issue.Merged(money.id(), "one bug")));
+    assertThat(
+            tracker(
+                    List.of(
+                        money.withMergedInto(votes.id(), null),
+                        votes.withMergedInto(money.id(), null)))
+                .issues())
+        .as("merged into each other")
+        .hasSize(1);
+  }
+
+  @Test
+  void nothingIsGoneWhileAVerdictIsMissingOrUnread() {
+    night(VOTES);
+    night(new Failing("vote_once", null, 0, 1, 1));
+    assertThat(issues()).extracting(Issue::state).containsExactly("ongoing");
+    assertThat(nights.getLast().isSettled()).isFalse();
+  }
+
+  private void night(Failing... failing) {
+    var night =
+        new NightFailures("" + nights.size(), "s", Set.of("vote_once", "two_leaders", "books"));
+    IntStream.range(0, 30)
+        .forEach(
+            run ->
+                night.add(
+                    "r" + run,
+                    Stream.of(failing)
+                        .filter(it -> it.from <= run && run < it.to)
+                        .map(IssueTrackerTest::failure)
+                        .toList()));
+    nights.add(night);
+  }
+
+  private static Failure failure(Failing failing) {
+    BitSet subject = new BitSet();
+    subject.set(failing.subject);
+    return new Failure(
+        new Fingerprint(failing.question, failing.key), new Subjects(subject, subject));
+  }
+
+  private IssueTracker tracker(List<KnownIssue> stored) {
+    return new IssueTracker(stored, List.copyOf(nights));
+  }
+
+  private List<Issue> issues() {
+    return tracker(List.of()).issues();
+  }
+
+  private static String questions(Issue issue) {
+    return String.join(" ", issue.symptoms().stream().map(Issue.Symptom::question).toList());
+  }
+}
