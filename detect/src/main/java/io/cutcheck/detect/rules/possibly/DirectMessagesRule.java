@@ -1,6 +1,7 @@
 package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.StepFunction;
@@ -29,7 +30,11 @@ import java.util.Optional;
 public final class DirectMessagesRule implements Rule<ConjunctionGoal> {
   @Override
   public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
-    return refuteInbox(goal.formula(), context).or(() -> refuteSum(goal, context));
+    return FormulaFactory.conjuncts(goal.formula()).stream()
+        .map(conjunct -> refuteInbox(conjunct, context))
+        .flatMap(Optional::stream)
+        .findFirst()
+        .or(() -> refuteSum(goal, context));
   }
 
   private static Optional<Conclusion> refuteInbox(Formula formula, PlanningContext context) {
