@@ -32,8 +32,6 @@ public record Batch(
   /** Deciding takes about as much memory again as reading does; the rest is the collector's. */
   private static final int MEMORY_PER_READ = 3;
 
-  private static final long GARBAGE_WORTH_COLLECTING = 128L << 20;
-
   /** Hears of each run once, in order, on the caller's thread. */
   public interface Listener {
     /** What is being worked on. Any thread may call this. */
@@ -84,7 +82,7 @@ public record Batch(
           deliverFirst(started, shared, pool, listener);
         }
         if (started.isEmpty()) {
-          collectGarbage();
+          HeapTrimmer.betweenRuns();
         }
         started.add(new Job(run, bytes, pool.submit(() -> checkOne(run, ownThreads, listener))));
       }
@@ -98,17 +96,6 @@ public record Batch(
       throw e;
     } finally {
       pool.shutdownNow();
-    }
-  }
-
-  /**
-   * Between runs nothing is alive, so a full collection is nearly free. Left to itself the
-   * collector would rather grow the heap, to twice what any one run needs.
-   */
-  private static void collectGarbage() {
-    Runtime runtime = Runtime.getRuntime();
-    if (runtime.totalMemory() - runtime.freeMemory() > GARBAGE_WORTH_COLLECTING) {
-      System.gc();
     }
   }
 
@@ -175,7 +162,14 @@ public record Batch(
       return new Rejection(run.name(), rejected.problems());
     }
     long readMillis = Checker.millisSince(start);
-    Consumer<Question> starting = question -> listener.working(run.name() + ": " + question.name());
+    HeapTrimmer trimmer = new HeapTrimmer();
+    Consumer<Question> starting =
+        question -> {
+          listener.working(run.name() + ": " + question.name());
+          if (threads == 1) {
+            trimmer.betweenQuestions();
+          }
+        };
     Checker checker = new Checker(trace);
     Report report =
         followUp.apply(
