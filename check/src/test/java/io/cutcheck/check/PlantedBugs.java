@@ -1,128 +1,245 @@
 package io.cutcheck.check;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.LineNumber;
+import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
- * Loads a second copy of detection in which any one branch can be given a bug. A comparison of two
+ * Loads a second copy of one module in which any one site can be given a bug. A comparison of two
  * integers gets an off-by-one; any other test is inverted, which drops an edge or a step, or takes
- * the wrong rewrite. Nothing here depends on how detection is written. For one thread.
+ * the wrong rewrite. Sums and differences can be made sites too, and are then off by one. Nothing
+ * here depends on how the module is written. Each thread has its own bug.
  */
-public final class PlantedBugs extends ClassLoader {
+public final class PlantedBugs {
   static final int NONE = -1;
 
-  private static final String DETECT = "io.cutcheck.detect.";
-  private static final Set<Opcode> OF_TWO =
-      EnumSet.of(Opcode.IF_ICMPLT, Opcode.IF_ICMPLE, Opcode.IF_ICMPGT, Opcode.IF_ICMPGE);
-  private static final Set<Opcode> OF_SIGN =
-      EnumSet.of(Opcode.IFLT, Opcode.IFLE, Opcode.IFGT, Opcode.IFGE);
+  private static final Set<Opcode> OF_ORDER =
+      EnumSet.of(
+          Opcode.IF_ICMPLT,
+          Opcode.IF_ICMPLE,
+          Opcode.IF_ICMPGT,
+          Opcode.IF_ICMPGE,
+          Opcode.IFLT,
+          Opcode.IFLE,
+          Opcode.IFGT,
+          Opcode.IFGE);
   private static final Set<Opcode> OF_TRUTH = EnumSet.of(Opcode.IFEQ, Opcode.IFNE);
+  private static final Set<Opcode> OF_EQUALITY = EnumSet.of(Opcode.IF_ICMPEQ, Opcode.IF_ICMPNE);
+  private static final Set<Opcode> SUMS = EnumSet.of(Opcode.IADD, Opcode.ISUB);
+  private static final Set<Opcode> LONG_SUMS = EnumSet.of(Opcode.LADD, Opcode.LSUB);
 
-  /** A bug may loop for ever, or fill the heap; no right answer here takes this many branches. */
-  private static final int MAX_BRANCHES = 600_000;
+  private final String module;
+  private final boolean thorough;
+  private final List<Site> sites = new ArrayList<>();
+  private final Map<Site, Integer> numbers = new HashMap<>();
 
-  private static int planted = NONE;
-  private static int branchesLeft;
-  private static BitSet reached = new BitSet();
+  /**
+   * One bug that can be planted.
+   *
+   * @param className without the module's prefix
+   * @param index tells apart the sites of one line
+   */
+  record Site(String className, int line, int index, String bug) {
+    String packageName() {
+      return className.contains(".") ? className.split("\\.")[0] : "(top)";
+    }
 
-  /** The class of each branch. */
-  final List<String> branches = new ArrayList<>();
+    @Override
+    public String toString() {
+      return "%s:%d #%d %s".formatted(className, line, index, bug);
+    }
+  }
 
-  PlantedBugs() {
-    super(PlantedBugs.class.getClassLoader());
+  /** The only kind of thread on which a copy can run. */
+  static final class TrialThread extends Thread {
+    private int planted = NONE;
+    private long sitesLeft;
+    private BitSet reached;
+
+    TrialThread(Runnable work) {
+      super(work);
+    }
   }
 
   /**
-   * Starts a trial with a bug at this branch, and returns the set of branches that it will reach.
+   * What one call did.
+   *
+   * @param result null if it failed in any way
+   * @param reached the sites that it passed; recorded only without a bug
+   * @param passed how often it passed a site
    */
-  static BitSet plant(int branch) {
-    planted = branch;
-    branchesLeft = branch == NONE ? Integer.MAX_VALUE : MAX_BRANCHES;
-    reached = new BitSet();
-    return reached;
+  record Trial<T>(T result, BitSet reached, long passed, boolean wasStopped) {}
+
+  /**
+   * @param module the prefix of its classes
+   * @param thorough whether to plant off-by-ones in both directions, and in equalities and sums
+   */
+  PlantedBugs(String module, boolean thorough) {
+    this.module = module;
+    this.thorough = thorough;
   }
 
-  public static int offByOne(int value, int branch) {
-    return pass(branch) ? value + 1 : value;
+  /** The sites of the classes loaded so far. Copies of one source share their numbers. */
+  synchronized List<Site> sites() {
+    return List.copyOf(sites);
   }
 
-  public static int inverted(int value, int branch) {
-    return !pass(branch) ? value : value == 0 ? 1 : 0;
+  /**
+   * Makes the call with a bug at this site. A bug may loop for ever or fill the heap, so the call
+   * is stopped once it has passed so many sites.
+   */
+  static <T> Trial<T> run(int site, long mostSites, Supplier<T> call) {
+    TrialThread thread = (TrialThread) Thread.currentThread();
+    thread.planted = site;
+    thread.sitesLeft = mostSites;
+    thread.reached = site == NONE ? new BitSet() : null;
+    T result;
+    try {
+      result = call.get();
+    } catch (RuntimeException | AssertionError | VirtualMachineError _) {
+      result = null;
+    }
+    return new Trial<>(result, thread.reached, mostSites - thread.sitesLeft, thread.sitesLeft < 0);
+  }
+
+  /** Applies the function to all items, on up to eight {@link TrialThread}s. */
+  static <T, R> List<R> onTrialThreads(List<T> items, Function<T, R> function) {
+    int threads =
+        Math.min(Integer.getInteger("threads", 8), Runtime.getRuntime().availableProcessors());
+    try (var pool = Executors.newFixedThreadPool(threads, TrialThread::new)) {
+      return items.stream()
+          .map(item -> CompletableFuture.supplyAsync(() -> function.apply(item), pool))
+          .toList()
+          .stream()
+          .map(CompletableFuture::join)
+          .toList();
+    }
+  }
+
+  public static int plusOne(int value, int site) {
+    return pass(site) ? value + 1 : value;
+  }
+
+  public static long plusOne(long value, int site) {
+    return pass(site) ? value + 1 : value;
+  }
+
+  public static int minusOne(int value, int site) {
+    return pass(site) ? value - 1 : value;
+  }
+
+  public static long minusOne(long value, int site) {
+    return pass(site) ? value - 1 : value;
+  }
+
+  public static int inverted(int value, int site) {
+    return !pass(site) ? value : value == 0 ? 1 : 0;
   }
 
   public static void count() {
-    if (--branchesLeft < 0) {
+    if (--((TrialThread) Thread.currentThread()).sitesLeft < 0) {
       throw new IllegalStateException("the bug does not end");
     }
   }
 
-  private static boolean pass(int branch) {
+  private static boolean pass(int site) {
     count();
-    reached.set(branch);
-    return branch == planted;
-  }
-
-  @Override
-  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    boolean copied =
-        name.startsWith(DETECT)
-            || name.startsWith("io.cutcheck.check.") && !name.equals(getClass().getName());
-    if (!copied) {
-      return super.loadClass(name, resolve);
+    TrialThread thread = (TrialThread) Thread.currentThread();
+    if (thread.reached != null) {
+      thread.reached.set(site);
     }
-    Class<?> loaded = findLoadedClass(name);
-    return loaded != null ? loaded : findClass(name);
+    return site == thread.planted;
   }
 
-  @Override
-  protected Class<?> findClass(String name) throws ClassNotFoundException {
-    try (InputStream in = getParent().getResourceAsStream(name.replace('.', '/') + ".class")) {
-      byte[] code = in.readAllBytes();
-      if (name.startsWith(DETECT)) {
-        var hierarchy =
-            ClassHierarchyResolver.defaultResolver()
-                .orElse(ClassHierarchyResolver.ofResourceParsing(getParent()));
-        ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
-        code =
-            files.transformClass(
-                files.parse(code),
-                ClassTransform.transformingMethodBodies(
-                    (out, element) -> instrument(name, out, element)));
+  /** A new instance of a class of this package, which sees an instrumented copy of the module. */
+  <T> T load(Class<? extends T> type, Class<T> as, ClassLoader source)
+      throws ReflectiveOperationException {
+    ClassLoader copy = new CopyLoader(module, type, source, this::instrumented);
+    return as.cast(copy.loadClass(type.getName()).getConstructor().newInstance());
+  }
+
+  private byte[] instrumented(byte[] code) {
+    var hierarchy =
+        ClassHierarchyResolver.defaultResolver()
+            .orElse(ClassHierarchyResolver.ofResourceParsing(getClass().getClassLoader()));
+    ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
+    var model = files.parse(code);
+    String name = model.thisClass().asInternalName().replace('/', '.').substring(module.length());
+    return files.transformClass(
+        model, ClassTransform.transformingMethodBodies(new Instrumenter(name)));
+  }
+
+  private final class Instrumenter implements CodeTransform {
+    private final String className;
+    private final Map<Integer, Integer> sitesOnLine = new HashMap<>();
+    private int line;
+
+    Instrumenter(String className) {
+      this.className = className;
+    }
+
+    @Override
+    public void accept(CodeBuilder out, CodeElement element) {
+      line = element instanceof LineNumber number ? number.line() : line;
+      Opcode test = element instanceof BranchInstruction it ? it.opcode() : Opcode.NOP;
+      if (OF_TRUTH.contains(test)) {
+        addSite(out, "inverted", "I");
+      } else if (OF_ORDER.contains(test) || thorough && OF_EQUALITY.contains(test)) {
+        addOffByOne(out, "I");
+      } else if (test == Opcode.GOTO) {
+        // A loop may have no site of its own, and yet be made endless by one elsewhere.
+        out.invokestatic(hooks(), "count", MethodTypeDesc.ofDescriptor("()V"));
       }
-      return defineClass(name, code, 0, code.length);
-    } catch (IOException e) {
-      throw new ClassNotFoundException(name, e);
+      out.with(element);
+      if (thorough
+          && element instanceof OperatorInstruction it
+          && (SUMS.contains(it.opcode()) || LONG_SUMS.contains(it.opcode()))) {
+        addOffByOne(out, SUMS.contains(it.opcode()) ? "I" : "J");
+      }
+    }
+
+    private void addOffByOne(CodeBuilder out, String type) {
+      addSite(out, "plusOne", type);
+      if (thorough) {
+        addSite(out, "minusOne", type);
+      }
+    }
+
+    private void addSite(CodeBuilder out, String bug, String type) {
+      var site = new Site(className, line, sitesOnLine.merge(line, 1, Integer::sum), bug);
+      out.loadConstant(numberOf(site))
+          .invokestatic(hooks(), bug, MethodTypeDesc.ofDescriptor("(" + type + "I)" + type));
     }
   }
 
-  private void instrument(String className, CodeBuilder out, CodeElement element) {
-    Opcode test = element instanceof BranchInstruction branch ? branch.opcode() : Opcode.NOP;
-    if (OF_TWO.contains(test) || OF_SIGN.contains(test) || OF_TRUTH.contains(test)) {
-      out.loadConstant(branches.size())
-          .invokestatic(
-              ClassDesc.of(getClass().getName()),
-              OF_TRUTH.contains(test) ? "inverted" : "offByOne",
-              MethodTypeDesc.ofDescriptor("(II)I"));
-      branches.add(className.substring(DETECT.length()));
-    } else if (test == Opcode.GOTO) {
-      // A loop that tests only for equality gets no bug, but one elsewhere can make it endless.
-      out.invokestatic(
-          ClassDesc.of(getClass().getName()), "count", MethodTypeDesc.ofDescriptor("()V"));
+  private synchronized int numberOf(Site site) {
+    if (numbers.putIfAbsent(site, sites.size()) == null) {
+      sites.add(site);
     }
-    out.with(element);
+    return numbers.get(site);
+  }
+
+  private static ClassDesc hooks() {
+    return ClassDesc.of(PlantedBugs.class.getName());
   }
 }

@@ -17,8 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +32,10 @@ class PlantedBugsTest {
   private static final int RUNS = 150;
   private static final int TRIALS_A_BUG = Integer.getInteger("trials", 120);
 
-  private record Trial(
+  /** No right answer here passes this many sites. */
+  private static final int MOST_SITES = 600_000;
+
+  private record Example(
       RandomRun run, Trace trace, Question question, Status truth, BitSet reached) {}
 
   /** Runs in the copy that has the bugs. */
@@ -54,30 +58,44 @@ class PlantedBugsTest {
   }
 
   @Test
+  @SuppressWarnings("unchecked")
   void certifyingStopsEveryWrongVerdict() throws Exception {
-    PlantedBugs copy = new PlantedBugs();
-    var plain = load(copy, Plain.class);
-    var certified = load(copy, Certified.class);
-    List<Trial> trials = trials(certified);
-    Map<String, Integer> caught = new TreeMap<>();
-    int branches = copy.branches.size();
-    for (int branch = 0; branch < branches; branch++) {
-      int bug = branch;
-      Collections.rotate(trials, 101);
-      for (Trial trial :
-          trials.stream().filter(it -> it.reached().get(bug)).limit(TRIALS_A_BUG).toList()) {
-        if (wrongVerdict(plain, trial, bug).isPresent()) {
-          String where = copy.branches.get(bug);
-          assertThat(wrongVerdict(certified, trial, bug))
-              .as("a bug in %s, on %s of %s", where, trial.question().query().text(), trial.run())
-              .isEmpty();
-          caught.merge(where.split("\\.")[0], 1, Integer::sum);
-          break;
-        }
-      }
-    }
+    var bugs = new PlantedBugs("io.cutcheck.detect.", false);
+    BiFunction<Trace, Question, Status> plain =
+        bugs.load(Plain.class, BiFunction.class, getClass().getClassLoader());
+    BiFunction<Trace, Question, Status> certified =
+        bugs.load(Certified.class, BiFunction.class, getClass().getClassLoader());
+    List<Example> examples =
+        new ArrayList<>(
+            PlantedBugs.onTrialThreads(
+                    IntStream.range(0, RUNS).boxed().toList(),
+                    seed -> examples(seed, plain, certified))
+                .stream()
+                .flatMap(List::stream)
+                .toList());
+    Collections.shuffle(examples, new Random(0));
+    List<PlantedBugs.Site> sites = bugs.sites();
+    Map<String, Integer> caught = new ConcurrentSkipListMap<>();
+    PlantedBugs.onTrialThreads(
+        IntStream.range(0, sites.size()).boxed().toList(),
+        bug ->
+            IntStream.range(0, examples.size())
+                .mapToObj(i -> examples.get((i + 101 * bug) % examples.size()))
+                .filter(it -> it.reached().get(bug))
+                .limit(TRIALS_A_BUG)
+                .filter(it -> wrongVerdict(plain, it, bug).isPresent())
+                .findFirst()
+                .map(
+                    it -> {
+                      assertThat(wrongVerdict(certified, it, bug))
+                          .as(
+                              "a bug in %s, on %s of %s",
+                              sites.get(bug), it.question().query().text(), it.run())
+                          .isEmpty();
+                      return caught.merge(sites.get(bug).packageName(), 1, Integer::sum);
+                    }));
     System.out.println(
-        "of " + branches + " bugs, these gave a wrong verdict and were caught: " + caught);
+        "of " + sites.size() + " bugs, these gave a wrong verdict and were caught: " + caught);
     assertThat(caught)
         .containsKeys(
             "bind",
@@ -92,46 +110,43 @@ class PlantedBugsTest {
             "sum");
   }
 
-  private static List<Trial> trials(BiFunction<Trace, Question, Status> certified) {
-    List<Trial> trials = new ArrayList<>();
-    for (int seed = 0; seed < RUNS; seed++) {
-      RandomRun run = RandomRuns.tiny(seed);
-      Trace trace = run.trace();
-      BruteForce truth = new BruteForce(trace);
-      RandomQueries queries = new RandomQueries(seed);
-      List<String> texts =
-          new ArrayList<>(
-              trace.processNames().size() < 3 ? List.of() : ThresholdQueries.at(seed % 8));
-      for (QueryClass kind : QueryClass.values()) {
-        texts.addAll(List.of(queries.next(kind), queries.next()));
-      }
-      for (String text : texts) {
-        Question question = Question.adHoc(text);
-        BitSet reached = PlantedBugs.plant(PlantedBugs.NONE);
-        certified.apply(trace, question);
-        trials.add(new Trial(run, trace, question, truth.status(question.query()), reached));
-      }
+  private static List<Example> examples(
+      int seed,
+      BiFunction<Trace, Question, Status> plain,
+      BiFunction<Trace, Question, Status> certified) {
+    RandomRun run = RandomRuns.tiny(seed);
+    Trace trace = run.trace();
+    BruteForce truth = new BruteForce(trace);
+    RandomQueries queries = new RandomQueries(seed);
+    List<String> texts =
+        new ArrayList<>(
+            trace.processNames().size() < 3 ? List.of() : ThresholdQueries.at(seed % 8));
+    for (QueryClass kind : QueryClass.values()) {
+      texts.addAll(List.of(queries.next(kind), queries.next()));
     }
-    Collections.shuffle(trials, new Random(0));
-    return trials;
+    List<Example> examples = new ArrayList<>();
+    for (String text : texts) {
+      Question question = Question.adHoc(text);
+      Status status = truth.status(question.query());
+      // Both copies are run, so that no class is first initialised while a bug is planted.
+      var trial =
+          PlantedBugs.run(
+              PlantedBugs.NONE,
+              Long.MAX_VALUE,
+              () -> List.of(plain.apply(trace, question), certified.apply(trace, question)));
+      assertThat(trial.result()).as("%s on %s", text, run).containsOnly(status);
+      examples.add(new Example(run, trace, question, status, trial.reached()));
+    }
+    return examples;
   }
 
   /** A failure of any kind is no verdict, and so is not a wrong one. */
   private static Optional<Status> wrongVerdict(
-      BiFunction<Trace, Question, Status> checker, Trial trial, int bug) {
-    PlantedBugs.plant(bug);
-    try {
-      return Optional.of(checker.apply(trial.trace(), trial.question()))
-          .filter(status -> status.isDecided() && status != trial.truth());
-    } catch (RuntimeException | AssertionError | VirtualMachineError _) {
-      return Optional.empty();
-    }
-  }
-
-  @SuppressWarnings("unchecked")
-  private static BiFunction<Trace, Question, Status> load(PlantedBugs copy, Class<?> type)
-      throws ReflectiveOperationException {
-    return (BiFunction<Trace, Question, Status>)
-        copy.loadClass(type.getName()).getConstructor().newInstance();
+      BiFunction<Trace, Question, Status> checker, Example example, int bug) {
+    return Optional.ofNullable(
+            PlantedBugs.run(
+                    bug, MOST_SITES, () -> checker.apply(example.trace(), example.question()))
+                .result())
+        .filter(status -> status.isDecided() && status != example.truth());
   }
 }

@@ -1,0 +1,66 @@
+package io.cutcheck.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The checker confirms no claim that is only just false, and refuses none that is true. {@link
+ * CheckerBugsTest} measures how many bugs that would catch.
+ */
+class FalseClaimsTest {
+  static final String CHECKER = "io.cutcheck.verify.";
+  static final int ROUNDS = Integer.getInteger("rounds", 48);
+
+  @TempDir Path scratch;
+
+  @Test
+  void onTheFirstRounds() {
+    assertJudgedRightly(ClaimCorpus.ofRounds(0, 2, scratch), new Claim.Judge());
+  }
+
+  @Test
+  @Tag("long")
+  @SuppressWarnings("unchecked")
+  void onAllRoundsAndWithEveryThresholdLowered() throws Exception {
+    List<Claim> claims = ClaimCorpus.ofRounds(0, ROUNDS, scratch);
+    assertJudgedRightly(claims, new Claim.Judge());
+    var lowered =
+        new CopyLoader(
+            CHECKER,
+            Claim.Judge.class,
+            LoweredThresholds.compileInto(scratch),
+            UnaryOperator.identity());
+    assertJudgedRightly(
+        claims,
+        (Function<Claim, String>)
+            lowered.loadClass(Claim.Judge.class.getName()).getConstructor().newInstance());
+  }
+
+  private static void assertJudgedRightly(List<Claim> claims, Function<Claim, String> judge) {
+    List<String> levels =
+        PlantedBugs.onTrialThreads(
+            claims,
+            claim -> {
+              try {
+                return judge.apply(claim);
+              } catch (RuntimeException e) {
+                throw new AssertionError("the checker fails on " + claim, e);
+              }
+            });
+    for (int i = 0; i < claims.size(); i++) {
+      assertThat(claims.get(i).isMisjudgedAs(levels.get(i)))
+          .as("%s is %s", claims.get(i), levels.get(i))
+          .isFalse();
+    }
+    // A checker that gives up is never wrong.
+    assertThat(levels.stream().filter(it -> it.equals("IN_FULL") || it.equals("REFUSED")).count())
+        .isGreaterThan(claims.size() * 9L / 10);
+  }
+}
