@@ -18,17 +18,24 @@ import java.util.stream.IntStream;
 
 /**
  * Finds by how much the present event changes a sum, if that is one amount throughout its box. It
- * tries the cheapest way first: bounds on each addend; then cancelling what is left of the addends
- * after the event against what is left before it; then both again with the event's whole past; and
- * last a search of the box.
+ * tries the cheapest way first: bounds on each addend; then bounds in a few parts of the box; then
+ * cancelling what is left of the addends after the event against what is left before it; then all
+ * that again with the event's whole past; and last a search of the box.
  */
 final class EventChange {
+  private static final int MOST_CASES = 8;
+
   private final Run run;
   private final EventBoxes boxes;
   private final TermInterval after;
   private final TermInterval before;
   private final CaseCloser closer;
   private final Meter meter;
+  private final List<Part> inexact = new ArrayList<>();
+  private final List<Part> stillInexact = new ArrayList<>();
+  private CutInterval box;
+  private CutInterval boxBefore;
+  private int casesLeft;
 
   /** Addends that share no process with those of another group. */
   private record AddendGroup(BitSet processes, List<Part> parts) {}
@@ -44,43 +51,89 @@ final class EventChange {
 
   /** Nothing, if the change depends on the cut. */
   OptionalLong of(List<Part> addends) {
-    CutInterval box = boxes.box();
+    box = boxes.box();
+    boxBefore = boxes.before(box);
+    inexact.clear();
+    long exact = exactChange(addends, inexact);
+    if (inexact.isEmpty()) {
+      return OptionalLong.of(exact);
+    }
+    casesLeft = MOST_CASES;
+    OptionalLong rest = byCases();
+    if (rest.isEmpty()) {
+      GroundTerm change = changeOf(inexact);
+      if (!(change instanceof Constant) && !boxes.knowsWholePast()) {
+        boxes.learnWholePast();
+        return of(addends);
+      }
+      if (!(change instanceof Constant || eachGroupIsSteady(change) || isSteady(change))) {
+        return OptionalLong.empty();
+      }
+      rest = OptionalLong.of(atFrontier(change));
+    }
+    return OptionalLong.of(Math.addExact(exact, rest.getAsLong()));
+  }
+
+  /** The change in those addends whose bounds meet. The others are put in the list. */
+  private long exactChange(List<Part> addends, List<Part> others) {
     after.in(box);
-    CutInterval boxBefore = boxes.before(box);
     before.in(boxBefore);
-    List<Part> inexact = new ArrayList<>();
-    long exact = 0;
-    for (Part addend : addends) {
+    long total = 0;
+    for (int i = 0; i < addends.size(); i++) {
+      Part addend = addends.get(i);
       if (after.isExact(addend.term()) && before.isExact(addend.term())) {
         long change = Math.subtractExact(after.low, before.low);
-        exact = Math.addExact(exact, Math.multiplyExact(addend.factor(), change));
+        total = Math.addExact(total, Math.multiplyExact(addend.factor(), change));
       } else {
-        inexact.add(addend);
+        others.add(addend);
       }
     }
-    GroundTerm rest = inexact.isEmpty() ? Constant.ZERO : changeOf(inexact, boxBefore, box);
-    if (!(rest instanceof Constant) && !boxes.knowsWholePast()) {
-      boxes.learnWholePast();
-      return of(addends);
+    return total;
+  }
+
+  /** The change in the inexact addends, if a few parts of the box all give the same. */
+  private OptionalLong byCases() {
+    stillInexact.clear();
+    long change = exactChange(inexact, stillInexact);
+    TermInterval open = after.openProcess >= 0 ? after : before;
+    if (stillInexact.isEmpty() || open.openProcess < 0 || --casesLeft < 0) {
+      return stillInexact.isEmpty() ? OptionalLong.of(change) : OptionalLong.empty();
     }
-    return rest instanceof Constant || eachGroupIsSteady(rest, box) || isSteady(rest, box)
-        ? OptionalLong.of(Math.addExact(exact, atFrontier(rest, box)))
+    int process = open.openProcess;
+    int state = open.openState;
+    OptionalLong earlier = within(process, box.lower()[process], state - 1);
+    return earlier.isPresent() && earlier.equals(within(process, state, box.upper()[process]))
+        ? earlier
         : OptionalLong.empty();
   }
 
+  private OptionalLong within(int process, int from, int to) {
+    int least = box.lower()[process];
+    int greatest = box.upper()[process];
+    setRange(process, from, to);
+    OptionalLong change = byCases();
+    setRange(process, least, greatest);
+    return change;
+  }
+
+  private void setRange(int process, int from, int to) {
+    box.lower()[process] = boxBefore.lower()[process] = from;
+    box.upper()[process] = boxBefore.upper()[process] = to;
+  }
+
   /** Neither side of the difference reads anything that the event changes any more. */
-  private GroundTerm changeOf(List<Part> addends, CutInterval boxBefore, CutInterval box) {
+  private GroundTerm changeOf(List<Part> addends) {
     var terms = new TermBuilder(meter);
     GroundTerm sum = terms.sum(0, addends);
     return terms.difference(restricted(sum, box), restricted(sum, boxBefore));
   }
 
-  private GroundTerm restricted(GroundTerm term, CutInterval box) {
-    return Restriction.of(term, run, box.lower(), box.upper(), meter);
+  private GroundTerm restricted(GroundTerm term, CutInterval cuts) {
+    return Restriction.of(term, run, cuts.lower(), cuts.upper(), meter);
   }
 
   /** Searching the groups together would take the product of their cases. */
-  private boolean eachGroupIsSteady(GroundTerm change, CutInterval box) {
+  private boolean eachGroupIsSteady(GroundTerm change) {
     List<AddendGroup> groups = new ArrayList<>();
     for (Part part : change instanceof Sum sum ? sum.parts() : List.<Part>of()) {
       var joined = new AddendGroup(new BitSet(), new ArrayList<>(List.of(part)));
@@ -97,16 +150,16 @@ final class EventChange {
     }
     var terms = new TermBuilder(meter);
     return groups.size() > 1
-        && groups.stream().allMatch(group -> isSteady(terms.sum(0, group.parts()), box));
+        && groups.stream().allMatch(group -> isSteady(terms.sum(0, group.parts())));
   }
 
-  private boolean isSteady(GroundTerm term, CutInterval box) {
+  private boolean isSteady(GroundTerm term) {
     var terms = new TermBuilder(meter);
-    GroundTerm differs = terms.not(terms.equal(term, new Constant(atFrontier(term, box))));
+    GroundTerm differs = terms.not(terms.equal(term, new Constant(atFrontier(term))));
     return closer.isNeverTrue(differs, box);
   }
 
-  private long atFrontier(GroundTerm term, CutInterval box) {
+  private long atFrontier(GroundTerm term) {
     return term instanceof Constant(long value)
         ? value
         : Restriction.of(term, run, box.upper(), box.upper(), meter).min();

@@ -23,6 +23,11 @@ final class TermInterval {
   long low;
   long high;
 
+  /** A state in the box at which a local that was read changes; the process is -1 if none does. */
+  int openProcess;
+
+  int openState;
+
   private final Run run;
   private final Meter meter;
   private int[] lower;
@@ -44,6 +49,7 @@ final class TermInterval {
     lower = box.lower();
     upper = box.upper();
     lastCompared = null;
+    openProcess = -1;
     return this;
   }
 
@@ -85,6 +91,8 @@ final class TermInterval {
     int piece = local.pieceAt(lower[local.process()]);
     set(local.values()[piece], local.values()[piece]);
     for (; local.end(piece) <= upper[local.process()]; steps++) {
+      openProcess = local.process();
+      openState = local.end(piece);
       long value = local.values()[++piece];
       set(Math.min(low, value), Math.max(high, value));
     }

@@ -45,6 +45,13 @@ public final class TermBuilder extends ArithmeticBuilder {
   }
 
   public GroundTerm and(GroundTerm a, GroundTerm b) {
+    List<GroundTerm> two = b.conjuncts();
+    for (int own = 0; a instanceof Local && two.size() == 2 && own < 2; own++) {
+      // A key's presence meets the conditions on its entry: far too common to sort out in general.
+      if (StepFunctions.canCombine(a, two.get(own))) {
+        return extreme(false, List.of(combine(Basic.MIN, a, two.get(own)), two.get(1 - own)));
+      }
+    }
     return extreme(false, List.of(a, b));
   }
 
