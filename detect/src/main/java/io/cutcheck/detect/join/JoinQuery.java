@@ -4,6 +4,7 @@ import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.ScalarTranslator;
+import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.algebra.SymmetryBreaking;
 import io.cutcheck.query.Expr;
@@ -71,6 +72,14 @@ public final class JoinQuery {
    */
   public boolean suitsJoin() {
     return alternatives.stream().anyMatch(this::suitsJoin);
+  }
+
+  /** Whether it looks for two or more processes, and has no aggregate inside. */
+  public boolean onlyComparesProcesses() {
+    return alternatives.stream()
+            .anyMatch(
+                it -> it.names().size() + it.namedProcesses().size() > 1 && !it.names().isEmpty())
+        && alternatives.stream().allMatch(it -> Scalars.ignoresCut(Scalars.and(it.conditions())));
   }
 
   /** Whether it has {@code before}, whose meaning would change on any order but the run's. */

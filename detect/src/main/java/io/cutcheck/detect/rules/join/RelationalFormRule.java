@@ -5,6 +5,7 @@ import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.plan.SymbolicGoal;
+import io.cutcheck.query.Modality;
 import java.util.Optional;
 
 /**
@@ -13,22 +14,38 @@ import java.util.Optional;
  * still have their turn if a join does not end.
  */
 public enum RelationalFormRule implements Rule<SymbolicGoal> {
-  /** Before the predicate is written out, for those that a join is likely to do better on. */
-  IF_SUITED,
+  /** Before the predicate is written out, if a join is likely to do better. */
+  FIRST,
   /** For the others, once they have proved too large to write out. */
   OTHERWISE;
 
   private static final int PASSES = 1_000;
+  private static final int PASSES_FOR_PAIRS = 10;
 
   @Override
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
-    return JoinQuery.of(goal.predicate(), context.trace())
-        .filter(query -> query.suitsJoin() == (this == IF_SUITED))
-        .map(
-            query ->
-                context
-                    .nested(context.stepsOfPasses(PASSES))
-                    .solve(new JoinGoal(goal.modality(), query, goal.order())))
-        .filter(conclusion -> !(conclusion instanceof Conclusion.TooLarge));
+    JoinQuery query = JoinQuery.of(goal.predicate(), context.trace()).orElse(null);
+    int passes = query == null ? 0 : passesFor(query, goal.modality());
+    if (passes == 0) {
+      return Optional.empty();
+    }
+    Conclusion conclusion =
+        context
+            .nested(context.stepsOfPasses(passes))
+            .solve(new JoinGoal(goal.modality(), query, goal.order()));
+    return Optional.of(conclusion).filter(it -> !(it instanceof Conclusion.TooLarge));
+  }
+
+  /**
+   * Bounds alone drop most pairs of processes, long before they could all be written out. Where
+   * they don't, the pair sweep is the better method, so the join gets only a short turn.
+   */
+  private int passesFor(JoinQuery query, Modality modality) {
+    if (query.suitsJoin() == (this == FIRST)) {
+      return PASSES;
+    }
+    return this == FIRST && modality == Modality.POSSIBLY && query.onlyComparesProcesses()
+        ? PASSES_FOR_PAIRS
+        : 0;
   }
 }
