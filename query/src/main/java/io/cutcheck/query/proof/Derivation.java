@@ -1,6 +1,5 @@
 package io.cutcheck.query.proof;
 
-import io.cutcheck.query.Span;
 import java.util.List;
 
 /**
@@ -17,18 +16,13 @@ public sealed interface Derivation {
   Derivation PAIR_SWEEP = new PairSweep();
   Derivation INVARIANT = new Invariant();
   Derivation END_OF_RUN = new EndOfRun();
-  Derivation JOIN_AS_WRITTEN = new Join(List.of(), JoinPlan.AS_WRITTEN);
+  Derivation JOIN_AS_WRITTEN = new Join(JoinPlan.AS_WRITTEN);
 
   /** The predicate is written as an {@code or}, and each operand has its refutation, in order. */
   record Alternatives(List<Derivation> operands) implements Derivation {}
 
-  /**
-   * An existential predicate has no satisfying tuple. The checker joins the tuples again.
-   *
-   * @param order the domains of the quantified names, in the order in which the engine bound them.
-   *     It is only a hint, and may be empty
-   */
-  record Join(List<Span> order, JoinPlan plan) implements Derivation {}
+  /** An existential predicate has no satisfying tuple. The checker runs the plan to see that. */
+  record Join(JoinPlan plan) implements Derivation {}
 
   /** Interval arithmetic shows that the predicate is false. */
   record Bounds() implements Derivation {}

@@ -58,7 +58,7 @@ final class DerivationReader {
   private Derivation step() {
     return switch (text("step")) {
       case "alternatives" -> new Alternatives(children());
-      case "join" -> new Join(spans("order"), joinPlan());
+      case "join" -> new Join(joinPlan());
       case "bounds" -> Derivation.BOUNDS;
       case "elimination" -> Derivation.ELIMINATION;
       case "mutual_exclusion" -> new MutualExclusion(ints("starts"));

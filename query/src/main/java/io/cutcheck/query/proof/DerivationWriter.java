@@ -46,7 +46,6 @@ final class DerivationWriter {
       case Alternatives it -> step("alternatives").list("children", it.operands(), this::write);
       case Join it ->
           step("join")
-              .list("order", it.order(), this::span)
               .list("loops", it.plan().loops(), this::loop)
               .list("groups", it.plan().groups(), this::ints);
       case Bounds _ -> step("bounds");

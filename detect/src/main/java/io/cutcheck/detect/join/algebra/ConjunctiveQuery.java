@@ -34,7 +34,8 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
       List<Scalar> options = Scalars.operandsOf(ScalarOperator.OR, condition);
       if (options.size() > 1
           && options.size() <= mostAlternatives
-          && options.stream().anyMatch(option -> helpsJoin(option, flat.names()))) {
+          && (options.stream().anyMatch(option -> helpsJoin(option, flat.names()))
+              || options.stream().allMatch(ConjunctiveQuery::needsKey))) {
         for (Scalar option : options) {
           List<Scalar> chosen =
               flat.conditions().stream().map(it -> it.equals(condition) ? option : it).toList();
@@ -57,6 +58,12 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
                 isLink(part)
                     || part instanceof Scalar.Reduce
                         && (names.isEmpty() || !Scalars.freeNames(part).isEmpty()));
+  }
+
+  /** Then the holders of a map's keys can be listed for each side of an {@code or}. */
+  private static boolean needsKey(Scalar option) {
+    return Scalars.requiredEntries(option).stream()
+        .anyMatch(it -> it.key() instanceof Scalar.OfKey);
   }
 
   /** Whether this is an equality between the values of different names. */

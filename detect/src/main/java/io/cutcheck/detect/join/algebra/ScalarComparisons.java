@@ -2,7 +2,6 @@ package io.cutcheck.detect.join.algebra;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /**
  * Builds comparisons, and recognises those that only ask whether some member exists, such as {@code
@@ -13,7 +12,7 @@ final class ScalarComparisons {
 
   static Scalar equal(Scalar left, Scalar right) {
     if (isCount(left) && right.equals(Scalar.Literal.FALSE)) {
-      return Scalars.not(someMember((Scalar.Reduce) left, Scalar.Literal.TRUE));
+      return Scalars.not(isPositive(left));
     }
     if (isCount(right) && left.equals(Scalar.Literal.FALSE)) {
       return equal(right, left);
@@ -23,26 +22,47 @@ final class ScalarComparisons {
 
   static Scalar less(Scalar left, Scalar right) {
     if (isCount(right) && left.equals(Scalar.Literal.FALSE)) {
-      return someMember((Scalar.Reduce) right, Scalar.Literal.TRUE);
+      return isPositive(right);
     }
     if (isCount(left) && right.equals(Scalar.Literal.TRUE)) {
-      return Scalars.not(someMember((Scalar.Reduce) left, Scalar.Literal.TRUE));
+      return Scalars.not(isPositive(left));
     }
-    if (isExtreme(right, Scalar.Reduction.MAX, left)) {
-      return someMemberOrZero((Scalar.Reduce) right, value -> less(left, value));
+    if (!Scalars.hasAggregate(left)) {
+      return byMembers(right, true, value -> Scalars.apply(ScalarOperator.LESS, left, value));
     }
-    if (isExtreme(left, Scalar.Reduction.MIN, right)) {
-      return someMemberOrZero((Scalar.Reduce) left, value -> less(value, right));
+    return Scalars.hasAggregate(right)
+        ? Scalars.apply(ScalarOperator.LESS, left, right)
+        : byMembers(left, false, value -> Scalars.apply(ScalarOperator.LESS, value, right));
+  }
+
+  /**
+   * A test that only gains from a greater value, or else from a lesser. If the value is a maximum
+   * or a minimum, give or take plain terms, some member or every member must pass it.
+   */
+  private static Scalar byMembers(Scalar value, boolean gains, UnaryOperator<Scalar> test) {
+    if (value instanceof Scalar.Reduce extreme
+        && (extreme.reduction() == Scalar.Reduction.MAX
+            || extreme.reduction() == Scalar.Reduction.MIN)) {
+      return gains == (extreme.reduction() == Scalar.Reduction.MAX)
+          ? someMemberOrZero(extreme, member -> byMembers(member, gains, test))
+          : Scalars.not(
+              someMemberOrZero(extreme, member -> Scalars.not(byMembers(member, gains, test))));
     }
-    if (isExtreme(left, Scalar.Reduction.MAX, right)) {
-      return Scalars.not(
-          someMemberOrZero((Scalar.Reduce) left, value -> Scalars.not(less(value, right))));
+    if (value instanceof Scalar.Apply(ScalarOperator operator, List<Scalar> terms)
+        && (operator == ScalarOperator.ADD || operator == ScalarOperator.SUBTRACT)) {
+      Scalar first = terms.getFirst();
+      Scalar last = terms.getLast();
+      if (Scalars.hasAggregate(first) && !Scalars.hasAggregate(last)) {
+        return byMembers(first, gains, it -> test.apply(Scalars.apply(operator, it, last)));
+      }
+      if (Scalars.hasAggregate(last) && !Scalars.hasAggregate(first)) {
+        return byMembers(
+            last,
+            gains == (operator == ScalarOperator.ADD),
+            it -> test.apply(Scalars.apply(operator, first, it)));
+      }
     }
-    if (isExtreme(right, Scalar.Reduction.MIN, left)) {
-      return Scalars.not(
-          someMemberOrZero((Scalar.Reduce) right, value -> Scalars.not(less(left, value))));
-    }
-    return Scalars.apply(ScalarOperator.LESS, left, right);
+    return test.apply(value);
   }
 
   /** Over no members an extreme is 0, which may pass the test too. */
@@ -65,19 +85,17 @@ final class ScalarComparisons {
   }
 
   private static Scalar someMember(Scalar.Reduce reduce, Scalar condition) {
-    return Scalars.exists(
-        reduce.names(), Stream.concat(reduce.conditions().stream(), Stream.of(condition)).toList());
+    return Scalars.exists(reduce.names(), Scalars.concat(reduce.conditions(), List.of(condition)));
   }
 
-  private static boolean isExtreme(Scalar side, Scalar.Reduction reduction, Scalar otherSide) {
-    return side instanceof Scalar.Reduce reduce
-        && reduce.reduction() == reduction
-        && !Scalars.hasAggregate(otherSide);
+  private static Scalar isPositive(Scalar count) {
+    return count instanceof Scalar.Reduce sum ? someMember(sum, isPositive(sum.body())) : count;
   }
 
+  /** A sum of counts is one too. */
   private static boolean isCount(Scalar scalar) {
     return scalar instanceof Scalar.Reduce reduce
         && reduce.reduction() == Scalar.Reduction.SUM
-        && reduce.body().equals(Scalar.Literal.TRUE);
+        && (reduce.body().equals(Scalar.Literal.TRUE) || isCount(reduce.body()));
   }
 }

@@ -149,7 +149,7 @@ final class AccessPaths {
       Optional<AccessPath.Link> link = linkOf(condition, restated, table, unbound);
       link.ifPresent(links::add);
       if (link.isPresent()
-          ? givesRange || table.hasOneRowEach()
+          ? givesRange || table.compile(link.get().own()).isExact()
           : givesRange && table.meets(restated)) {
         guaranteed.add(condition);
       } else if (link.isEmpty() && !Scalars.hasAggregate(condition) && !table.meets(restated)) {

@@ -42,6 +42,24 @@ final class HashIndex {
     for (int row = 0; row < rows.length; row++) {
       rows[starts[bucketOfRow[row] + 1]++] = row;
     }
+    if (table.hasOneRowEach()) {
+      mergeRowsOfEachProcess(table);
+    }
+  }
+
+  /** A value that comes back would otherwise make an aggregate count its process twice. */
+  private void mergeRowsOfEachProcess(Table table) {
+    int kept = 0;
+    for (int bucket = 0, place = 0; bucket < bucketCount(); bucket++) {
+      int end = starts[bucket + 1];
+      starts[bucket] = kept;
+      for (; place < end; place++) {
+        if (kept == starts[bucket] || !table.absorbs(rows[kept - 1], rows[place])) {
+          rows[kept++] = rows[place];
+        }
+      }
+    }
+    starts[bucketCount()] = kept;
   }
 
   /** The bucket for each of some rows, by what the nodes have just been evaluated to. */

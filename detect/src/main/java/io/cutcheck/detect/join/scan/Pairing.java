@@ -3,6 +3,7 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.CutBounds;
+import io.cutcheck.detect.join.interval.WithinRowNode;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import java.util.List;
@@ -59,13 +60,15 @@ final class Pairing {
 
   private void bind(BoundName name) {
     int slot = scope.slotOf(name);
-    int[] member = copyColumn(name, 0);
+    int[] member = copyColumn(name, 0, 0);
     boolean narrows = scope.isOutermost() && !bounds.isSingleCut();
     if (name.sort() == BoundName.Sort.CURRENT_STATE && !scope.isOutermost()) {
       bounds.statesAtCut(pairs, member, pairs.column(slot + 1), pairs.column(slot + 2));
+      copyColumn(name, 1, WithinRowNode.ROW_OFFSET);
+      copyColumn(name, 2, WithinRowNode.ROW_OFFSET + 1);
     } else if (name.isState()) {
-      copyColumn(name, 1);
-      copyColumn(name, 2);
+      copyColumn(name, 1, 1);
+      copyColumn(name, 2, 2);
       if (narrows && name.sort() == BoundName.Sort.CURRENT_STATE) {
         pairs.addWindow(slot);
       } else if (narrows) {
@@ -80,8 +83,8 @@ final class Pairing {
     }
   }
 
-  private int[] copyColumn(BoundName name, int offset) {
-    int[] column = pairs.column(scope.slotOf(name) + offset);
+  private int[] copyColumn(BoundName name, int offset, int ownOffset) {
+    int[] column = pairs.column(scope.slotOf(name) + ownOffset);
     Batch.gather(table.column(table.scope.slotOf(name) + offset), rows, size, column);
     return column;
   }

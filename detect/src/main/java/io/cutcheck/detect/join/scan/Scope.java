@@ -18,6 +18,7 @@ import io.cutcheck.detect.join.interval.OperatorNode;
 import io.cutcheck.detect.join.interval.PerStateNode;
 import io.cutcheck.detect.join.interval.ReachedStateNode;
 import io.cutcheck.detect.join.interval.StateRange;
+import io.cutcheck.detect.join.interval.WithinRowNode;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.MapVariable;
@@ -64,7 +65,9 @@ final class Scope {
           switch (name.sort()) {
             case CURRENT_STATE ->
                 new NameSlot(
-                    context.newWindow(JoinContext.Window.CURRENT_STATE),
+                    level > 0
+                        ? context.newSlots(WithinRowNode.ROW_OFFSET + 2)
+                        : context.newWindow(JoinContext.Window.CURRENT_STATE),
                     0,
                     level > 0,
                     context.bounds.isSingleCut());
@@ -122,7 +125,8 @@ final class Scope {
       return List.of();
     }
     return switch (name.sort()) {
-      case CURRENT_STATE, KEY -> List.of();
+      case KEY -> List.of();
+      case CURRENT_STATE -> List.of(new WithinRowNode(slots.get(name)));
       case PAST_STATE -> List.of(inCut(name, StateTerm.Anchor.ITSELF));
       case SENT_MESSAGE -> List.of(inCut(name, StateTerm.Anchor.SENDER));
       case RECEIVED_MESSAGE -> List.of(inCut(name, StateTerm.Anchor.RECEIVER));

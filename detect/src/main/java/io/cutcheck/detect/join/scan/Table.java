@@ -68,7 +68,7 @@ final class Table {
     return columns[slot - slots[0] < columns.length - 1 ? slot - slots[0] : columns.length - 1];
   }
 
-  /** Whether a process, with its key if any, has one row that spans all its ranges. */
+  /** Whether a process, with its key if any, may have only one row in each bucket. */
   boolean hasOneRowEach() {
     return oneRowEach;
   }
@@ -228,6 +228,14 @@ final class Table {
       to[last] = to[row];
     }
     size = last + 1;
+  }
+
+  /** If a later row has the same process and key, widens the row to span it. */
+  boolean absorbs(int row, int later) {
+    int[] key = columns[names.size() == 1 ? 0 : 3];
+    boolean same = columns[0][row] == columns[0][later] && key[row] == key[later];
+    columns[2][row] = columns[2][same ? later : row];
+    return same;
   }
 
   /** Cuts each range at all changes of one read, which must not need another cut first. */

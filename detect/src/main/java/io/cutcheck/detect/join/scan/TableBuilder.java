@@ -65,9 +65,7 @@ final class TableBuilder {
     ofColumn.forEach(table::markAsMet);
     fill(() -> addStretches(context.columns.columnOf(Scalars.and(ofColumn))));
     table.joinRanges(oneRowEach);
-    if (!oneRowEach) {
-      sides.stream().filter(table::determines).forEach(side -> cutAt(side, true));
-    }
+    sides.stream().filter(table::determines).forEach(side -> cutAt(side, true));
     return table;
   }
 
@@ -83,11 +81,9 @@ final class TableBuilder {
     } else {
       table.joinRanges(oneRowEach);
     }
-    if (!oneRowEach) {
-      sides.stream()
-          .filter(side -> table.determines(side) && !side.equals(value))
-          .forEach(side -> cutAt(side, false));
-    }
+    sides.stream()
+        .filter(side -> table.determines(side) && (oneRowEach || !side.equals(value)))
+        .forEach(side -> cutAt(side, false));
     return table;
   }
 

@@ -8,9 +8,7 @@ import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.JoinPlan;
-import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Looks for members of the outer domains, and a cut, that make the predicate true. If there are
@@ -26,18 +24,7 @@ public final class JoinRule implements Rule<JoinGoal> {
           Optional.<Conclusion>of(new Conclusion.Witness(match.cut(), match.tuple()))
               .filter(_ -> possibly);
       case JoinResult.NoMatch(JoinPlan plan) -> {
-        Derivation empty =
-            new Derivation.Join(
-                plan.loops().stream()
-                    .flatMap(List::stream)
-                    .flatMap(
-                        it ->
-                            it instanceof JoinPlan.Members m
-                                ? Stream.of(m.name())
-                                : ((JoinPlan.Holders) it).names().stream())
-                    .map(JoinPlan.Name::domain)
-                    .toList(),
-                plan);
+        Derivation empty = new Derivation.Join(plan);
         yield Optional.of(
             possibly ? Conclusion.refuted(empty) : Conclusion.neverTrue(goal.order(), empty));
       }

@@ -22,10 +22,13 @@ public enum RelationalFormRule implements Rule<SymbolicGoal> {
   private static final int PASSES = 1_000;
   private static final int PASSES_FOR_PAIRS = 10;
 
+  /** The ticks of a skew keep a join's ranges short, while they make the sweep's clocks dear. */
+  private static final int PASSES_FOR_PAIRS_WITH_SKEW = 300;
+
   @Override
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
     JoinQuery query = JoinQuery.of(goal.predicate(), context.trace()).orElse(null);
-    int passes = query == null ? 0 : passesFor(query, goal.modality());
+    int passes = query == null ? 0 : passesFor(query, goal);
     if (passes == 0) {
       return Optional.empty();
     }
@@ -40,12 +43,15 @@ public enum RelationalFormRule implements Rule<SymbolicGoal> {
    * Bounds alone drop most pairs of processes, long before they could all be written out. Where
    * they don't, the pair sweep is the better method, so the join gets only a short turn.
    */
-  private int passesFor(JoinQuery query, Modality modality) {
+  private int passesFor(JoinQuery query, SymbolicGoal goal) {
     if (query.suitsJoin() == (this == FIRST)) {
       return PASSES;
     }
-    return this == FIRST && modality == Modality.POSSIBLY && query.onlyComparesProcesses()
-        ? PASSES_FOR_PAIRS
-        : 0;
+    if (this != FIRST || goal.modality() != Modality.POSSIBLY || !query.onlyComparesProcesses()) {
+      return 0;
+    }
+    return goal.order().trace().ticked().isPresent()
+        ? PASSES_FOR_PAIRS_WITH_SKEW
+        : PASSES_FOR_PAIRS;
   }
 }
