@@ -3,6 +3,9 @@
 Figures are single runs on one core of a busy machine, at 512 processes and 2 million events, for the engine alone.
 "Steps" are the meter's, and are the same on every machine; one takes 4 to 8 ns.
 
+This page has two parts: the first join, which bound one tuple at a time, and [the one that replaced it](#a-set-at-a-time). The first
+part's decisions about order, ranges and hot keys still hold.
+
 ## The problem
 
 1.0 writes every quantifier out, and then solves on the whole run. For "same shard, same index, different hash" that is
@@ -118,3 +121,66 @@ A join goes first if the predicate has keys, earlier states, single messages or 
 test took the condition that a pair's processes *differ* for such an equality, so every question about pairs came here, and one
 took 17 s where the pair sweep takes 1. It also kept out any aggregate over keys, even one that an equality narrows to a single
 key; the audit's own query then took 105 s instead of 1. This test is the least principled part of the design.
+
+## A set at a time
+
+### The problem
+
+On the payments suite, deciding and checking took 11 of 13 warm seconds, and the joins' loops, tables and clocks three quarters of that.
+A profile showed no single hot spot. Each tuple went through a dozen virtual calls, a trail of assumptions and its undoing, and was paired with
+every row of its bucket before any test on the bucket as a whole. And all of it happened twice, since a join has no short proof.
+
+### Three designs
+
+These were tried side by side before any of it was built.
+
+| design | a payments run | bugs that a wrong `never_held` needs |
+| --- | --- | --- |
+| the engine and the checker each run a join of tuples | 24 to 25 s cold, 13.3 warm | two |
+| only the checker runs it | 18 to 19 s cold | one |
+| one kernel that works a set at a time, and five questions by hand | 10 s cold, 4.1 warm | one |
+
+Most of the gain came from sets, and little from dropping an opinion. Fuzzing had also missed some planted bugs in all three trials. So both sides keep a join,
+and both work on sets. That kernel was no model to copy, though: on 98 questions that it had not been written for it settled 25, and its failures cost
+more than its successes saved. Generated bytecode was tried too, and took 8.5 ms on a repeated filter but 62 on a new one, against 20 for batches.
+
+### What was built
+
+I kept the first join's meaning (ranges of states, intervals, halving, a partial order first and the exact one last) and changed only how it runs. So
+it could replace the old one outright, with no question to hand back.
+
+- **A case is a row of a batch of 256.** The trail is gone: what a case assumes about the cut is in its own columns, as *windows*. Halving adds a
+  window when it splits a process that no name stands for.
+- **One kind of table.** States, messages, keys and a map's holders are all rows that are hashed, summarised and zoned in the same way. Four special
+  scans for keys went.
+- **Summaries before pairs.** Once pairing has cost an eighth of a table's size, each bucket gets its least and greatest values.
+- **A bit for each change.** Counting bits finds a state's value in constant time, where each read had searched.
+- **Twelve parts, not two.** Most ranges have to be cut nearly all the way down, and halves evaluate twice as many cases as there are leaves.
+- **Zones in step.** Each case walks its bucket's tree with a place of its own, and one round tests a zone for all of them. A breadth-first descent
+  would have been simpler, but an `any` could not then stop at its first member.
+
+@TABLE@
+
+### The plan
+
+I had drafted seven kinds of step, as in the trial: scan, keys, split, filter, narrow, join and summarise. But a step that names a conjunct ties the
+checker to the engine's rewriting, and where to filter, split or narrow needs no statistics. So the plan has only what takes a sample to know.
+
+### Wrong guesses, and what failed
+
+- **One cost for all tables.** I counted hashing a table against an inner aggregate's tuples, though it is hashed once and probed for every row. Three
+  questions then scanned all processes, and one took 39 s instead of 0.7.
+- **That evaluating twice gives the same answer.** A cluster's clocks are made only once they have been asked for often. A case could be undecided,
+  then decided when it was evaluated again to choose a split, and the join gave up for want of one. No small run has enough events to show that.
+- **That big batches are always better.** On aggregates over a whole run, a batch goes wide where only depth finds a match. Against the old join on 4,975
+  random questions about runs of up to 1,000 events, with 30 million steps each, the new one gave up on 67 that the old one decided, and decided 9 more.
+  With batches that stay small while their rows are dear, that is 34 against 10. The two never disagreed.
+- **Distributing any `or` with a side that needs a key.** It pulled an unrelated `any` into the join, and cost 64 times as much. All sides must need one.
+- **That the shape of a question tells whether it suits a join.** Given 100 million steps on all that had been kept from it, the join decided most pairs of
+  processes in under 5 million, where writing them out took up to a second. It now gets a short turn on those. It loses on products and exact
+  differences of two busy values, so the pair sweep stays.
+
+### What it did not do
+
+It is not smaller: the join grew from 5,600 lines to 6,900. A batch needs explicit loops and buffers where a tuple needed a call. The two tables of a
+symmetric pair are still built separately, and an aggregate over a whole run still costs up to twice the old join's steps.
