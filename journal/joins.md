@@ -164,7 +164,9 @@ it could replace the old one outright, with no question to hand back.
 ### The plan
 
 I had drafted seven kinds of step, as in the trial: scan, keys, split, filter, narrow, join and summarise. But a step that names a conjunct ties the
-checker to the engine's rewriting, and where to filter, split or narrow needs no statistics. So the plan has only what takes a sample to know.
+checker to the engine's rewriting, and where to filter, split or narrow needs no statistics. My second form had two kinds of step, with
+the table, the equalities and the pruning of each name (it landed as "let a join's proof carry the plan that worked"). The checker turned out to find those by
+fixed rules too, and read nothing but the order of the names and the groups for clocks. So that is all that a plan now has.
 
 ### Wrong guesses, and what failed
 

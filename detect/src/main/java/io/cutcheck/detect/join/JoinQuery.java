@@ -8,13 +8,10 @@ import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.algebra.SymmetryBreaking;
 import io.cutcheck.query.Expr;
-import io.cutcheck.query.Span;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,15 +31,9 @@ public final class JoinQuery {
 
   private final Trace trace;
   private final StringCodes codes;
-  private final Map<Scalar, Span> spans;
   private final List<ConjunctiveQuery> alternatives;
 
-  private JoinQuery(
-      Trace trace,
-      StringCodes codes,
-      Map<Scalar, Span> spans,
-      List<ConjunctiveQuery> alternatives) {
-    this.spans = spans;
+  private JoinQuery(Trace trace, StringCodes codes, List<ConjunctiveQuery> alternatives) {
     this.trace = trace;
     this.codes = codes;
     this.alternatives = alternatives;
@@ -54,13 +45,11 @@ public final class JoinQuery {
       return Optional.empty();
     }
     StringCodes codes = new StringCodes(trace);
-    Map<Scalar, Span> spans = new HashMap<>();
-    Scalar scalar = ScalarTranslator.translate(predicate, trace, codes, spans);
+    Scalar scalar = ScalarTranslator.translate(predicate, trace, codes);
     return Optional.of(
         new JoinQuery(
             trace,
             codes,
-            spans,
             ConjunctiveQuery.alternativesOf(scalar).stream().map(SymmetryBreaking::of).toList()));
   }
 
@@ -91,11 +80,6 @@ public final class JoinQuery {
 
   StringCodes codes() {
     return codes;
-  }
-
-  /** Where the text has each equality and each entry. */
-  Map<Scalar, Span> spans() {
-    return spans;
   }
 
   List<ConjunctiveQuery> alternatives() {

@@ -62,7 +62,7 @@ public final class JoinSolver {
 
   /** Looks at the consistent cuts between two of them. */
   public JoinResult solve(JoinQuery query, int[] least, int[] greatest, Meter meter) {
-    List<List<JoinPlan.Step>> loops = new ArrayList<>();
+    List<List<JoinPlan.Name>> loops = new ArrayList<>();
     JoinResult.Match earliest = null;
     boolean complete = true;
     for (ConjunctiveQuery alternative : query.alternatives()) {
@@ -131,13 +131,13 @@ public final class JoinSolver {
       CutBounds bounds =
           new CutBounds(clusters, ticks, range.get().least(), range.get().greatest(), meter);
       JoinContext context = new JoinContext(clusters, indexes, columns, bounds, meter);
-      return resultOf(new JoinExecution(alternative, modality, context), query);
+      return resultOf(new JoinExecution(alternative, modality, context));
     } catch (OutOfSteps _) {
       return new JoinResult.Unfinished();
     }
   }
 
-  private JoinResult resultOf(JoinExecution execution, JoinQuery query) {
+  private JoinResult resultOf(JoinExecution execution) {
     if (execution.match().isPresent()) {
       JoinExecution.Match match = execution.match().get();
       int[] needed = match.leastStates();
@@ -148,12 +148,10 @@ public final class JoinSolver {
       closure.settle();
       return new JoinResult.Match(closure.cut(), needed, match.greatestStates(), match.tuple());
     }
-    return execution.isComplete()
-        ? noMatch(execution.loops(query.spans()))
-        : new JoinResult.Unfinished();
+    return execution.isComplete() ? noMatch(execution.loops()) : new JoinResult.Unfinished();
   }
 
-  private JoinResult noMatch(List<List<JoinPlan.Step>> loops) {
+  private JoinResult noMatch(List<List<JoinPlan.Name>> loops) {
     return new JoinResult.NoMatch(new JoinPlan(loops, clusters.clusters()));
   }
 

@@ -93,26 +93,9 @@ final class DerivationReader {
   private JoinPlan joinPlan() {
     return fields.containsKey("loops")
         ? new JoinPlan(
-            objects("loops", loop -> loop.objects("steps", DerivationReader::joinStep)),
+            objects("loops", loop -> loop.objects("names", DerivationReader::name)),
             list("groups", DerivationReader::toInts))
         : JoinPlan.AS_WRITTEN;
-  }
-
-  private JoinPlan.Step joinStep() {
-    List<Span> equalities = spans("equalities");
-    JoinPlan.Pruning pruning = JoinPlan.Pruning.valueOf(text("pruning").toUpperCase(Locale.ROOT));
-    return switch (text("step")) {
-      case "members" ->
-          new JoinPlan.Members(
-              new DerivationReader(fields.get("name")).name(), equalities, pruning);
-      case "holders" ->
-          new JoinPlan.Holders(
-              span(fields.get("entry")),
-              objects("names", DerivationReader::name),
-              equalities,
-              pruning);
-      default -> throw new IllegalArgumentException("no step of a join is called " + text("step"));
-    };
   }
 
   private JoinPlan.Name name() {

@@ -107,27 +107,9 @@ final class DerivationWriter {
     ints(new int[] {span.start(), span.end()});
   }
 
-  private void loop(List<JoinPlan.Step> steps) throws IOException {
+  private void loop(List<JoinPlan.Name> names) throws IOException {
     json.writeStartObject();
-    list("steps", steps, this::joinStep);
-    json.writeEndObject();
-  }
-
-  private void joinStep(JoinPlan.Step step) throws IOException {
-    json.writeStartObject();
-    switch (step) {
-      case JoinPlan.Members it -> {
-        step("members").json.writeFieldName("name");
-        name(it.name());
-      }
-      case JoinPlan.Holders it -> {
-        step("holders").json.writeFieldName("entry");
-        span(it.entry());
-        list("names", it.names(), this::name);
-      }
-    }
-    list("equalities", step.equalities(), this::span);
-    json.writeStringField("pruning", step.pruning().name().toLowerCase(Locale.ROOT));
+    list("names", names, this::name);
     json.writeEndObject();
   }
 

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Reads from a plan the order in which to bind a block's names. */
 final class BindingOrder {
@@ -25,7 +24,6 @@ final class BindingOrder {
     List<JoinPlan.Name> wanted = block.names().stream().map(Name::written).toList();
     List<JoinPlan.Name> loop =
         plan.loops().stream()
-            .map(steps -> steps.stream().flatMap(BindingOrder::names).toList())
             .max(
                 Comparator.<List<JoinPlan.Name>>comparingLong(
                         names ->
@@ -46,13 +44,6 @@ final class BindingOrder {
       order.add(Math.min(place + 1, order.size()), name);
     }
     return order;
-  }
-
-  private static Stream<JoinPlan.Name> names(JoinPlan.Step step) {
-    return switch (step) {
-      case JoinPlan.Members it -> Stream.of(it.name());
-      case JoinPlan.Holders it -> it.names().stream();
-    };
   }
 
   /**

@@ -19,13 +19,13 @@ public record RandomPlans(Random random) {
     if (random.nextInt(4) == 0) {
       return JoinPlan.AS_WRITTEN;
     }
-    List<JoinPlan.Step> steps = new ArrayList<>();
+    List<JoinPlan.Name> names = new ArrayList<>();
     for (JoinPlan.Name name : names(predicate).toList()) {
       for (int copies = random.nextInt(8) == 0 ? 2 * random.nextInt(2) : 1; copies > 0; copies--) {
-        steps.add(new JoinPlan.Members(name, List.of(), JoinPlan.Pruning.NONE));
+        names.add(name);
       }
     }
-    Collections.shuffle(steps, random);
+    Collections.shuffle(names, random);
     int count = 1 + random.nextInt(Math.max(2, processes / 3));
     Collection<List<Integer>> groups =
         IntStream.range(0, processes)
@@ -33,7 +33,7 @@ public record RandomPlans(Random random) {
             .collect(Collectors.groupingBy(_ -> random.nextInt(count)))
             .values();
     return new JoinPlan(
-        List.of(steps),
+        List.of(names),
         groups.stream().map(group -> group.stream().mapToInt(it -> it).toArray()).toList());
   }
 

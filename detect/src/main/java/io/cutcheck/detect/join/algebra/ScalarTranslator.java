@@ -2,7 +2,6 @@ package io.cutcheck.detect.join.algebra;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Glob;
-import io.cutcheck.query.Span;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
@@ -25,39 +24,20 @@ import java.util.stream.Stream;
 public final class ScalarTranslator {
   private final Trace trace;
   private final StringCodes codes;
-  private final Map<Scalar, Span> spans;
   private final Map<String, BoundName> namedProcesses = new HashMap<>();
 
   private Map<String, BoundName> scope = new HashMap<>();
 
-  private ScalarTranslator(Trace trace, StringCodes codes, Map<Scalar, Span> spans) {
-    this.spans = spans;
+  private ScalarTranslator(Trace trace, StringCodes codes) {
     this.trace = trace;
     this.codes = codes;
   }
 
-  /** Also notes where the text has each equality and each entry, for a plan to point at. */
-  public static Scalar translate(
-      Expr predicate, Trace trace, StringCodes codes, Map<Scalar, Span> spans) {
-    return new ScalarTranslator(trace, codes, spans).scalar(predicate);
+  public static Scalar translate(Expr predicate, Trace trace, StringCodes codes) {
+    return new ScalarTranslator(trace, codes).scalar(predicate);
   }
 
   private Scalar scalar(Expr expr) {
-    return noted(translated(expr), expr.span());
-  }
-
-  private Scalar noted(Scalar scalar, Span span) {
-    Scalar positive =
-        scalar instanceof Scalar.Apply apply && apply.operator() == ScalarOperator.NOT
-            ? apply.operands().getFirst()
-            : scalar;
-    if (Scalars.isEquality(positive) || positive instanceof Scalar.OfEntry) {
-      spans.putIfAbsent(positive, span);
-    }
-    return scalar;
-  }
-
-  private Scalar translated(Expr expr) {
     return switch (expr) {
       case Expr.IntegerLiteral it -> new Scalar.Literal(it.value());
       case Expr.BooleanLiteral it -> it.value() ? Scalar.Literal.TRUE : Scalar.Literal.FALSE;
@@ -234,14 +214,12 @@ public final class ScalarTranslator {
         List<BoundName> names = keyName(it.map().map(), written);
         for (BoundName key : names) {
           conditions.add(
-              noted(
-                  new Scalar.OfEntry(
-                      state(it.map().state()),
-                      key.map(),
-                      keyOf(key),
-                      !key.map().hasIntegerKeys(),
-                      true),
-                  it.span()));
+              new Scalar.OfEntry(
+                  state(it.map().state()),
+                  key.map(),
+                  keyOf(key),
+                  !key.map().hasIntegerKeys(),
+                  true));
         }
         yield names;
       }

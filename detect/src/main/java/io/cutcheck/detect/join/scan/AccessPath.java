@@ -9,14 +9,12 @@ import java.util.Set;
 /**
  * How a join finds the members of one name or two, given the names that are bound before.
  *
- * @param entry the one whose holders the table has; empty for the members of a domain
  * @param zoneTests conditions on the table's names and on known ones, which a row must meet
  * @param guaranteed the conditions that every row which is found this way meets
  */
 record AccessPath(
     Table table,
     List<BoundName> binds,
-    Optional<Scalar.OfEntry> entry,
     List<Link> links,
     List<Scalar> zoneTests,
     Set<Scalar> guaranteed,
@@ -44,6 +42,6 @@ record AccessPath(
 
   AccessPath unless(Scalar when, AccessPath other) {
     return new AccessPath(
-        table, binds, entry, links, zoneTests, guaranteed, Optional.of(new Fallback(when, other)));
+        table, binds, links, zoneTests, guaranteed, Optional.of(new Fallback(when, other)));
   }
 }

@@ -161,7 +161,7 @@ final class AccessPaths {
       zoneTests.add(
           Scalars.apply(ScalarOperator.EQUAL, own, Scalars.seqOf(entry.orElseThrow().state())));
     }
-    return new AccessPath(table, binds, entry, links, zoneTests, guaranteed, Optional.empty());
+    return new AccessPath(table, binds, links, zoneTests, guaranteed, Optional.empty());
   }
 
   private static Optional<AccessPath.Link> linkOf(

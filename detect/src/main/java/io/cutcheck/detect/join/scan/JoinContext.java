@@ -9,6 +9,7 @@ import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Reachability;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,8 +44,8 @@ public final class JoinContext {
   final Reachability reachability;
   final Meter meter;
 
-  /** The probes of each nest of loops, for the plan. */
-  final List<List<Probe>> loops = new ArrayList<>();
+  /** The names of each nest of loops, for the plan. */
+  final List<List<JoinPlan.Name>> loops = new ArrayList<>();
 
   /** The aggregates that have turned out to be the same at all cuts. */
   final Map<Scalar, Long> constants = new HashMap<>();

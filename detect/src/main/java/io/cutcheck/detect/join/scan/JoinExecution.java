@@ -7,13 +7,11 @@ import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Modality;
-import io.cutcheck.query.Span;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.JoinPlan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -59,12 +57,9 @@ public final class JoinExecution {
     return matches.earliest();
   }
 
-  /** What each nest of loops did, as steps that point at the query's text. */
-  public List<List<JoinPlan.Step>> loops(Map<Scalar, Span> spans) {
-    return context.loops.reversed().stream()
-        .map(probes -> probes.stream().flatMap(probe -> probe.asStep(spans).stream()).toList())
-        .filter(steps -> !steps.isEmpty())
-        .toList();
+  /** The names of each nest of loops, in the order in which they were bound. */
+  public List<List<JoinPlan.Name>> loops() {
+    return context.loops.stream().filter(names -> !names.isEmpty()).toList();
   }
 
   private void run(ConjunctiveQuery query, Modality modality) {

@@ -30,6 +30,11 @@ final class Pipeline {
     this.scope = scope;
     this.names = names;
     this.paths = new JoinOrder(scope, names, conditions, needed).choose();
+    scope.context.loops.add(
+        paths.stream()
+            .flatMap(path -> path.binds().stream())
+            .flatMap(name -> name.asWritten().stream())
+            .toList());
     this.expectedTuples = paths.stream().mapToDouble(AccessPath::fanOut).reduce(1, (a, b) -> a * b);
     this.conditions =
         conditions.stream()
@@ -49,7 +54,6 @@ final class Pipeline {
 
   /** The stages of the join itself. The order is asked only about cases that pass without it. */
   Stage asJoin(Matches matches, Stage last) {
-    List<Probe> probes = new ArrayList<>();
     Stage stage = last;
     for (int place = paths.size() - 1; place >= 0; place--) {
       if (place < paths.size() - 1) {
@@ -57,14 +61,12 @@ final class Pipeline {
       }
       Narrowing narrowing = new Narrowing(scope, List.of(), matches);
       stage = then(narrowing::byMessages, new Filter(scope, completedBy(place)).before(stage));
-      stage = probe(place, Nest.OUTERMOST, Optional.of(narrowing), stage, probes);
+      stage = probe(place, Nest.OUTERMOST, Optional.of(narrowing), stage);
     }
-    scope.context.loops.add(probes.reversed());
     return stage;
   }
 
   Stage asAggregate(Nest nest, Stage last) {
-    List<Probe> probes = new ArrayList<>();
     Stage stage = last;
     for (int place = paths.size() - 1; place >= 0; place--) {
       if (place < paths.size() - 1) {
@@ -74,15 +76,13 @@ final class Pipeline {
           paths.subList(0, place).stream()
               .flatMap(path -> path.binds().stream())
               .anyMatch(name -> name.sort() == BoundName.Sort.PAST_STATE);
-      stage = probe(place, nest, Optional.of(NOTHING).filter(_ -> ownsRange), stage, probes);
+      stage = probe(place, nest, Optional.of(NOTHING).filter(_ -> ownsRange), stage);
     }
-    scope.context.loops.add(probes.reversed());
     return stage;
   }
 
   /** There is a narrowing if the nest can split a case until the values to look up are single. */
-  private Stage probe(
-      int place, Nest nest, Optional<Stage> narrowing, Stage next, List<Probe> probes) {
+  private Stage probe(int place, Nest nest, Optional<Stage> narrowing, Stage next) {
     Function<AccessPath, Probe> compile =
         path -> {
           Probe probe = new Probe(scope, nest, path, next);
@@ -91,7 +91,6 @@ final class Pipeline {
         };
     AccessPath path = paths.get(place);
     Probe probe = compile.apply(path);
-    probes.add(probe);
     return path.fallback()
         .map(it -> either(scope.compile(it.when()), compile.apply(it.path()), probe))
         .orElse(probe);

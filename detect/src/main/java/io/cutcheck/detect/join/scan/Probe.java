@@ -3,12 +3,8 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
-import io.cutcheck.query.Span;
-import io.cutcheck.query.proof.JoinPlan;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 
 /**
  * Pairs each case with the rows of a table that could match it: a hash join. Once pairing has
@@ -179,24 +175,5 @@ final class Probe implements Stage {
         return;
       }
     }
-  }
-
-  /** Nothing if the query's text has no such loop. */
-  Optional<JoinPlan.Step> asStep(Map<Scalar, Span> spans) {
-    List<JoinPlan.Name> names =
-        path.binds().stream().flatMap(name -> name.asWritten().stream()).toList();
-    List<Span> equalities =
-        path.links().stream().flatMap(link -> link.condition().map(spans::get).stream()).toList();
-    JoinPlan.Pruning pruning =
-        zones != null
-            ? JoinPlan.Pruning.ZONES
-            : summaries != null ? JoinPlan.Pruning.SUMMARY : JoinPlan.Pruning.NONE;
-    return names.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            path.entry()
-                .<JoinPlan.Step>map(
-                    entry -> new JoinPlan.Holders(spans.get(entry), names, equalities, pruning))
-                .orElse(new JoinPlan.Members(names.getFirst(), equalities, pruning)));
   }
 }
