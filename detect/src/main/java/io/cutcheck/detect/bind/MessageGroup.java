@@ -1,5 +1,6 @@
 package io.cutcheck.detect.bind;
 
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.trace.Trace;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -33,7 +34,6 @@ final class MessageGroup {
 
   private static final int MOST_PICKS = 3;
   private static final int INTS_PER_PART = 8;
-  private static final long MOST_INTS_KEPT = 8L << 20;
 
   private final Family family;
   private final int[] messages;
@@ -55,7 +55,7 @@ final class MessageGroup {
 
   /** Whether the groups made so far take more memory than is worth keeping between queries. */
   boolean isOvergrown() {
-    return family.intsKept > MOST_INTS_KEPT;
+    return family.intsKept > EngineLimits.MESSAGE_GROUP_INTS;
   }
 
   /** In ascending order. */

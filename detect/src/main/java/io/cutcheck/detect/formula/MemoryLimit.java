@@ -1,18 +1,18 @@
 package io.cutcheck.detect.formula;
 
+import io.cutcheck.detect.limits.EngineLimits;
+
 /**
  * Limits how large one query may grow when its aggregates are written out. It counts what is built,
  * never the heap, so that the limit is reached at the same point on every machine.
  */
 public final class MemoryLimit {
-  private static final long MOST_WORDS = 32L << 20;
-
   private long words;
 
   /** Charges for so many 8-byte words that stay in use. */
   public void keep(long count) {
     words += count;
-    if (words > MOST_WORDS) {
+    if (words > EngineLimits.FORMULA_WORDS) {
       throw new Exceeded();
     }
   }

@@ -7,6 +7,7 @@ import io.cutcheck.detect.join.algebra.ScalarTranslator;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.algebra.SymmetryBreaking;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
@@ -18,13 +19,7 @@ import java.util.stream.Stream;
 
 /** A predicate that fits a run, as the alternatives that a {@link JoinSolver} works on. */
 public final class JoinQuery {
-  /**
-   * Planning a join takes time quadratic in these, so larger predicates are left to other rules.
-   */
-  private static final int MOST_PARTS = 2_000;
-
-  private static final int MOST_EXPANDED_PARTS = 10 * MOST_PARTS;
-  private static final int MOST_NAMES = 24;
+  private static final int MOST_EXPANDED_PARTS = 10 * EngineLimits.JOIN_PARTS;
 
   /** An equality that leaves larger groups of processes than this does little for a join. */
   private static final int LARGEST_GROUP = 16;
@@ -172,8 +167,8 @@ public final class JoinQuery {
       literals += parts.get(i) instanceof Expr.InList list ? list.literals().size() : 0;
       names += parts.get(i) instanceof Expr.Aggregate aggregate ? aggregate.clauses().size() : 0;
     }
-    return parts.size() + literals > MOST_PARTS
-        || names > MOST_NAMES
+    return parts.size() + literals > EngineLimits.JOIN_PARTS
+        || names > EngineLimits.JOIN_NAMES
         || expandedSize(predicate) > MOST_EXPANDED_PARTS;
   }
 

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.order;
 
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -9,7 +10,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
  * and the latest few are kept.
  */
 public final class ClockColumns {
-  private static final int MOST_INTS_KEPT = 16 << 20;
   private static final int WORK_PER_EVENT = 4;
 
   private final EventOrder order;
@@ -35,7 +35,7 @@ public final class ClockColumns {
     if (column == null) {
       column = columnOf(earlier);
       kept.put(earlier, column);
-      if (kept.size() > 1 && (long) kept.size() * column.length > MOST_INTS_KEPT) {
+      if (kept.size() > 1 && (long) kept.size() * column.length > EngineLimits.CLOCK_COLUMN_INTS) {
         kept.removeFirst();
       }
     }

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.order;
 
+import io.cutcheck.detect.limits.EngineLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -12,9 +13,6 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
  * Safe to share between threads.
  */
 public final class ClusterClocks {
-  /** Eight bytes each. The narrowest clusters get their clocks first. */
-  private static final long MOST_ENTRIES = 32L << 20;
-
   private static final int NONE = -1;
 
   private final EventOrder order;
@@ -34,7 +32,7 @@ public final class ClusterClocks {
             .sorted(Comparator.comparingInt(it -> it.length))
             .toList()) {
       entries += GroupClocks.sizeOf(order.events(), members);
-      if (entries <= MOST_ENTRIES) {
+      if (entries <= EngineLimits.CLUSTER_CLOCK_ENTRIES) {
         for (int position = 0; position < members.length; position++) {
           clusterOf[members[position]] = clusters.size();
           positions[members[position]] = position;

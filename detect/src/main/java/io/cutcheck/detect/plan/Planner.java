@@ -1,5 +1,6 @@
 package io.cutcheck.detect.plan;
 
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.meter.Meter;
@@ -15,11 +16,6 @@ import java.util.stream.Stream;
  * to share between threads.
  */
 public final class Planner {
-  /** The last resort has steps of its own, since the others may have been spent. */
-  private static final long LAST_RESORT_STEPS = 300_000_000;
-
-  private static final long LAST_RESORT_STEPS_PER_EVENT = 500;
-
   private final EventOrder order;
   private final List<RuleEntry<?>> table;
   private final Map<Class<?>, Object> shared = new ConcurrentHashMap<>();
@@ -38,7 +34,9 @@ public final class Planner {
     if (!givesUp) {
       return plan;
     }
-    long steps = LAST_RESORT_STEPS + LAST_RESORT_STEPS_PER_EVENT * order.events().count();
+    long steps =
+        EngineLimits.LAST_RESORT_STEPS
+            + EngineLimits.LAST_RESORT_STEPS_PER_EVENT * order.events().count();
     Plan last = plan(new LastResortGoal(goal, plan.conclusion()), meter.forOtherThread(steps));
     List<PlanNode> tree = Stream.concat(plan.tree().stream(), last.tree().stream()).toList();
     return new Plan(last.conclusion(), last.methods(), tree);

@@ -9,6 +9,7 @@ import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.Normaliser;
 import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.join.JoinSolver;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.sum.SumSolver;
@@ -22,9 +23,6 @@ import java.util.function.Supplier;
 
 /** What the rules work with for one question: the meter, the formula factories and the driver. */
 public final class PlanningContext {
-  /** So that a limit in passes leaves room for the formula's own costs on a short run. */
-  private static final int LEAST_STEPS_PER_PASS = 100_000;
-
   private static final int STEPS_PER_PROCESS = 16;
   private static final int STEPS_PER_EVALUATED_PART = 4;
 
@@ -130,7 +128,7 @@ public final class PlanningContext {
   }
 
   public long stepsOfPasses(int count) {
-    return (long) count * Math.max(LEAST_STEPS_PER_PASS, whole.events().count());
+    return (long) count * Math.max(EngineLimits.LEAST_STEPS_PER_PASS, whole.events().count());
   }
 
   public Formula negation(Formula formula) {

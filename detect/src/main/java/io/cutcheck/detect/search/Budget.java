@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search;
 
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
@@ -13,9 +14,6 @@ public final class Budget {
   /** Several seconds on one core. */
   public static final long DEFAULT_STEPS = 1_000_000_000;
 
-  private static final long FREE_STEPS = 500_000_000;
-  private static final long FREE_STEPS_PER_EVENT = 2_000;
-
   /** Planning ends here whatever the budget, so all budgets that reach the search share a plan. */
   private static final long MOST_PAID_FOR_PLANNING = DEFAULT_STEPS / 2;
 
@@ -26,7 +24,8 @@ public final class Budget {
 
   public Budget(Trace trace, long steps, SafePoint safePoint) {
     this.steps = steps;
-    this.free = FREE_STEPS + FREE_STEPS_PER_EVENT * trace.events().count();
+    this.free =
+        EngineLimits.FREE_STEPS + EngineLimits.FREE_STEPS_PER_EVENT * trace.events().count();
     this.planning = Meter.of(free + Math.min(steps, MOST_PAID_FOR_PLANNING), safePoint);
   }
 

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search;
 
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.SkewEdges;
 import io.cutcheck.detect.search.boxes.CutCounter;
@@ -17,15 +18,12 @@ import java.math.BigInteger;
  * @param complete false if the budget ran out, and there are more cuts than the count
  */
 public record CutCount(BigInteger count, boolean complete) {
-  /** A run that needs more edges for its skew has far too many cuts to count. */
-  private static final long MOST_SKEW_EDGES = 32L << 20;
-
   /** Counts the cuts that keep to a bound on skew, which the run must allow. */
   public static CutCount count(Trace trace, ClockSkew skew, long budget, Workers workers) {
     if (!skew.isBounded()) {
       return count(trace, budget, workers);
     }
-    return SkewEdges.orderOf(trace, skew.bound().orElseThrow(), MOST_SKEW_EDGES)
+    return SkewEdges.orderOf(trace, skew.bound().orElseThrow(), EngineLimits.SKEW_EDGES)
         .map(order -> count(order, budget, workers))
         .orElse(new CutCount(BigInteger.ONE, false));
   }

@@ -2,6 +2,7 @@ package io.cutcheck.detect.search;
 
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.search.boxes.WitnessFinder;
 import io.cutcheck.detect.search.ledger.UnitLedger;
@@ -28,7 +29,6 @@ import java.util.stream.IntStream;
  * nanoseconds.
  */
 public final class Search {
-
   private static final String METHOD = "search";
   private static final String LEVELS_DONE =
       "of the way: every schedule was followed through its first %,d of the %,d events that"
@@ -37,7 +37,6 @@ public final class Search {
   private static final long LEAST_MOVES_TO_WALK = 128;
   private static final long ANNEALING_EFFORT = 8;
   private static final long BEAM_EFFORT = 128;
-  private static final long MAX_STEPS_FOR_WALKING = 500_000_000;
 
   private Search() {}
 
@@ -145,7 +144,7 @@ public final class Search {
     long moves = program.relevantMoves();
     long lanes = program.lanesWithEffects().length;
     long wanted = moves < LEAST_MOVES_TO_WALK ? 0 : effort * moves * lanes * lanes;
-    return Math.min(Math.min(wanted, MAX_STEPS_FOR_WALKING), budget / 2);
+    return Math.min(Math.min(wanted, EngineLimits.STEPS_FOR_WALKING), budget / 2);
   }
 
   /** Suggests twice what the share promises, but from 4 to 100 times the budget. */

@@ -1,6 +1,7 @@
 package io.cutcheck.detect.sum;
 
 import io.cutcheck.detect.closure.MixMaximiser;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.MovingCut;
 import io.cutcheck.detect.order.Timeline;
@@ -39,7 +40,6 @@ public final class BranchAndCut {
   private static final int WINDOW_TO_OVERLAP = 3;
   private static final long STEPS_PER_DISPUTED_EVENT = 50;
   private static final int FLOWS_PER_EASY_WINDOW = 3;
-  private static final int MOST_SPLITS_DEEP = 100;
 
   private final EventOrder order;
   private final FunctionOfSums function;
@@ -215,7 +215,7 @@ public final class BranchAndCut {
       List<MixMaximiser.Optimum> seen,
       int event,
       int depth) {
-    if (event < 0 || depth > MOST_SPLITS_DEEP) {
+    if (event < 0 || depth > EngineLimits.BRANCH_AND_CUT_DEPTH) {
       return new GaveUp();
     }
     List<Derivation> halves = new ArrayList<>();

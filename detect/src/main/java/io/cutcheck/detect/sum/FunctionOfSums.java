@@ -7,6 +7,7 @@ import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.range.Range;
 import io.cutcheck.query.Relation;
@@ -23,9 +24,6 @@ import java.util.function.BinaryOperator;
  * of their weights. False is 0 and true is 1.
  */
 public final class FunctionOfSums {
-  private static final int MOST_SUMS = 8;
-  private static final int MOST_NODES = 400;
-
   /** Leaves room for the factors of a mix. */
   private static final double GREATEST_VARIATION = 0x1p40;
 
@@ -101,7 +99,7 @@ public final class FunctionOfSums {
   }
 
   private Node compile(Object part) {
-    if (++nodes > MOST_NODES) {
+    if (++nodes > EngineLimits.BLENDED_NODES) {
       throw new Unsuitable();
     }
     return switch (part) {
@@ -162,7 +160,7 @@ public final class FunctionOfSums {
     while (index < sums.size() && !sums.get(index).hasWeightsOf(sum)) {
       index++;
     }
-    if (index == MOST_SUMS) {
+    if (index == EngineLimits.BLENDED_SUMS) {
       throw new Unsuitable();
     }
     if (index == sums.size()) {

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.join.algebra;
 
+import io.cutcheck.detect.limits.EngineLimits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -11,13 +12,11 @@ import java.util.stream.Stream;
  * condition may have aggregates of its own.
  */
 public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
-  private static final int MOST_ALTERNATIVES = 16;
-
   /** Queries of which, at each cut, some is true just if the predicate is. */
   public static List<ConjunctiveQuery> alternativesOf(Scalar predicate) {
     List<ConjunctiveQuery> found = new ArrayList<>();
     for (Scalar alternative : Scalars.operandsOf(ScalarOperator.OR, predicate)) {
-      expand(List.of(), List.of(alternative), MOST_ALTERNATIVES, found);
+      expand(List.of(), List.of(alternative), EngineLimits.JOIN_ALTERNATIVES, found);
     }
     return found;
   }

@@ -7,6 +7,7 @@ import io.cutcheck.detect.join.algebra.StateTerm;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
 import io.cutcheck.detect.join.interval.Splits;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.query.meter.Meter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -20,7 +21,6 @@ import java.util.Set;
  * a hot key don't each go through the same members. That is right only where there is a single cut.
  */
 final class AggregateCache extends Node {
-  private static final int MOST_RESULTS = 1 << 20;
   private static final int NOT_KEPT = -1;
 
   private final Node aggregate;
@@ -86,7 +86,7 @@ final class AggregateCache extends Node {
 
   /** A row whose arguments are not single is not kept. */
   private void numberTuples(Batch batch) {
-    if (tuples == null || tuples.size() > MOST_RESULTS) {
+    if (tuples == null || tuples.size() > EngineLimits.CACHED_AGGREGATES) {
       tuples = new TupleIndex(arguments, 0);
       results.clear();
     }

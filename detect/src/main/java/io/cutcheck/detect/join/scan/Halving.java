@@ -3,6 +3,7 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
 import io.cutcheck.detect.join.interval.Splits;
+import io.cutcheck.detect.limits.EngineLimits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,11 +36,6 @@ final class Halving implements Stage {
 
   /** More parts than two spend less on the way down, and most ways go nearly all the way. */
   static final int PARTS = 12;
-
-  /** Beyond these, a case depends on too much of the cut for splitting to end soon. */
-  private static final int MOST_DEPTH = 300;
-
-  private static final int MOST_SPLIT_WINDOWS = 20;
 
   /**
    * Batches start small, and stay so if their rows are dear. Then a deep case is followed to its
@@ -130,7 +126,7 @@ final class Halving implements Stage {
     if (!test(batch) || !keepOpenRows(batch)) {
       return;
     }
-    if (depth > MOST_DEPTH) {
+    if (depth > EngineLimits.HALVING_DEPTH) {
       throw new JoinAbandoned();
     }
     if (depth == rounds.size()) {
@@ -255,7 +251,7 @@ final class Halving implements Stage {
   }
 
   private int addWindow(Batch batch, int splitCount) {
-    if (splitCount == MOST_SPLIT_WINDOWS) {
+    if (splitCount == EngineLimits.HALVING_PROCESSES) {
       throw new JoinAbandoned();
     }
     while (splitWindows.size() <= splitCount) {

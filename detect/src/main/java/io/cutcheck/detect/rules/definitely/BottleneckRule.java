@@ -1,6 +1,7 @@
 package io.cutcheck.detect.rules.definitely;
 
 import io.cutcheck.detect.interval.Passage;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -22,7 +23,6 @@ public enum BottleneckRule implements Rule<DefinitelyGoal> {
   /** After the events that can make the formula true, if those are rare. */
   AT_RARE_EVENTS;
 
-  private static final int MOST_PASSES = 300;
   private static final int MOST_RARE_EVENTS = 1 << 15;
 
   @Override
@@ -40,11 +40,13 @@ public enum BottleneckRule implements Rule<DefinitelyGoal> {
                   () ->
                       goal.firstOf(
                           goal.widestSums(),
-                          MOST_PASSES,
+                          EngineLimits.BOTTLENECK_PASSES,
                           sum -> test.apply(candidates.atHighFloors(sum))));
       case AT_DEAD_ENDS ->
           goal.firstOf(
-              goal.trials().deadEnds(), MOST_PASSES, cut -> test.apply(candidates.atDeadEnd(cut)));
+              goal.trials().deadEnds(),
+              EngineLimits.BOTTLENECK_PASSES,
+              cut -> test.apply(candidates.atDeadEnd(cut)));
       case AT_RARE_EVENTS ->
           test.apply(candidates.after(goal.trials().rareTurns(MOST_RARE_EVENTS)));
     };

@@ -4,6 +4,7 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaEvaluator;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.interval.Passage;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.MovingCut;
 import io.cutcheck.detect.order.Timeline;
@@ -28,7 +29,6 @@ import java.util.stream.Stream;
  * intersection with its greatest, is a cut of the box, and false cuts nearby often stay false.
  */
 final class BottleneckTester {
-  private static final int MOST_PASSES = 200;
   private static final int MOST_DISJUNCTS_ALONE = 2;
   private static final int MOST_DISJUNCTS_TOGETHER = 1024;
 
@@ -57,7 +57,7 @@ final class BottleneckTester {
 
   /** The first of the guesses that is shown to be true throughout. */
   Optional<Proved> firstTrue(List<Passage> guesses) {
-    BooleanSupplier affordable = context.withinPasses(MOST_PASSES);
+    BooleanSupplier affordable = context.withinPasses(EngineLimits.BOTTLENECK_TEST_PASSES);
     for (int i = 0; i < guesses.size() && affordable.getAsBoolean(); i++) {
       Passage passage = guesses.get(i);
       int[] greatest = corner(false, passage.before());

@@ -6,6 +6,7 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaEvaluator;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
@@ -27,11 +28,9 @@ import java.util.TreeMap;
  * disjuncts is exact for them, and if no schedule avoids those, none avoids the whole.
  */
 public final class FewProcessesRule implements Rule<DefinitelyGoal> {
-  private static final int MOST_PROCESSES = 8;
   private static final int MOST_PARTS_OF_A_DISJUNCT = 32;
   private static final long STEPS_PER_SEARCH = 20_000_000;
   private static final int PASSES_PER_SEARCH = 20;
-  private static final int MOST_PASSES = 300;
 
   private record Disjunct(Formula formula, List<Integer> processes) {}
 
@@ -39,7 +38,7 @@ public final class FewProcessesRule implements Rule<DefinitelyGoal> {
   public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
     return goal.firstOf(
         goal.trials().deadEnds(),
-        MOST_PASSES,
+        EngineLimits.FEW_PROCESSES_PASSES,
         deadEnd -> decide(goal.order(), context, goal.formula(), goal.trueCutsBeyond(deadEnd)));
   }
 
@@ -54,7 +53,9 @@ public final class FewProcessesRule implements Rule<DefinitelyGoal> {
           .ifPresent(processes -> disjuncts.add(new Disjunct(part, processes)));
     }
     List<Integer> suspects = byBlame(context, disjuncts, cuts);
-    for (int count = 2; count <= MOST_PROCESSES && count < 2 * suspects.size(); count *= 2) {
+    for (int count = 2;
+        count <= EngineLimits.FEW_PROCESSES && count < 2 * suspects.size();
+        count *= 2) {
       List<Integer> few = suspects.subList(0, Math.min(count, suspects.size()));
       List<Formula> theirs =
           disjuncts.stream()

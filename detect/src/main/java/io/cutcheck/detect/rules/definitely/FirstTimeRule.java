@@ -8,6 +8,7 @@ import io.cutcheck.detect.formula.Normaliser;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
@@ -29,12 +30,10 @@ import java.util.stream.Stream;
  * entered a true state. If the other parts can't be false at such a cut, the whole is unavoidable.
  */
 public final class FirstTimeRule implements Rule<DefinitelyGoal> {
-  private static final int MOST_DISJUNCTS = 3;
-
   @Override
   public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
     return FormulaFactory.disjuncts(goal.formula()).stream()
-        .limit(MOST_DISJUNCTS)
+        .limit(EngineLimits.FIRST_TIME_DISJUNCTS)
         .flatMap(disjunct -> decide(disjunct, goal, context).stream())
         .findFirst();
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.rules.definitely;
 
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -13,13 +14,11 @@ import java.util.Optional;
  * for each halving of the run.
  */
 public final class LowSumScheduleRule implements Rule<DefinitelyGoal> {
-  private static final int MOST_PASSES = 300;
-
   @Override
   public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
     return goal.firstOf(
         goal.widestSums(),
-        MOST_PASSES,
+        EngineLimits.LOW_SUM_SCHEDULE_PASSES,
         inequality ->
             context
                 .linear(inequality)

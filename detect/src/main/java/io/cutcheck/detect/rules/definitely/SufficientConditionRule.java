@@ -3,6 +3,7 @@ package io.cutcheck.detect.rules.definitely;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -16,17 +17,16 @@ import java.util.function.Function;
  * OverlapRule} decides, so is the formula. Cost: a pass for each guess.
  */
 public final class SufficientConditionRule implements Rule<DefinitelyGoal> {
-  private static final int MOST_DISJUNCTS = 512;
-  private static final int MOST_PASSES = 600;
-
   @Override
   public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
     SufficientConditions conditions = new SufficientConditions(context);
     Function<int[], Optional<Conclusion>> asAt =
         cut -> implied(conditions.asAt(cut, goal.formula()), goal, context);
     return goal.firstOf(
-            FormulaFactory.disjuncts(goal.formula()).stream().limit(MOST_DISJUNCTS).toList(),
-            MOST_PASSES,
+            FormulaFactory.disjuncts(goal.formula()).stream()
+                .limit(EngineLimits.SUFFICIENT_DISJUNCTS)
+                .toList(),
+            EngineLimits.SUFFICIENT_CONDITION_PASSES,
             part -> implied(conditions.atBest(part), goal, context))
         .or(
             () ->

@@ -1,6 +1,7 @@
 package io.cutcheck.detect.rules.join;
 
 import io.cutcheck.detect.join.JoinQuery;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -18,12 +19,6 @@ public enum RelationalFormRule implements Rule<SymbolicGoal> {
   FIRST,
   /** For the others, once they have proved too large to write out. */
   OTHERWISE;
-
-  private static final int PASSES = 1_000;
-  private static final int PASSES_FOR_PAIRS = 10;
-
-  /** The ticks of a skew keep a join's ranges short, while they make the sweep's clocks dear. */
-  private static final int PASSES_FOR_PAIRS_WITH_SKEW = 300;
 
   @Override
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
@@ -45,13 +40,13 @@ public enum RelationalFormRule implements Rule<SymbolicGoal> {
    */
   private int passesFor(JoinQuery query, SymbolicGoal goal) {
     if (query.suitsJoin() == (this == FIRST)) {
-      return PASSES;
+      return EngineLimits.JOIN_PASSES;
     }
     if (this != FIRST || goal.modality() != Modality.POSSIBLY || !query.onlyComparesProcesses()) {
       return 0;
     }
     return goal.order().trace().ticked().isPresent()
-        ? PASSES_FOR_PAIRS_WITH_SKEW
-        : PASSES_FOR_PAIRS;
+        ? EngineLimits.PAIR_JOIN_PASSES_WITH_SKEW
+        : EngineLimits.PAIR_JOIN_PASSES;
   }
 }

@@ -7,6 +7,7 @@ import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.induction.EventInduction;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -29,8 +30,6 @@ public final class InvariantRule implements Rule<WholeFormulaGoal> {
   private static final int LEAST_DISJUNCTS = 32;
   private static final int DISJUNCTS_PER_PROCESS = 2;
   private static final int SAMPLES = 16;
-  private static final int MOST_PROCESSES = 16;
-  private static final int PASSES = 400;
 
   /** About what it costs to follow one step of one disjunct. */
   private static final int WORK_PER_CHANGE = 100;
@@ -46,7 +45,7 @@ public final class InvariantRule implements Rule<WholeFormulaGoal> {
       return Optional.of(Conclusion.witness(goal.order().least()));
     }
     List<Term> conditions = disjuncts.stream().map(context.terms()::indicator).toList();
-    Meter meter = context.meter().share(context.stepsOfPasses(PASSES));
+    Meter meter = context.meter().share(context.stepsOfPasses(EngineLimits.INVARIANT_PASSES));
     EventInduction induction = new EventInduction(conditions, true, context, meter);
     List<int[]> suspects = new ArrayList<>();
     induction.sweep(
@@ -76,14 +75,15 @@ public final class InvariantRule implements Rule<WholeFormulaGoal> {
       int place = (int) ((long) sample * disjuncts.size() / SAMPLES);
       Formula disjunct = disjuncts.get(place);
       int width = context.processesOf(disjunct).length;
-      if (width > MOST_PROCESSES) {
+      if (width > EngineLimits.INVARIANT_PROCESSES) {
         return false;
       }
       beyondPairs += width > 2 && !isGuardedPair(disjunct, disjuncts.get(place + 1)) ? 1 : 0;
       changes += Subformulas.within(disjunct).stream().mapToLong(InvariantRule::changesOf).sum();
     }
     return beyondPairs >= SAMPLES / 4
-        && WORK_PER_CHANGE * changes * disjuncts.size() / SAMPLES < context.stepsOfPasses(PASSES);
+        && WORK_PER_CHANGE * changes * disjuncts.size() / SAMPLES
+            < context.stepsOfPasses(EngineLimits.INVARIANT_PASSES);
   }
 
   /** Whether two neighbours look like two pairs of processes, with a local condition on each. */

@@ -4,6 +4,7 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.Substitution;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.induction.EventInduction;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -27,8 +28,6 @@ import java.util.function.BiConsumer;
  * the argument and the cost.
  */
 public final class LawRule implements Rule<WrittenGoal> {
-  private static final int PASSES = 500;
-
   @Override
   public Optional<Conclusion> apply(WrittenGoal goal, PlanningContext context) {
     Formula formula = goal.formula();
@@ -62,7 +61,7 @@ public final class LawRule implements Rule<WrittenGoal> {
                     open,
                     cut -> possibly && context.isTrue(formula, cut),
                     context,
-                    context.meter().share(context.stepsOfPasses(PASSES)))
+                    context.meter().share(context.stepsOfPasses(EngineLimits.LAW_PASSES)))
                 .run(replace);
     if (witness.isPresent() || replacements.isEmpty()) {
       return witness.map(Conclusion::witness);

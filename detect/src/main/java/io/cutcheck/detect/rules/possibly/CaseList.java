@@ -1,6 +1,7 @@
 package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Goal;
 import io.cutcheck.detect.plan.PlanningContext;
@@ -12,9 +13,6 @@ import java.util.stream.Stream;
 
 /** Solves a goal that is true exactly where one of some cases is, and joins their derivations. */
 final class CaseList {
-  /** On cases that stay open. With two such, only a witness could still spare the search. */
-  private static final int MOST_PASSES_WASTED = 400;
-
   /** The disjunct names the case in the derivation. It is null for the many that go unnamed. */
   private record Entry(Formula disjunct, Supplier<Goal> goal) {}
 
@@ -64,7 +62,7 @@ final class CaseList {
       } else {
         open = Conclusion.open(whole.order(), whole.formula(), next.obstacle());
         wasted += context.meter().used() - before;
-        if (wasted > context.stepsOfPasses(MOST_PASSES_WASTED)) {
+        if (wasted > context.stepsOfPasses(EngineLimits.PASSES_ON_OPEN_CASES)) {
           break;
         }
       }

@@ -2,6 +2,7 @@ package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.pair.Intervals;
 import io.cutcheck.detect.pair.PairCondition;
 import io.cutcheck.detect.plan.PlanningContext;
@@ -16,7 +17,6 @@ import java.util.Optional;
  */
 final class ClassifiedDisjuncts {
   private static final int MOST_PARTS = 4;
-  private static final long MOST_PRODUCTS = 600_000;
   private static final int WORK_PER_CASE = 200;
 
   final List<Formula> single = new ArrayList<>();
@@ -102,8 +102,8 @@ final class ClassifiedDisjuncts {
     if (!(formula instanceof Formula.All(List<Formula> parts))
         || parts.size() > MOST_PARTS
         || smallestDisjunction(parts) < 0
-        || products(parts) > MOST_PRODUCTS
-        || twoSided.size() + others.size() > 2 * MOST_PRODUCTS) {
+        || products(parts) > EngineLimits.MULTIPLIED_PAIRS
+        || twoSided.size() + others.size() > 2 * EngineLimits.MULTIPLIED_PAIRS) {
       return false;
     }
     return isTwoSided(

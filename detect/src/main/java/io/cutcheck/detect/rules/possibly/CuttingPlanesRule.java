@@ -1,6 +1,7 @@
 package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
@@ -17,8 +18,6 @@ import java.util.Optional;
  * or two for each window of the run.
  */
 public final class CuttingPlanesRule implements Rule<ConjunctionGoal> {
-  private static final int MOST_PASSES = 600;
-
   @Override
   public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     return goal.linear().isPresent()
@@ -47,7 +46,7 @@ public final class CuttingPlanesRule implements Rule<ConjunctionGoal> {
 
   private static Optional<Conclusion> decide(
       FunctionOfSums function, EventOrder order, PlanningContext context) {
-    Meter meter = context.meter().share(context.stepsOfPasses(MOST_PASSES));
+    Meter meter = context.meter().share(context.stepsOfPasses(EngineLimits.CUTTING_PLANE_PASSES));
     return switch (new BranchAndCut(order, function, meter).solve()) {
       case BranchAndCut.TrueAt(int[] cut) -> Optional.of(Conclusion.witness(cut));
       case BranchAndCut.NeverTrue(Derivation derivation) ->

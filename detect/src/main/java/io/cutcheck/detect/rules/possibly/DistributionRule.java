@@ -2,6 +2,7 @@ package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -13,13 +14,11 @@ import java.util.Optional;
  * smallest disjunction, unless multiplying all of them out would give too many cases.
  */
 public final class DistributionRule implements Rule<ConjunctionGoal> {
-  private static final int MOST_CASES = 4096;
-
   @Override
   public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     List<Formula> parts = FormulaFactory.conjuncts(goal.formula());
     int place = ClassifiedDisjuncts.smallestDisjunction(parts);
-    if (place < 0 || ClassifiedDisjuncts.products(parts) > MOST_CASES) {
+    if (place < 0 || ClassifiedDisjuncts.products(parts) > EngineLimits.DISTRIBUTED_CASES) {
       return Optional.empty();
     }
     List<Formula> disjuncts = FormulaFactory.disjuncts(parts.get(place));

@@ -2,6 +2,7 @@ package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.pair.Intervals;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
@@ -17,14 +18,15 @@ import java.util.function.UnaryOperator;
  * One that is never true refutes the whole, and its witness may do for the whole.
  */
 public final class FewerConjunctsRule implements Rule<ConjunctionGoal> {
-  private static final int MOST_TRIED = 8;
-
   @Override
   public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     if (!(goal.formula() instanceof Formula.All(List<Formula> all))) {
       return Optional.empty();
     }
-    List<Formula> parts = goal.conjuncts().irregularParts().stream().limit(MOST_TRIED).toList();
+    List<Formula> parts =
+        goal.conjuncts().irregularParts().stream()
+            .limit(EngineLimits.CONJUNCTS_TRIED_ALONE)
+            .toList();
     List<Formula> weaker = new ArrayList<>(parts);
     List<Formula> intervals = parts.stream().filter(Intervals::isUnion).toList();
     for (int i = 0; i < intervals.size() && all.size() > 2; i++) {

@@ -10,6 +10,7 @@ import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.formula.Substitution;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.proof.Derivation;
@@ -26,7 +27,6 @@ import java.util.stream.Stream;
 /** The cases into which {@link PivotRule} splits a conjunction: one for each value of a process. */
 final class PivotCases {
   private static final int LEAST_COMPARISONS = 3;
-  private static final int MOST_CASES = 1024;
   private static final int MOST_PARTS_OF_A_COMPARISON = 16;
 
   private final PlanningContext context;
@@ -76,7 +76,7 @@ final class PivotCases {
     return most < LEAST_COMPARISONS
         ? Optional.empty()
         : Optional.of(new PivotCases(context, conjunction, process))
-            .filter(pivot -> pivot.examples.size() <= MOST_CASES);
+            .filter(pivot -> pivot.examples.size() <= EngineLimits.PIVOT_CASES);
   }
 
   private static boolean countIfPair(Formula part, int[] comparisons) {
@@ -110,7 +110,7 @@ final class PivotCases {
     context.meter().charge(10L * states.length * read.size());
     Map<List<Long>, Integer> caseOfValues = new HashMap<>();
     StepFunction.Builder cases = new StepFunction.Builder().start(process, states.length);
-    for (int i = 0; i < states.length && examples.size() <= MOST_CASES; i++) {
+    for (int i = 0; i < states.length && examples.size() <= EngineLimits.PIVOT_CASES; i++) {
       int state = states[i];
       boolean allowed = demanded.stream().allMatch(holds -> holds.valueAt(state) != 0);
       List<Long> values = read.stream().map(steps -> steps.valueAt(state)).toList();

@@ -2,6 +2,7 @@ package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -18,12 +19,10 @@ import java.util.Optional;
  * subgoal for each value. It gives up at the first that stays open, as the others are like it.
  */
 public final class PivotRule implements Rule<ConjunctionGoal> {
-  private static final int MOST_PASSES = 1_500;
-
   @Override
   public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     PossiblyGoal.Memo memo = goal.possibly().memo();
-    long most = context.stepsOfPasses(MOST_PASSES);
+    long most = context.stepsOfPasses(EngineLimits.PIVOT_PASSES);
     List<Formula> parts =
         goal.formula() instanceof Formula.Compare
             ? List.of(goal.formula())

@@ -4,6 +4,7 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.GroupClocks;
@@ -28,7 +29,6 @@ import java.util.stream.LongStream;
  * For values that fall, the run is read from its end.
  */
 final class StaircaseBuilder {
-  private static final int MOST_PROCESSES = 32;
   private static final int NONE = -1;
 
   private final int[] processes;
@@ -67,7 +67,7 @@ final class StaircaseBuilder {
   /** Whether the addend is an extreme of a few values of one process each, all always present. */
   static boolean accepts(Term.Addend addend) {
     return addend.term() instanceof Term.Extreme(_, List<Term.Option> options)
-        && options.size() <= MOST_PROCESSES
+        && options.size() <= EngineLimits.STAIRCASE_PROCESSES
         && options.stream()
             .allMatch(
                 it ->

@@ -6,6 +6,7 @@ import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.formula.Substitution;
 import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -22,7 +23,6 @@ import java.util.Optional;
  * Both keep the meaning at every cut of the order. Cost: two flows a sum, and a subgoal a value.
  */
 public final class SumRangeRule implements Rule<RemainderGoal> {
-  private static final int MOST_SUMS = 4;
   private static final int MOST_VALUES_SPLIT = 4;
 
   @Override
@@ -32,7 +32,7 @@ public final class SumRangeRule implements Rule<RemainderGoal> {
         .filter(part -> part instanceof Term && !(part instanceof Term.Sum))
         .flatMap(nonLinear -> Subformulas.of(nonLinear).stream())
         .filter(Linearizer::isWideSum)
-        .limit(MOST_SUMS)
+        .limit(EngineLimits.SPANNED_SUMS)
         .forEach(sum -> ranges.measure((Term) sum));
     Formula folded = ranges.fold(goal.formula());
     PossiblyGoal simpler = PossiblyGoal.of(goal.order(), folded);

@@ -1,6 +1,7 @@
 package io.cutcheck.detect.rules.text;
 
 import io.cutcheck.detect.bind.ExpressionShapes;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -22,13 +23,11 @@ import java.util.stream.Stream;
  * {@code a > b or a < b}.
  */
 public final class AlternativesRule implements Rule<SymbolicGoal> {
-  private static final int MOST_OPERANDS = 16;
-
   @Override
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
     if (goal.modality() != Modality.POSSIBLY
         || !(goal.predicate() instanceof Expr.Or(List<Expr> operands, Span span))
-        || operands.size() > MOST_OPERANDS
+        || operands.size() > EngineLimits.ALTERNATIVES
         || operands.stream()
                 .map(it -> aggregatesIn(it).collect(Collectors.toSet()))
                 .distinct()

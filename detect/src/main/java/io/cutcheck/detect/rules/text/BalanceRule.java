@@ -3,6 +3,7 @@ package io.cutcheck.detect.rules.text;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.join.JoinQuery;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -21,15 +22,13 @@ import java.util.stream.Stream;
  * with something else that changes.
  */
 public final class BalanceRule implements Rule<SymbolicGoal> {
-  private static final int PASSES = 600;
-
   @Override
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
     if (!hasBalance(goal.predicate())
         || JoinQuery.of(goal.predicate(), context.trace()).filter(JoinQuery::suitsJoin).isEmpty()) {
       return Optional.empty();
     }
-    PlanningContext nested = context.nested(context.stepsOfPasses(PASSES));
+    PlanningContext nested = context.nested(context.stepsOfPasses(EngineLimits.BALANCE_PASSES));
     try {
       Formula bound = WriteOutRule.bind(goal, nested);
       Conclusion conclusion =

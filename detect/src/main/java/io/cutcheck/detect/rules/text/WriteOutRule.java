@@ -4,6 +4,7 @@ import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.formula.Subformulas;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
@@ -29,11 +30,6 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   /** With more nested names of processes than this, steps must be left for a join. */
   private static final int MOST_NAMES = 2;
 
-  private static final long STEPS_IF_DEEP = 500_000_000;
-  private static final int PASSES_IF_DEEP = 1_000;
-
-  private static final long LEAST_PLANNING_STEPS = 5_000_000;
-
   /** Binders keep groups of messages between questions. A question takes one out while it binds. */
   private static final class IdleBinders {
     final Deque<Binder> binders = new ConcurrentLinkedDeque<>();
@@ -43,7 +39,8 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
     long steps =
         nestedProcessNames(goal.predicate()) > MOST_NAMES
-            ? STEPS_IF_DEEP + context.stepsOfPasses(PASSES_IF_DEEP)
+            ? EngineLimits.DEEP_WRITE_OUT_STEPS
+                + context.stepsOfPasses(EngineLimits.DEEP_WRITE_OUT_PASSES)
             : Long.MAX_VALUE;
     try {
       // Once the nested context is gone, its memory is free for the schedules and the search.
@@ -113,7 +110,7 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
     }
     return mostCuts > Integer.MAX_VALUE
         ? Long.MAX_VALUE
-        : LEAST_PLANNING_STEPS + (long) mostCuts * Subformulas.within(formula).size();
+        : EngineLimits.STEPS_BEYOND_FEW_CUTS + (long) mostCuts * Subformulas.within(formula).size();
   }
 
   private static Conclusion possibly(EventOrder order, Formula bound, PlanningContext context) {

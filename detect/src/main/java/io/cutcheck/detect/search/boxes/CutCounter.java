@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search.boxes;
 
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.search.space.SearchBox;
 import io.cutcheck.detect.search.space.SearchSpace;
@@ -21,7 +22,6 @@ public final class CutCounter implements BoxExaminer {
   private static final int STEPS_PER_PART = 48;
   private static final int MAX_DEPTH = 256;
   private static final int WORDS_PER_ENTRY = 32;
-  private static final int MAX_KNOWN_WORDS = 1 << 21;
 
   private final SearchSpace space;
   private final Edges needs;
@@ -112,7 +112,7 @@ public final class CutCounter implements BoxExaminer {
       }
       count = count.add(half);
     }
-    if ((knownWords += key.size() + WORDS_PER_ENTRY) > MAX_KNOWN_WORDS) {
+    if ((knownWords += key.size() + WORDS_PER_ENTRY) > EngineLimits.CUT_COUNT_WORDS) {
       known.clear();
       knownWords = 0;
     }

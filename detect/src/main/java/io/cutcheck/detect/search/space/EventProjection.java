@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search.space;
 
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.meter.SafePoint;
@@ -15,7 +16,6 @@ import java.util.Arrays;
 public final class EventProjection {
   private static final int LANES_PER_PASS = 8;
   private static final long MAX_CLOCK_ENTRIES = 1L << 30;
-  private static final long MAX_EDGES = 1L << 23;
 
   private final EventOrder order;
   private final int[] events;
@@ -46,7 +46,7 @@ public final class EventProjection {
     boolean worthwhile =
         events.length < order.openCount()
             && lanes * order.openCount() <= MAX_CLOCK_ENTRIES
-            && lanes * events.length <= MAX_EDGES;
+            && lanes * events.length <= EngineLimits.PROJECTION_EDGES;
     return worthwhile ? projection.build(safePoint) : SearchSpace.of(order);
   }
 

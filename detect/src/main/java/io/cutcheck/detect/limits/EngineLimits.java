@@ -1,0 +1,107 @@
+package io.cutcheck.detect.limits;
+
+/**
+ * The most that each of the engine's methods takes on before it gives up, or leaves a question to
+ * the next. None of these can make a verdict wrong, but each can change which are reached, so a
+ * change makes a new version of the engine. Sizes that only tune a method's speed stay in its
+ * class.
+ */
+public final class EngineLimits {
+
+  // The budget of one question.
+
+  /** Planning may always take so many steps, and so many more for each event. */
+  public static final long FREE_STEPS = 500_000_000;
+
+  public static final long FREE_STEPS_PER_EVENT = 2_000;
+
+  /** The last resort has steps of its own, since the others may have been spent. */
+  public static final long LAST_RESORT_STEPS = 300_000_000;
+
+  public static final long LAST_RESORT_STEPS_PER_EVENT = 500;
+
+  /** So that a limit in passes leaves room for a formula's own costs on a short run. */
+  public static final int LEAST_STEPS_PER_PASS = 100_000;
+
+  /** What the rules get beyond the cost of visiting all cuts, where those are few. */
+  public static final long STEPS_BEYOND_FEW_CUTS = 5_000_000;
+
+  /** For annealing and beams, before the search proper. */
+  public static final long STEPS_FOR_WALKING = 500_000_000;
+
+  // Each rule's share of those steps, in passes over the run.
+
+  public static final int JOIN_PASSES = 1_000;
+  public static final int PAIR_JOIN_PASSES = 10;
+
+  /** The ticks of a skew keep a join's ranges short, while they make the sweep's clocks dear. */
+  public static final int PAIR_JOIN_PASSES_WITH_SKEW = 300;
+
+  public static final int BALANCE_PASSES = 600;
+  public static final int LAW_PASSES = 500;
+  public static final int INVARIANT_PASSES = 400;
+  public static final int PIVOT_PASSES = 1_500;
+  public static final int CUTTING_PLANE_PASSES = 600;
+  public static final int BOTTLENECK_PASSES = 300;
+  public static final int BOTTLENECK_TEST_PASSES = 200;
+  public static final int SUFFICIENT_CONDITION_PASSES = 600;
+  public static final int LOW_SUM_SCHEDULE_PASSES = 300;
+  public static final int FEW_PROCESSES_PASSES = 300;
+
+  /** With two cases that stay open, only a witness could still spare the search. */
+  public static final int PASSES_ON_OPEN_CASES = 400;
+
+  /** Writing out three nested names of processes must leave steps for a join. */
+  public static final int DEEP_WRITE_OUT_PASSES = 1_000;
+
+  public static final long DEEP_WRITE_OUT_STEPS = 500_000_000;
+
+  // Joins.
+
+  /** Planning a join takes time quadratic in its parts and its names. */
+  public static final int JOIN_PARTS = 2_000;
+
+  public static final int JOIN_NAMES = 24;
+  public static final int JOIN_ALTERNATIVES = 16;
+
+  /** Beyond these, a case depends on too much of the cut for splitting to end soon. */
+  public static final int HALVING_DEPTH = 300;
+
+  public static final int HALVING_PROCESSES = 20;
+
+  // The largest formulas that a rule takes.
+
+  public static final int ALTERNATIVES = 16;
+  public static final int DISTRIBUTED_CASES = 4096;
+  public static final long MULTIPLIED_PAIRS = 600_000;
+  public static final int PIVOT_CASES = 1024;
+  public static final int CONJUNCTS_TRIED_ALONE = 8;
+  public static final int STAIRCASE_PROCESSES = 32;
+  public static final int INVARIANT_PROCESSES = 16;
+  public static final int BLENDED_SUMS = 8;
+  public static final int BLENDED_NODES = 400;
+  public static final int BRANCH_AND_CUT_DEPTH = 100;
+  public static final int SPANNED_SUMS = 4;
+  public static final int FIRST_TIME_DISJUNCTS = 3;
+  public static final int SUFFICIENT_DISJUNCTS = 512;
+  public static final int FEW_PROCESSES = 8;
+
+  // Memory. These count what is built, never the heap, so they are reached alike on every machine.
+
+  public static final long FORMULA_WORDS = 32L << 20;
+  public static final long MESSAGE_GROUP_INTS = 8L << 20;
+
+  /** Eight bytes each. The narrowest clusters get their clocks first. */
+  public static final long CLUSTER_CLOCK_ENTRIES = 32L << 20;
+
+  public static final int CLOCK_COLUMN_INTS = 16 << 20;
+  public static final int CACHED_AGGREGATES = 1 << 20;
+
+  /** A run that needs more edges for its skew has far too many cuts to count. */
+  public static final long SKEW_EDGES = 32L << 20;
+
+  public static final long PROJECTION_EDGES = 1L << 23;
+  public static final int CUT_COUNT_WORDS = 1 << 21;
+
+  private EngineLimits() {}
+}

@@ -1,0 +1,2 @@
+/** Where each of the engine's methods gives up. */
+package io.cutcheck.detect.limits;
