@@ -159,8 +159,6 @@ it could replace the old one outright, with no question to hand back.
 - **Zones in step.** Each case walks its bucket's tree with a place of its own, and one round tests a zone for all of them. A breadth-first descent
   would have been simpler, but an `any` could not then stop at its first member.
 
-@TABLE@
-
 ### The plan
 
 I had drafted seven kinds of step, as in the trial: scan, keys, split, filter, narrow, join and summarise. But a step that names a conjunct ties the

@@ -28,7 +28,7 @@ final class ThresholdQueries {
       possibly any(count(dst(m) == name(p) for m in inflight) > # for p in procs)
       definitely sum(p.up for p in procs) == #
       possibly any(p.up + q.up - 2 * r.up > # + 1 and p.x != r.up for p, q in pairs(procs) for r in procs)
-      possibly any(p.up + q.up - 2 * r.up > # + 1 and p.x != max(s.up for s in procs if s == r) for p, q in pairs(procs) for r in procs)
+      possibly any(p.up + q.up - 2 * r.up > # + 1 and p.x * count(true for s in procs("n0")) != r.up for p, q in pairs(procs) for r in procs)
       possibly sum(p.balance for p in procs) + sum(m.credits for m in inflight if m.credits != #) != 10 * count(true for p in procs)
       possibly max(p.up for p in procs) + min(proc("n0").up, # + proc("n1").up) != max(p.up for p in procs if p.up != # + 2) + proc("n0").up - max(0, proc("n0").up - proc("n1").up - #)
       possibly sum(p.x if p.up > max(q.term for q in procs) + # else 0 for p in procs) + sum(p.x for p in procs if p.up - # <= max(q.term for q in procs if q.up < 4)) != sum(p.x for p in procs)
