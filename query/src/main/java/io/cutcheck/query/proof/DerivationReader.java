@@ -127,10 +127,6 @@ final class DerivationReader {
     return new Staircase(ints("processes"), rising, longs("levels"), ints("events"));
   }
 
-  private List<Span> spans(String key) {
-    return list(key, DerivationReader::span);
-  }
-
   private static Span span(Object value) {
     return new Span(Math.toIntExact(pair(value)[0]), Math.toIntExact(pair(value)[1]));
   }
