@@ -20,7 +20,8 @@ public record PeerRoutes(RunStore store, NodeServices jobs) {
 
   public void addTo(Routes routes) {
     store.endpoints().forEach(endpoint -> add(routes, endpoint));
-    routes.peer("GET", "/peer/backlog", call -> call.reply(200, jobs.uploads().backlog()));
+    routes.peer(
+        "GET", "/peer/backlog", call -> call.reply(200, jobs.uploads().admission().backlog()));
     routes.peer("POST", "/peer/uploads", this::upload);
     routes.peer("GET", "/peer/uploads/{upload}", this::offered);
     routes.peer("POST", "/peer/progress", this::progress);

@@ -24,7 +24,7 @@ public record Handover(NodeServices node, Clock clock) {
 
   public void run() throws InterruptedException {
     long start = clock.nanoTime();
-    node.uploads().stopTaking();
+    node.uploads().admission().stop();
     await(TO_FINISH, () -> node.uploads().isIdle() || !giveAwayWaitingJobs());
     node.dispatcher().stop();
     await(TO_PUBLISH, node.executor()::stopAll);

@@ -30,6 +30,7 @@ import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.search.SearchService;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.upload.UploadAdmission;
 import io.cutcheck.cluster.upload.UploadCompressor;
 import io.cutcheck.cluster.upload.UploadPipeline;
 import io.cutcheck.cluster.upload.UploadRecorder;
@@ -99,9 +100,9 @@ public record NodeServices(
             dispatcher,
             stages);
     var warmUp = new WarmUp(catalog, peers, scheduler, loader, suites, settings.options());
-    var uploads =
-        new UploadRouter(
-            catalog, peers, store, scheduler, pipeline, warmUp::isDone, metrics, tasks);
+    var admission =
+        new UploadAdmission(peers, store.scratch(), scheduler, dispatcher, warmUp::isDone, clock);
+    var uploads = new UploadRouter(catalog, peers, store, admission, pipeline, metrics, tasks);
     var onDemand = new OnDemandWork(scheduler, loader, options, clock);
     var proofs = new ProofService(suites, publisher, onDemand);
     var digests = new DigestBuilder(catalog, publisher, clock);
@@ -120,7 +121,7 @@ public record NodeServices(
             catalog,
             peers,
             tasks,
-            () -> dispatcher.jobs() < settings.cores() && uploads.backlog() == 0,
+            () -> dispatcher.jobs() < settings.cores() && admission.backlog() == 0,
             store::nodesFor,
             settings.cores()),
         warmUp,

@@ -1,0 +1,143 @@
+package io.cutcheck.cluster.upload;
+
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.JobDispatcher;
+import io.cutcheck.cluster.jobs.TraceLoader;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.scheduling.WorkClass;
+import io.cutcheck.cluster.store.ScratchFolder;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
+
+/**
+ * How much a new upload would wait behind on this node, and whether the node has room for it.
+ * Backlogs are in MiB of trace for each core; a full-size run is about 200.
+ */
+public final class UploadAdmission {
+  private static final long REFUSE_FROM = 2000;
+  private static final int MOST_WAITING_A_CORE = 128;
+
+  /**
+   * Added while the node warms up. It then takes uploads only if its peers have several runs each.
+   */
+  private static final long COLD_BACKLOG = 1200;
+
+  /**
+   * A few uploads may wait for room, since sending one again costs more than holding it. That is
+   * all that slows down a client which uploads a whole night.
+   */
+  private static final int HELD_A_CORE = 4;
+
+  private static final Duration LONGEST_HOLD = Duration.ofSeconds(45);
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  private final Peers peers;
+  private final ScratchFolder scratch;
+  private final Scheduler scheduler;
+  private final JobDispatcher dispatcher;
+  private final BooleanSupplier warm;
+  private final Clock clock;
+  private final ForwardingLoad forwardingLoad;
+  private final Semaphore held;
+
+  /** Work that was taken on and the scheduler does not know of yet. */
+  private final AtomicLong reserved = new AtomicLong();
+
+  private volatile boolean stopping;
+
+  public UploadAdmission(
+      Peers peers,
+      ScratchFolder scratch,
+      Scheduler scheduler,
+      JobDispatcher dispatcher,
+      BooleanSupplier warm,
+      Clock clock) {
+    this.peers = peers;
+    this.scratch = scratch;
+    this.scheduler = scheduler;
+    this.dispatcher = dispatcher;
+    this.warm = warm;
+    this.clock = clock;
+    this.forwardingLoad = new ForwardingLoad(scheduler.cores(), clock::nanoTime);
+    this.held = new Semaphore(HELD_A_CORE * scheduler.cores());
+  }
+
+  public long backlog() {
+    long cold = warm.getAsBoolean() ? 0 : COLD_BACKLOG;
+    return takesRuns() ? cold + forwardingLoad.effectiveBacklog(queued()) : UploadForwarder.FULL;
+  }
+
+  /** From now on uploads are only passed on. */
+  public void stop() {
+    stopping = true;
+  }
+
+  /** Whether an upload or a first check is waiting or running here. */
+  public boolean hasWork() {
+    return dispatcher.waitingCost() > 0 || scheduler.has(WorkClass.UPLOAD);
+  }
+
+  boolean takesRuns() {
+    return !stopping && peers.isWorker() && scratch.freeBytes() > 0;
+  }
+
+  ForwardingLoad forwardingLoad() {
+    return forwardingLoad;
+  }
+
+  /** Looks at the backlog and adds to it in one step, so that the next of a burst sees more. */
+  synchronized boolean reserve(long estimate, LongPredicate atBacklog) throws Unavailable {
+    if (!atBacklog.test(backlog())) {
+      return false;
+    }
+    requireRoom();
+    reserved.addAndGet(TraceLoader.cost(estimate));
+    return true;
+  }
+
+  /** Reserves whatever the backlog, and waits a while if the node is full. */
+  void awaitRoom(long estimate) throws Unavailable, InterruptedException {
+    if (held.tryAcquire()) {
+      try {
+        long start = clock.nanoTime();
+        while (takesRuns() && !clock.hasElapsed(LONGEST_HOLD, start)) {
+          if (reserve(estimate, _ -> queued() < REFUSE_FROM)) {
+            return;
+          }
+          clock.sleep(POLL);
+        }
+      } finally {
+        held.release();
+      }
+    }
+    reserve(estimate, _ -> true);
+  }
+
+  /** Ends a reservation when it is first run, and does nothing after that. */
+  Runnable releaser(long estimate) {
+    var outstanding = new AtomicLong(TraceLoader.cost(estimate));
+    return () -> reserved.addAndGet(-outstanding.getAndSet(0));
+  }
+
+  private long queued() {
+    // In this order, work that is just reaching the scheduler is counted twice, and never missed.
+    long notYetQueued = (reserved.get() + dispatcher.waitingCost()) / scheduler.cores();
+    return notYetQueued + scheduler.load().backlog();
+  }
+
+  private void requireRoom() throws Unavailable {
+    if (scratch.freeBytes() == 0) {
+      throw new Unavailable("this node's disk is full, and no peer could take the upload");
+    }
+    if (!takesRuns()
+        || queued() >= REFUSE_FROM
+        || scheduler.load().waiting() >= MOST_WAITING_A_CORE * scheduler.cores()) {
+      throw new Unavailable("the cluster has more uploads than it can take now");
+    }
+  }
+}
