@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.QueueTable.Queued;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-  private static final int SAMPLED_QUEUES = 8;
+  private static final int SAMPLED_QUEUES = 16;
   private static final int JOBS_A_QUEUE = 2;
 
   /** A smaller run is checked quickly even by a cold node. */
@@ -45,6 +47,8 @@ public final class WarmUp {
   /** After one, the next check still took nearly twice as long as a warm one. */
   private static final int PASSES = 2;
 
+  private static final int MOST_TRIES = 4;
+  private static final Duration LONGEST_FOR_MEMORY = Duration.ofSeconds(2);
   private static final Duration LONGEST = Duration.ofSeconds(60);
   private static final Duration LONGEST_QUESTION = Duration.ofSeconds(6);
 
@@ -81,7 +85,7 @@ public final class WarmUp {
   public void start(BackgroundTasks tasks) throws Unavailable {
     Optional<Rehearsal> found = choose();
     done = found.isEmpty();
-    found.ifPresent(job -> tasks.once("warming up", () -> rehearse(job, tasks)));
+    found.ifPresent(job -> tasks.once("warming up", () -> warmUp(job, tasks.clock())));
   }
 
   private Optional<Rehearsal> choose() throws Unavailable {
@@ -107,22 +111,34 @@ public final class WarmUp {
     return check.record().finished() || check.record().claim().attempts() <= 1;
   }
 
-  private void rehearse(Rehearsal job, BackgroundTasks tasks)
-      throws IOException, InterruptedException {
-    long start = tasks.clock().nanoTime();
-    try (Permit permit =
-        scheduler.request(
-            WorkClass.SPARE, TraceLoader.memoryToCheck(job.run().record(), job.suite()), 0)) {
-      permit.requireAdmission(LONGEST);
-      for (int pass = 0; pass < PASSES; pass++) {
-        WorkerThread.call(
-            permit, () -> tasks.clock().hasElapsed(LONGEST, start), () -> askAll(job, permit));
+  private void warmUp(Rehearsal first, Clock clock) throws IOException, InterruptedException {
+    long start = clock.nanoTime();
+    BooleanSupplier timeIsUp = () -> clock.hasElapsed(LONGEST, start);
+    try {
+      // The run may be deleted meanwhile, so each pass looks for a job anew.
+      Optional<Rehearsal> job = Optional.of(first);
+      for (int passes = 0, tries = 0;
+          passes < PASSES && tries < MOST_TRIES && !timeIsUp.getAsBoolean();
+          tries++) {
+        passes += rehearse(job.orElse(first), timeIsUp) ? 1 : 0;
+        job = choose();
       }
-    } catch (CancellationException e) {
-      LOG.debug("the rehearsal was cut short", e);
     } finally {
       done = true;
-      LOG.info("warmed up on {} in {} s", job.run().name(), tasks.clock().since(start).toSeconds());
+      LOG.info("warmed up on {} in {} s", first.run().name(), clock.since(start).toSeconds());
+    }
+  }
+
+  /** False if it was cut short. */
+  private boolean rehearse(Rehearsal job, BooleanSupplier timeIsUp) throws InterruptedException {
+    long memory = TraceLoader.memoryToCheck(job.run().record(), job.suite());
+    try (Permit permit = scheduler.request(WorkClass.SPARE, memory, 0)) {
+      permit.requireAdmission(LONGEST_FOR_MEMORY);
+      WorkerThread.call(permit, timeIsUp, () -> askAll(job, permit));
+      return true;
+    } catch (IOException | CancellationException e) {
+      LOG.debug("a rehearsal was cut short", e);
+      return false;
     }
   }
 
