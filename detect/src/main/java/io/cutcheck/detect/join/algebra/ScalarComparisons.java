@@ -2,6 +2,7 @@ package io.cutcheck.detect.join.algebra;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Builds comparisons, and recognises those that only ask whether some member exists, such as {@code
@@ -85,7 +86,8 @@ final class ScalarComparisons {
   }
 
   private static Scalar someMember(Scalar.Reduce reduce, Scalar condition) {
-    return Scalars.exists(reduce.names(), Scalars.concat(reduce.conditions(), List.of(condition)));
+    return Scalars.exists(
+        reduce.names(), Stream.concat(reduce.conditions().stream(), Stream.of(condition)).toList());
   }
 
   private static Scalar isPositive(Scalar count) {

@@ -74,23 +74,12 @@ public final class Scalars {
     return reduce(Scalar.Reduction.EXISTS, allNames, flat, Scalar.Literal.TRUE);
   }
 
-  /** A sum of {@code x if c else 0} takes c as a condition. */
   static Scalar reduce(
       Scalar.Reduction reduction, List<BoundName> names, List<Scalar> conditions, Scalar body) {
-    if (reduction == Scalar.Reduction.SUM
-        && body instanceof Scalar.Apply(ScalarOperator operator, List<Scalar> operands)
-        && operator == ScalarOperator.IF
-        && operands.getLast().equals(Scalar.Literal.FALSE)) {
-      return reduce(reduction, names, concat(conditions, operands.subList(0, 1)), operands.get(1));
-    }
     Scalar condition = and(conditions);
     return condition.equals(Scalar.Literal.FALSE) || body.equals(Scalar.Literal.FALSE)
         ? Scalar.Literal.FALSE
         : new Scalar.Reduce(reduction, names, operandsOf(ScalarOperator.AND, condition), body);
-  }
-
-  static <T> List<T> concat(List<T> first, List<T> second) {
-    return Stream.concat(first.stream(), second.stream()).toList();
   }
 
   /** The operands of an {@code and} or an {@code or}. Anything else is its own only operand. */
