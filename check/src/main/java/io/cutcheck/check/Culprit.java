@@ -63,7 +63,7 @@ record Culprit(Trace trace, DecidingFacts facts, EventDescriptions descriptions,
         .filter(it -> end.applyAsInt(it) == event);
   }
 
-  Optional<Integer> duplicate() {
+  private Optional<Integer> duplicate() {
     return IntStream.of(trace.messages().redeliveredBy(event)).boxed().findFirst();
   }
 

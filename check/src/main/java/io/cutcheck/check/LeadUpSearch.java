@@ -157,7 +157,7 @@ record LeadUpSearch(Trace trace, DecidingFacts facts) {
   }
 
   /**
-   * Where one process has led two others to their deciding values, as a voter does two leaders: its
+   * Where a third process has led two to their deciding values, as a voter does two leaders: its
    * events from the one message to the other.
    */
   SortedSet<Integer> commonSources() {
@@ -171,6 +171,7 @@ record LeadUpSearch(Trace trace, DecidingFacts facts) {
             .put(send, process);
       }
     }
+    sendsBySource.keySet().removeIf(facts::decides);
     SortedSet<Integer> found = new TreeSet<>();
     for (TreeMap<Integer, Integer> sends : sendsBySource.values()) {
       sends.forEach(
@@ -189,13 +190,20 @@ record LeadUpSearch(Trace trace, DecidingFacts facts) {
     return found;
   }
 
-  /** The sends that the culprit receives and, if the deciding events are few, that they do. */
+  /**
+   * The sends that the culprit receives and, if the deciding events are few, that they do. Of what
+   * it receives again, also the first delivery.
+   */
   List<Integer> triggers(int culprit) {
-    SortedSet<Integer> deciding = facts.events();
-    return Stream.concat(
-            Stream.of(culprit), deciding.stream().filter(_ -> deciding.size() <= MOST_TRIGGERED))
-        .flatMap(event -> sendsReceivedBy(event).stream())
-        .toList();
+    List<Integer> found = new ArrayList<>(sendsReceivedBy(culprit));
+    for (int message : trace.messages().redeliveredBy(culprit)) {
+      found.add(trace.messages().sendEvent(message));
+      found.add(trace.messages().receiveEvent(message));
+    }
+    if (facts.events().size() <= MOST_TRIGGERED) {
+      facts.events().forEach(event -> found.addAll(sendsReceivedBy(event)));
+    }
+    return found;
   }
 
   private List<Integer> sendsReceivedBy(int event) {

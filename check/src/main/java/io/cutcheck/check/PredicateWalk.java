@@ -10,6 +10,7 @@ import io.cutcheck.query.Query;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.witness.CutEvaluator;
 import io.cutcheck.verify.witness.CutEvaluator.BoundMember;
 import java.math.BigInteger;
@@ -51,7 +52,7 @@ final class PredicateWalk {
   private enum Lean {
     HIGH,
     LOW,
-    /** Anything but some other number, as in a broken conservation law. */
+    /** A part of a total that is anything but what it should be: a broken conservation law. */
     OFF;
 
     Lean opposite() {
@@ -76,8 +77,9 @@ final class PredicateWalk {
   List<String> sentences() {
     try {
       visit(query.predicate(), List.of(), TRUE);
-    } catch (OutOfSteps _) {
-      sentences.add("The rest of the reason is left out, since it is too costly to work out.");
+    } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
+      // A part can overflow on a member that its filter leaves out without the tipping event.
+      sentences.add("The rest of the reason could not be worked out.");
     }
     return sentences;
   }
@@ -122,7 +124,7 @@ final class PredicateWalk {
     Relation holding = isTrue ? it.relation() : it.relation().opposite();
     if (!hasCompared && (isComputed(it.left()) || isComputed(it.right()))) {
       hasCompared = true;
-      sentences.add(compare(it, scope));
+      sentences.addFirst(compare(it, scope));
       if (holding == Relation.NOT_EQUAL) {
         imbalance = at -> at.value(it.left(), scope) != at.value(it.right(), scope);
       }
@@ -130,12 +132,12 @@ final class PredicateWalk {
     Lean left =
         switch (holding) {
           case LESS, AT_MOST -> Lean.LOW;
-          case NOT_EQUAL -> Lean.OFF;
+          case NOT_EQUAL -> hasSum(it) ? Lean.OFF : Lean.HIGH;
           default -> Lean.HIGH;
         };
     visitNumber(it.left(), scope, left);
     visitNumber(it.right(), scope, holding == Relation.EQUAL ? left : left.opposite());
-    if (left == Lean.OFF
+    if (holding == Relation.NOT_EQUAL
         && it.left() instanceof Expr.VariableOf one
         && it.right() instanceof Expr.VariableOf other
         && one.variable().equals(other.variable())) {
@@ -159,10 +161,11 @@ final class PredicateWalk {
             .map(TippingEvent::before)
             .map(at -> at.value(it.left(), scope) + " against " + at.value(it.right(), scope))
             .orElse(now);
+    String which = it == query.predicate() ? "comparison" : "comparison " + query.quote(it.span());
     BigInteger gap = BigInteger.valueOf(left).subtract(BigInteger.valueOf(right)).abs();
     return (earlier.equals(now)
-            ? "The comparison is "
-            : "That takes the comparison from " + earlier + " to ")
+            ? "The " + which + " is "
+            : "That takes the " + which + " from " + earlier + " to ")
         + now
         + (left == right ? "." : ", a difference of " + gap + ".");
   }
@@ -171,13 +174,20 @@ final class PredicateWalk {
     switch (expr) {
       case Expr.Aggregate aggregate -> visitAggregate(aggregate, scope, lean);
       case Expr.Negate it -> visitNumber(it.operand(), scope, lean.opposite());
-      case Expr.Abs it -> visitNumber(it.operand(), scope, Lean.OFF);
+      case Expr.Abs it -> visitNumber(it.operand(), scope, hasSum(it) ? Lean.OFF : lean);
       case Expr.Arithmetic(Expr.Operator operator, Expr left, Expr right, _) -> {
         visitNumber(left, scope, lean);
         visitNumber(right, scope, operator == Expr.Operator.SUBTRACT ? lean.opposite() : lean);
       }
+      case Expr _ when lean == Lean.OFF && tipping.isPresent() ->
+          tipping.get().addChanges(expr, facts);
       default -> visit(expr, scope, NOT_KNOWN);
     }
+  }
+
+  private static boolean hasSum(Expr expr) {
+    return expr instanceof Expr.Aggregate it && it.fold() == Fold.SUM
+        || expr.children().stream().anyMatch(PredicateWalk::hasSum);
   }
 
   /** Visits the first operand with that value, or all of them if none has it. */

@@ -156,13 +156,13 @@ final class ReasonFinder {
             .orElse("");
     leadUp.addAll(search.stepsOfKey());
     search.parting().ifPresent(it -> leadUp.addAll(it.events()));
-    culprit.ifPresent(
-        it -> {
-          leadUp.addAll(search.triggers(it.event()));
-          it.duplicate().map(trace.messages()::sendEvent).ifPresent(leadUp::add);
-          it.duplicate().map(trace.messages()::receiveEvent).ifPresent(leadUp::add);
-          leadUp.remove(it.event());
-        });
+    culprit.ifPresent(it -> leadUp.addAll(search.triggers(it.event())));
+    culprit.ifPresent(it -> leadUp.remove(it.event()));
+    leadUp.removeAll(facts.events());
+    facts.fields.keySet().stream()
+        .filter(facts::isReceived)
+        .map(trace.messages()::receiveEvent)
+        .forEach(leadUp::remove);
     return new Reason(
         culprit.map(it -> it.key() + after).orElse("no event in particular"),
         sentences,

@@ -6,6 +6,7 @@ import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.TickedOrder;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.limits.CheckerLimitReached;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -78,7 +79,7 @@ final class WitnessMinimizer {
           }
         }
       } while (tipping.size() < keptProcesses.cardinality());
-    } catch (OutOfSteps _) {
+    } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
       if (!best.tipping.isEmpty()) {
         return best;
       }

@@ -114,6 +114,14 @@ class TippingEventTest {
             "That takes the comparison from 1000 against 1000 to 1040 against 1000, a difference of"
                 + " 40.");
     assertThat(reason.values()).extracting(it -> it.since().process()).containsOnly("gw");
+    assertThat(
+            reason(
+                    TOP_UPS,
+                    "proc(\"bank\").credit + sum(p.credit + p.spent for p in procs(\"gw\")) +"
+                        + " sum(m.credit for m in inflight) != 1000")
+                .values())
+        .extracting(it -> it.since().process())
+        .containsOnly("gw");
     assertThat(reason.key()).isEqualTo("duplicate \"on topup\" changing credit on gateway");
   }
 
@@ -155,6 +163,35 @@ class TippingEventTest {
                 .values())
         .extracting(it -> it.since().process() + "." + it.variable() + "=" + it.value())
         .containsExactlyInAnyOrder("a.last=4", "a.commit=4", "b.last=3", "c.last=2");
+  }
+
+  /** Reasons evaluate parts of a query apart from the rest, and none of that may fail a verdict. */
+  @Test
+  void everyRandomFailureHasAReasonWhoseCulpritIsInItsWitness() {
+    int led = 0;
+    for (long seed = 0; seed < 600; seed++) {
+      Trace trace = RandomRuns.withHistory(seed).trace();
+      var queries = new RandomHistoryQueries(seed + 1);
+      String predicate =
+          seed % 2 == 0 ? queries.predicate() : "ended and (" + queries.predicate() + ")";
+      Verdict verdict =
+          new Checker(trace).check(Question.adHoc("possibly " + predicate), CheckOptions.DEFAULT);
+      if (verdict.outcome() instanceof Outcome.Held held) {
+        Reason reason = Reason.in(verdict).orElseThrow();
+        assertThat(reason.sentences())
+            .as("seed %d", seed)
+            .isNotEmpty()
+            .noneMatch(it -> it.contains("could not"));
+        if (reason.sentences().getFirst().startsWith("It becomes true")) {
+          Reason.Place place = reason.culprit().orElseThrow().place();
+          assertThat(held.witness().cut()[trace.processNamed(place.process())])
+              .as("seed %d", seed)
+              .isEqualTo(place.event());
+          led++;
+        }
+      }
+    }
+    assertThat(led).isGreaterThan(20);
   }
 
   /** Each of these was once said of this run, and is false of it. */
