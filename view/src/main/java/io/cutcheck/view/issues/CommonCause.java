@@ -1,5 +1,6 @@
 package io.cutcheck.view.issues;
 
+import io.cutcheck.view.issues.Subjects.Likeness;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -12,9 +13,8 @@ import java.util.stream.Collectors;
 /**
  * Decides which of one night's failures have a cause in common. Some failures are put down to
  * others if they happen only in runs that have those others, and either that would be unlikely by
- * chance or their reasons mostly name the same process or variable. A failure in one or two runs
- * seldom shows either. Among failures that are all new, where a mistake hides nothing, it is then
- * enough that they name the same sort of process.
+ * chance or their reasons are mostly alike. Among failures that are all new a mistake hides
+ * nothing, so little likeness is enough. To be put down to a known issue takes more.
  */
 record CommonCause(NightFailures night) {
   private static final double LEAST_SHARE_OF_RUNS = 0.95;
@@ -39,8 +39,9 @@ record CommonCause(NightFailures night) {
             .toList();
     List<List<Fingerprint>> groups = new ArrayList<>();
     for (List<Fingerprint> question : questions) {
-      Optional<List<Fingerprint>> ofAll =
-          explaining(question, groups, night.isRare(runs(question)));
+      Likeness enough =
+          night.isRare(runs(question)) ? Likeness.SORT_OF_PROCESS : Likeness.PROCESS_OR_VARIABLE;
+      Optional<List<Fingerprint>> ofAll = explaining(question, groups, enough);
       List<Fingerprint> unexplained = new ArrayList<>();
       for (Fingerprint print : question) {
         ofAll
@@ -59,19 +60,19 @@ record CommonCause(NightFailures night) {
     return groups;
   }
 
-  /** Of the groups that explain these failures, the one with the fewest runs. */
+  /** Of the known issues that explain these failures, the one with the fewest runs. */
   Optional<List<Fingerprint>> explaining(
       List<Fingerprint> effects, List<List<Fingerprint>> groups) {
-    return explaining(effects, groups, false);
+    return explaining(effects, groups, Likeness.PROCESS_AND_VARIABLE);
   }
 
   private Optional<List<Fingerprint>> explaining(
-      List<Fingerprint> effects, List<List<Fingerprint>> groups, boolean bySort) {
+      List<Fingerprint> effects, List<List<Fingerprint>> groups, Likeness enough) {
     return groups.stream()
         .filter(
             group ->
                 isNoCoincidence(group, effects)
-                    || covers(group, effects) && isRelated(group, effects, bySort))
+                    || covers(group, effects) && isRelated(group, effects, enough))
         .min(Comparator.comparingInt(this::runs));
   }
 
@@ -86,14 +87,14 @@ record CommonCause(NightFailures night) {
         && Math.pow((double) runs(causes) / night.runs, runs(effects)) < CHANCE;
   }
 
-  private boolean isRelated(List<Fingerprint> causes, List<Fingerprint> effects, boolean bySort) {
+  private boolean isRelated(List<Fingerprint> causes, List<Fingerprint> effects, Likeness enough) {
     return causes.stream()
         .map(Fingerprint::question)
         .anyMatch(
             question ->
                 effects.stream()
                         .map(night.failures::get)
-                        .mapToInt(it -> (bySort ? it.alike : it.related).getOrDefault(question, 0))
+                        .mapToInt(it -> it.runsAtLeast(enough, question))
                         .sum()
                     >= LEAST_SHARE_RELATED * runs(effects));
   }

@@ -1,5 +1,7 @@
 package io.cutcheck.view.issues;
 
+import io.cutcheck.view.issues.Subjects.Likeness;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,14 +28,15 @@ public final class NightFailures {
     final BitSet runs = new BitSet();
     final String example;
 
-    /** By question, in how many of these runs that fails too, with a subject in common. */
-    final Map<String, Integer> related = new HashMap<>();
-
-    /** The same, with a subject or a sort of process in common. */
-    final Map<String, Integer> alike = new HashMap<>();
+    /** By another question and a likeness, in how many of these runs that fails too, so alike. */
+    private final Map<String, int[]> alike = new HashMap<>();
 
     Occurrences(String example) {
       this.example = example;
+    }
+
+    int runsAtLeast(Likeness least, String question) {
+      return Arrays.stream(alike.getOrDefault(question, new int[0])).skip(least.ordinal()).sum();
     }
   }
 
@@ -71,11 +74,10 @@ public final class NightFailures {
       Occurrences found = failures.computeIfAbsent(print, _ -> new Occurrences(run));
       found.runs.set(runs);
       for (Failure other : ofRun) {
-        String question = other.fingerprint.question();
-        found.related.merge(
-            question, other.subjects.overlap(failure.subjects) ? 1 : 0, Integer::sum);
-        found.alike.merge(
-            question, other.subjects.resemble(failure.subjects) ? 1 : 0, Integer::sum);
+        int[] counts =
+            found.alike.computeIfAbsent(
+                other.fingerprint.question(), _ -> new int[Likeness.values().length]);
+        counts[other.subjects.likeness(failure.subjects).ordinal()]++;
       }
     }
     runs++;

@@ -8,12 +8,20 @@ import java.util.stream.Stream;
 /**
  * What a failure's reason is about, as hashes, since a node keeps this for thousands of runs.
  *
- * @param names of its processes, and of the variables that some event has changed
- * @param sorts of its processes' names without their numbers
+ * @param variables those that some event has changed
+ * @param sorts its processes' names without their numbers
  */
-public record Subjects(BitSet names, BitSet sorts) {
+public record Subjects(BitSet processes, BitSet variables, BitSet sorts) {
+  /** How much two reasons have in common. Each includes those before it. */
+  enum Likeness {
+    NONE,
+    SORT_OF_PROCESS,
+    PROCESS_OR_VARIABLE,
+    PROCESS_AND_VARIABLE
+  }
+
   /** Of a failure that has no reason. */
-  public static final Subjects NONE = new Subjects(new BitSet(0), new BitSet(0));
+  public static final Subjects NONE = new Subjects(new BitSet(0), new BitSet(0), new BitSet(0));
 
   private static final int BITS = 509;
 
@@ -29,7 +37,8 @@ public record Subjects(BitSet names, BitSet sorts) {
             .toList();
     Stream<String> variables = changed.stream().map(it -> it.variable().replaceFirst("\\[.*", ""));
     return new Subjects(
-        hashes(Stream.concat(processes.stream(), variables)),
+        hashes(processes.stream()),
+        hashes(variables),
         hashes(processes.stream().map(name -> name.replaceAll("[0-9]+", ""))));
   }
 
@@ -39,11 +48,12 @@ public record Subjects(BitSet names, BitSet sorts) {
     return hashes;
   }
 
-  boolean overlap(Subjects other) {
-    return names.intersects(other.names);
-  }
-
-  boolean resemble(Subjects other) {
-    return overlap(other) || sorts.intersects(other.sorts);
+  Likeness likeness(Subjects other) {
+    boolean process = processes.intersects(other.processes);
+    boolean variable = variables.intersects(other.variables);
+    if (process || variable) {
+      return process && variable ? Likeness.PROCESS_AND_VARIABLE : Likeness.PROCESS_OR_VARIABLE;
+    }
+    return sorts.intersects(other.sorts) ? Likeness.SORT_OF_PROCESS : Likeness.NONE;
   }
 }

@@ -90,6 +90,21 @@ class IssueTrackerTest {
   }
 
   @Test
+  void aQuestionThatNeverFailedIsNoVariantForSharingAProcessWithAFailureOfEveryRun() {
+    Failing everywhere = new Failing("vote_once", "second vote", 0, 30, 1);
+    night(everywhere);
+    night(everywhere);
+    BitSet otherVariable = BitSet.valueOf(new long[] {8});
+    Subjects same = failure(everywhere).subjects();
+    var books =
+        new Failure(
+            new Fingerprint("books", "duplicate"),
+            new Subjects(same.processes(), otherVariable, same.sorts()));
+    nights.getLast().add("one more", List.of(failure(everywhere), books));
+    assertThat(issues()).extracting(Issue::state).containsExactly("new", "ongoing");
+  }
+
+  @Test
   void aVariantThatSurgesIsAlarmingOnceEvenIfMuted() {
     night(VOTES);
     night(VOTES, new Failing("vote_once", "after a restart", 20, 21, 1));
@@ -192,7 +207,7 @@ class IssueTrackerTest {
     BitSet subject = new BitSet();
     subject.set(failing.subject);
     return new Failure(
-        new Fingerprint(failing.question, failing.key), new Subjects(subject, subject));
+        new Fingerprint(failing.question, failing.key), new Subjects(subject, subject, subject));
   }
 
   private IssueTracker tracker(List<KnownIssue> stored) {
