@@ -23,7 +23,7 @@ from api import Api, Transport
 from history import History
 
 CUTCHECK = Path(__file__).resolve().parent.parent / "cutcheck"
-EVERY_KIND = sorted({*decks.DECKS["all"], *decks.RECOVERY, *ceph.KINDS})
+EVERY_KIND = sorted({*decks.DECKS["all"], *ceph.DECKS["all"], *ceph.RECOVERY})
 
 
 def _history(folder):
@@ -36,14 +36,16 @@ def _api(folder, transport, log):
 
 def run(options):
     """Everything, on test hosts that it makes on this machine. Needs root."""
+    if options.ceph and options.deck not in ceph.DECKS:
+        sys.exit("With --ceph, the decks are: " + ", ".join(ceph.DECKS))
     lab.enter_namespaces()
     folder = options.dir or Path(tempfile.mkdtemp(prefix="audit-"))
     print("The record and the nodes' logs go to", folder, "\nTo repeat:", "python3", *sys.argv, flush=True)
     folder.mkdir(parents=True, exist_ok=not options.dir)
     corpus.prepare(options.cutcheck, folder / "corpus", options.seed, options.short)
     log = record.Record(folder / "record.jsonl")
-    kinds = options.kinds or (decks.FIRST + ceph.KINDS if options.ceph else decks.SHORT if options.short else decks.DECKS[options.deck])
-    recovery = decks.SHORT_RECOVERY if options.short else decks.RECOVERY
+    kinds = options.kinds or (ceph.DECKS[options.deck] if options.ceph else decks.SHORT if options.short else decks.DECKS[options.deck])
+    recovery = decks.SHORT_RECOVERY if options.short else ceph.RECOVERY if options.ceph else decks.RECOVERY
     # The short form has two halves, so that CI can run them side by side.
     first_half, second_half = not (options.short and options.recovery), options.recovery or not options.short
     make_lab, make_faults = (ceph.CephLab, ceph.CephFaults) if options.ceph else (lab.Lab, decks.AllFaults)
@@ -67,7 +69,10 @@ def run(options):
             injector.restore("after the last fault")
         clients.close(api, hosts.urls, _history(folder), options.patience)
         # A rebuild would bring back whatever the faults so far have lost, so it comes only after they have been judged.
-        if options.recovery and not any(checker.broken(_history(folder)).values()):
+        sound = not any(checker.broken(_history(folder)).values())
+        if first_half:
+            attacks.forge(hosts, api)
+        if options.recovery and sound:
             with contextlib.suppress(lab.Stuck):
                 with load:
                     time.sleep(5)
@@ -145,7 +150,7 @@ OPTIONS = {
     "--faults": dict(type=int, help="how many (default: as many as there are kinds)"),
     "--kinds": dict(nargs="+", choices=EVERY_KIND, metavar="KIND", help="only these: " + " ".join(EVERY_KIND)),
     "--deck": dict(choices=decks.DECKS, default="first", help="which list of faults, from decks.py (default: first)"),
-    "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the first deck"),
+    "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the decks: first, third or all"),
     "--recovery": dict(action="store_true", help="afterwards, the recovery deck; with --short, some of it instead of the five faults"),
     "--nodes": dict(type=int, help="default: 5"),
     "--keepers": dict(type=int, choices=(3, 5), default=3),

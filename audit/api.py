@@ -48,6 +48,22 @@ class Transport:
         finally:
             connection.close()
 
+    def send_late(self, url, path, body, meanwhile):
+        """A PUT that calls `meanwhile` once the node has asked for its body, and so has it in hand, and only then sends that."""
+        connection = self.connect(url)
+        try:
+            connection.request("PUT", path, None, {**self.headers, "Content-Length": len(body), "Expect": "100-continue"})
+            if not (answer := connection.sock.recv(4096)).startswith(b"HTTP/1.1 100"):
+                return 0, {}, answer[:200]
+            meanwhile()
+            connection.send(body)
+            reply = connection.getresponse()
+            return reply.status, reply.headers, reply.read()
+        except (OSError, http.client.HTTPException) as failure:
+            return 0, {}, repr(failure).encode()
+        finally:
+            connection.close()
+
 
 def _digest(content):
     return hashlib.sha256(content).hexdigest()[:16]
@@ -69,9 +85,11 @@ class Api:
     def __init__(self, transport, corpus, record):
         self.transport, self.corpus, self.record = transport, corpus, record
 
-    def _call(self, op, url, method, path, body=None, headers=None, **facts):
+    def call(self, op, url, method, path, body=None, headers=None, **facts):
         start = now()
-        status, headers, content = self.transport.send(url, method, path, body, headers)
+        return self._note(op, url, start, *self.transport.send(url, method, path, body, headers), **facts)
+
+    def _note(self, op, url, start, status, headers, content, **facts):
         entry = dict(op=op, url=url, start=start, end=now(), status=status, **facts)
         entry.update((key, headers[key]) for key in ("Content-Type", "Retry-After", "Location") if key in headers)
         try:
@@ -91,7 +109,7 @@ class Api:
         return self.record.write(**entry)
 
     def put_suite(self, url, suite, text):
-        return self._call("put_suite", url, "PUT", f"/v1/suites/{suite}", text.encode(), suite=suite, text=text)
+        return self.call("put_suite", url, "PUT", f"/v1/suites/{suite}", text.encode(), suite=suite, text=text)
 
     def upload(self, url, run, sample, suite=None, batch=None, way=0, crawl_seconds=0, vanish_after=None, op="upload", tag=None):
         """`vanish_after` is the share of the tar that is sent before the connection is dropped."""
@@ -102,71 +120,91 @@ class Api:
             body = _crawl(tar, crawl_seconds)
         parameters = urllib.parse.urlencode({key: value for key, value in (("suite", suite), ("batch", batch), ("tag", tag)) if value})
         facts = dict(run=run, sample=sample, suite=suite, batch=batch, tag=tag, whole=vanish_after is None, tar=_digest(tar))
-        return self._call(op, url, "PUT", f"/v1/runs/{run}?{parameters}", body, {"Content-Length": len(tar)}, **facts)
+        return self.call(op, url, "PUT", f"/v1/runs/{run}?{parameters}", body, {"Content-Length": len(tar)}, **facts)
+
+    def upload_late(self, url, run, sample, suite, meanwhile):
+        """`arrived` is a time at which the node had the call."""
+        start, tar = now(), self.corpus.tar(sample, run)
+        facts = dict(run=run, sample=sample, suite=suite, batch=None, tag=None, whole=True, tar=_digest(tar))
+
+        def arrive():
+            facts["arrived"] = now()
+            meanwhile()
+
+        reply = self.transport.send_late(url, f"/v1/runs/{run}?suite={suite}", tar, arrive)
+        return self._note("upload", url, start, *reply, **facts)
 
     def check(self, url, run, suite):
-        return self._call("check", url, "PUT", f"/v1/runs/{run}/checks/{suite}", run=run, suite=suite)
+        return self.call("check", url, "PUT", f"/v1/runs/{run}/checks/{suite}", run=run, suite=suite)
 
     def report(self, url, run, suite, wait=0, closing=False):
-        return self._call("report", url, "GET", f"/v1/runs/{run}/checks/{suite}?wait={wait}", run=run, suite=suite, closing=closing)
+        return self.call("report", url, "GET", f"/v1/runs/{run}/checks/{suite}?wait={wait}", run=run, suite=suite, closing=closing)
 
     def proofs(self, url, run, suite):
-        return self._call("proofs", url, "GET", f"/v1/runs/{run}/checks/{suite}?wait=2&proofs=true", run=run, suite=suite)
+        return self.call("proofs", url, "GET", f"/v1/runs/{run}/checks/{suite}?wait=2&proofs=true", run=run, suite=suite)
 
     def ask(self, url, run, question, wait=0):
         """`question` has the `query`, and may have `expect`, `skew` and `budget`."""
         body, path = json.dumps(question).encode(), f"/v1/runs/{run}/queries?wait={wait}"
-        return self._call("ask", url, "POST", path, body, run=run, query=ad_hoc_key(question), question=question)
+        return self.call("ask", url, "POST", path, body, run=run, query=ad_hoc_key(question), question=question)
 
     def cancel(self, url, path, run, job):
         """`job` is the suite or the ad-hoc query of the run that a DELETE on `path` stops."""
-        return self._call("cancel", url, "DELETE", path, run=run, job=job)
+        return self.call("cancel", url, "DELETE", path, run=run, job=job)
 
     def ask_again(self, url, run, query, location, wait=0, closing=False):
-        return self._call("ask_again", url, "GET", f"{location}?wait={wait}", run=run, query=query, closing=closing)
+        return self.call("ask_again", url, "GET", f"{location}?wait={wait}", run=run, query=query, closing=closing)
 
     def logs(self, url, run, closing=False):
-        return self._call("logs", url, "GET", f"/v1/runs/{run}/logs", run=run, closing=closing)
+        return self.call("logs", url, "GET", f"/v1/runs/{run}/logs", run=run, closing=closing)
 
     def describe(self, url, run, op="describe"):
-        return self._call(op, url, "GET", f"/v1/runs/{run}", run=run)
+        return self.call(op, url, "GET", f"/v1/runs/{run}", run=run)
 
     def delete(self, url, run, op="delete"):
-        return self._call(op, url, "DELETE", f"/v1/runs/{run}", run=run)
+        return self.call(op, url, "DELETE", f"/v1/runs/{run}", run=run)
 
     def pin(self, url, run):
-        return self._call("pin", url, "PUT", f"/v1/runs/{run}/pin", run=run)
+        return self.call("pin", url, "PUT", f"/v1/runs/{run}/pin", run=run)
 
     def delete_batch(self, url, batch, run):
         """`run` is the one member that is neither pinned nor in another batch, and so must go."""
-        return self._call("delete_batch", url, "DELETE", f"/v1/batches/{batch}", batch=batch, run=run)
+        return self.call("delete_batch", url, "DELETE", f"/v1/batches/{batch}", batch=batch, run=run)
 
     def add_version(self, url, suite, text):
-        return self._call("add_version", url, "POST", f"/v1/suites/{suite}/versions", text.encode(), text=text)
+        return self.call("add_version", url, "POST", f"/v1/suites/{suite}/versions", text.encode(), text=text)
 
     def check_batch(self, url, batch, suite):
-        return self._call("check_batch", url, "PUT", f"/v1/batches/{batch}/checks/{suite}", batch=batch, suite=suite)
+        return self.call("check_batch", url, "PUT", f"/v1/batches/{batch}/checks/{suite}", batch=batch, suite=suite)
 
     def summary(self, url, batch, suite):
-        return self._call("summary", url, "GET", f"/v1/batches/{batch}/checks/{suite}", batch=batch, suite=suite)
+        return self.call("summary", url, "GET", f"/v1/batches/{batch}/checks/{suite}", batch=batch, suite=suite)
 
     def get_suite(self, url, suite):
-        return self._call("get_suite", url, "GET", f"/v1/suites/{suite}", suite=suite)
+        return self.call("get_suite", url, "GET", f"/v1/suites/{suite}", suite=suite)
 
     def cluster(self, url):
-        return self._call("cluster", url, "GET", "/v1/cluster")
+        return self.call("cluster", url, "GET", "/v1/cluster")
 
-    def submit(self, cutcheck, urls, run, sample, suite):
-        """The command line's client, which repeats its calls by itself. `status` is its exit code."""
+    def submit(self, cutcheck, urls, run, sample, suite, included=False):
+        """With `included`, the file that is submitted only includes the suite."""
+        files = {f"{suite}.toml": self.corpus.suites[suite]}
+        if included:
+            files = {f"{suite}.toml": 'include = ["questions.toml"]\n', "questions.toml": self.corpus.suites[suite]}
+        return self.submit_files("submit", cutcheck, urls, run, self.corpus.tar(sample, run), files, sample=sample, suite=suite)
+
+    def submit_files(self, op, cutcheck, urls, run, tar, files, **facts):
+        """The command line's client, which repeats its calls by itself. The first file is the suite. `status` is the exit code."""
         start, secrets = now(), self.transport.credentials
         with tempfile.TemporaryDirectory() as scratch:
-            tar, toml = Path(scratch, run), Path(scratch, suite + ".toml")
-            tar.write_bytes(self.corpus.tar(sample, run))
-            toml.write_text(self.corpus.suites[suite])
-            command = ["timeout", "600", cutcheck, "submit", tar, "--suite", toml, "--server", ",".join(urls), "--wait", "--json"]
+            Path(scratch, run).write_bytes(tar)
+            for name, text in files.items():
+                Path(scratch, name).write_text(text)
+            command = ["timeout", "600", cutcheck, "submit", Path(scratch, run), "--suite", Path(scratch, next(iter(files)))]
+            command += ["--server", ",".join(urls), "--wait", "--json"]
             command += ["--cacert", secrets / "ca.pem", "--token-file", secrets / "write.token"] if secrets else []
             done = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
-        entry = dict(op="submit", run=run, sample=sample, suite=suite, status=done.returncode, said=done.stderr[-300:])
+        entry = dict(op=op, run=run, status=done.returncode, said=done.stderr[-300:], **facts)
         try:
             entry["reply"] = without_stats(json.loads(done.stdout))
         except ValueError:

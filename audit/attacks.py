@@ -39,10 +39,19 @@ GREETINGS = [
 
 
 def attack(lab, api, short):
+    _attack(lab, api, (strangers, foreign_hosts, tokens, archives, bombs, queries, slow_clients, secrets), 8 if short else 1)
+
+
+def forge(lab, api):
+    """Apart from the other attacks, since it rebuilds the catalog."""
+    _attack(lab, api, [forged_backup], 1)
+
+
+def _attack(lab, api, families, scale):
     target = Target(lab, api)
-    for family in (strangers, foreign_hosts, tokens, forged_backup, archives, bombs, queries, slow_clients, secrets):
+    for family in families:
         print(f"{time.strftime('%T')} attack: {family.__name__}", flush=True)
-        for name, repelled, saw in family(target, 8 if short else 1):
+        for name, repelled, saw in family(target, scale):
             lab.record.write(op="attack", end=now(), name=name, repelled=bool(repelled), saw=str(saw)[:300])
     alive = target.process.poll() is None
     lab.record.write(op="attack", end=now(), name="the node outlives the attacks", repelled=alive, saw=target.machine.name)

@@ -8,16 +8,20 @@ import urllib.parse
 import urllib.request
 import uuid
 
+import decks
 import faults
 from corpus import digest_of_stored
 from lab import Lab
 from machine import NETWORK
-from decks import AllFaults
+from second_cluster import SecondClusterFaults
 
 ENDPOINT, BUCKET, KEY, SECRET = f"http://{NETWORK}.254:7480", "runs", "audit", "audit-secret"
 SIGNED = f"--aws-sigv4 aws:amz:us-east-1:s3 -u {KEY}:{SECRET} -H x-amz-content-sha256:UNSIGNED-PAYLOAD"
 OSDS = ["osd.0", "osd.1", "osd.2"]
 KINDS = "kill_osd pause_osd kill_gateway pause_gateway kill_ceph most_nodes_destroyed".split() * 2
+FIRST, THIRD = decks.FIRST + KINDS, decks.THIRD + ["second_cluster"]
+DECKS = {"first": FIRST, "third": THIRD, "all": FIRST + THIRD}
+RECOVERY = decks.RECOVERY + ["bucket_taken"]
 
 CONFIGURATION = """[global]
 fsid = {fsid}
@@ -126,7 +130,7 @@ class CephLab(Lab):
         super().census(uploads, 1, when, **patience)
 
 
-class CephFaults(AllFaults):
+class CephFaults(decks.AllFaults, SecondClusterFaults):
     sets_aside_promptly = False  # A bucket is swept every ten minutes.
 
     def _await_store(self):

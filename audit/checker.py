@@ -1,11 +1,17 @@
 """Holds a record against each promise of PROMISES.md. A promise yields what broke it: a sentence, and the entry."""
-from clients import ACKNOWLEDGED, UNFINISHED, is_final, is_settled
+import collections
+
+from clients import ACKNOWLEDGED, UNFINISHED, is_final, is_settled, verdicts_of
 from corpus import ad_hoc_key
 from history import FOREVER
+from peaks import UNLUCKY
 
 PROMISES = []
 
 GAVE_UP, SUBMITS_PATIENCE_SECONDS = 4, 60
+
+# By docs/operations.md, a node needs this long to hand its work over.
+STOP_SECONDS = 30
 
 # By docs/operations.md, a rebuild may forget a check or query that was added to a stored run just before the loss.
 JUST_BEFORE_SECONDS = 30
@@ -24,6 +30,10 @@ ANSWERS = {
     "former_upload": {201},
     "former_delete": {204},
     "mortal_upload": {200, 201},
+    **dict.fromkeys(["define", "draft", "triaged_suite"], {200, 201}),
+    **dict.fromkeys(["night_upload", "triaged_upload"], {200, 201, 404}),
+    **dict.fromkeys(["night_report", "issues"], {200, 404}),
+    **dict.fromkeys(["mute", "merge"], {204, 404}),
 }
 
 
@@ -92,6 +102,69 @@ def a_suite_version_never_changes(history):
             loss = history.loss_between(known["start"], call["end"])
             if not (loss and known["end"] > loss["start"] - JUST_BEFORE_SECONDS):
                 yield f"{name} was forgotten, or names two texts", call
+
+
+def _possible_values(writes, start, end, key, initial):
+    """What a register may hold at some time between these two: any write that had begun, unless a later one had ended."""
+    writes = [write for write in writes if "ConnectionRefused" not in write.get("failure", "")]
+    done = [write for write in writes if _done_by(write) < start]
+    current = [write for write in writes if write["start"] < end and not any(_done_by(write) < later["start"] for later in done)]
+    return {write[key] for write in current} | (set() if done else {initial})
+
+
+def _grouped(calls, *keys):
+    groups = collections.defaultdict(list)
+    for call in calls:
+        groups[tuple(call[key] for key in keys)].append(call)
+    return groups
+
+
+@promise
+def a_bare_name_is_never_swapped(history):
+    """It means the last edit; in a batch, what it meant when it was first used there. A draft's name means that draft."""
+    definitions, uploads = _grouped(history.calls("define"), "suite"), history.calls("night_upload")
+    by_run, by_batch = _grouped(uploads, "run"), _grouped(uploads, "batch", "suite")
+    drafts = {call["reply"]["suite"]: call["question"] for call in history.calls("draft") if call["status"] in ACKNOWLEDGED}
+
+    def meanings(attempts):
+        suite, batch = attempts[0]["suite"], attempts[0]["batch"]
+        if (suite,) not in definitions:
+            return {drafts[suite]}
+        uses = by_batch[batch, suite] if batch else attempts
+        start, end = min(use["start"] for use in uses), (min if batch else max)(map(_done_by, uses))
+        # The first PUT, if repeated, changes nothing. A rebuild may lose a version that no run had used.
+        edits = [call for call in definitions[suite,] if call["question"] != "first"]
+        at_risk = any(loss["start"] - JUST_BEFORE_SECONDS < edit["end"] and edit["start"] < loss["end"] and loss["start"] < end
+                      for edit in edits for loss in history.losses)
+        return _possible_values(edits, start, end, "question", "first") | ({"first"} if at_risk else set())
+
+    for call in history.calls("night_report"):
+        attempts = by_run[call["run"],]
+        if call["status"] == 404 and min(map(_done_by, attempts)) < call["start"]:
+            yield "404 for an acknowledged job", call
+        for verdict in verdicts_of(call):
+            if verdict["name"] not in meanings(attempts):
+                yield f"checked against the text with {verdict['name']}, not that with {' or '.join(sorted(meanings(attempts)))}", call
+    for call in history.calls("strangers_submit"):
+        if call["status"] != GAVE_UP and [verdict["name"] for verdict in call.get("reply", {}).get("verdicts", ())] != ["strangers"]:
+            yield "`submit` did not check its own file", call
+
+
+@promise
+def mutes_and_merges_are_kept(history):
+    """Each call has a note of its own, and one that takes a mute or a merge back has none. A list may say that it is not whole yet."""
+    writes, reads = _grouped(history.calls("mute", "merge"), "suite", "op", "issue"), _grouped(history.calls("issues"), "suite")
+    for (suite, op, issue), calls in writes.items():
+        for call in calls:
+            if call["status"] == 404:
+                yield "404 for an issue that had been listed", call
+        for read in reads[suite,]:
+            if read["status"] in (200, 404) and not read.get("reply", {}).get("ungrouped"):
+                listed = read.get("reply", {}).get("issues", ())
+                notes = [it.get("note") for it in listed if it["id"] == issue and it["muted"]]
+                notes += [part.get("note") for it in listed for part in it["merged"] if part["id"] == issue]
+                if (notes or [None])[0] not in _possible_values(calls, read["start"], read["end"], "note", None):
+                    yield f"the {op} of {issue} shows as {notes or None}, which is not the last one", read
 
 
 @promise
@@ -169,9 +242,55 @@ def no_verdict_is_wrong(history):
 
 
 @promise
+def peaks_are_exact(history):
+    """Against a visit of every cut; and a batch's spread against the peaks of the runs that it counts."""
+    def peaks(run, name):
+        return [sample["peaks"].get(name) for sample in history.candidates(run)]
+
+    for call, run, question, verdict in _final_sightings(history):
+        if verdict.get("status") == "measured" and call["op"] != "summary":
+            names = [_reference(sample, question).get("name") for sample in history.candidates(run)]
+            if not any(verdict.get("value") in peaks(run, name) for name in names):
+                yield f"{run} {question} is not {verdict.get('value')}", call
+    for call, query in history.summarised_queries():
+        values = [value for run in query["runs"].get("measured", ()) for value in peaks(run, query["name"])[:1]]
+        spread = query.get("peak") or {}
+        if values and [spread.get(key) for key in ("runs", "min", "max")] != [len(values), min(values), max(values)]:
+            yield f"the spread of {query['name']} is not that of its runs", call
+
+
+@promise
+def sometimes_fails_only_a_whole_batch(history):
+    for call, query in history.summarised_queries():
+        missed = query.get("expect") == "sometimes" and query["counts"].get("never_held", 0) == call["reply"]["runs"] > 0
+        if query.get("unreached", False) != missed:
+            yield f"{query['name']} is {'not ' * missed}marked as unreached", call
+
+
+@promise
+def only_a_failure_of_the_tool_is_failed(history):
+    """It hits that question alone, says why, ends a wait, and lasts until the question is asked again."""
+    spells = {run: spell for spell in history.calls("failing_question") for run in spell["runs"]}
+    seen = set()
+    for call, run, (suite, name), verdict in history.sightings():
+        if verdict.get("status") != "failed":
+            continue
+        if run not in spells or name != UNLUCKY:
+            yield f"{run} {name} has failed, though nothing made it", call
+        elif any(spells[run]["end"] < again["start"] and _done_by(again) < call["start"] for again in history.requests[run, suite]):
+            yield f"{run} {name} is still failed, though it was asked for again", call
+        elif call["op"] == "report" and not verdict.get("error"):
+            yield f"{run} {name} has failed without an error", call
+        elif call["op"] == "report" and all(it["status"] not in UNFINISHED for it in verdicts_of(call) if it is not verdict):
+            seen.add(run)
+    for run in spells.keys() - seen:
+        yield f"{run} never showed one failed question among final verdicts", spells[run]
+
+
+@promise
 def held_has_a_confirmed_witness(history):
     for call, run, question, verdict in _final_sightings(history):
-        if verdict.get("status") == "held" and call["op"] != "summary":
+        if verdict.get("status") in ("held", "measured") and call["op"] != "summary":
             claim = [ad_hoc_key(verdict), verdict.get("witness", {}).get("cut")]
             if not any(claim in sample["witnesses"] for sample in history.candidates(run)):
                 yield f"{run} {question} has no witness that the audit confirmed", call
@@ -180,7 +299,7 @@ def held_has_a_confirmed_witness(history):
 @promise
 def decided_verdicts_are_certified(history):
     for call, run, question, verdict in _final_sightings(history):
-        if call["op"] != "summary" and verdict.get("status") in ("held", "never_held", "avoidable") and not verdict.get("certified"):
+        if call["op"] != "summary" and verdict.get("status") in ("held", "never_held", "avoidable", "measured") and not verdict.get("certified"):
             yield f"{run} {question} does not say what the independent checker confirmed", call
 
 
@@ -242,8 +361,10 @@ def only_delete_cancels(history):
 
 @promise
 def delete_stops_what_is_unfinished(history):
+    """An upload that had arrived before the DELETE resumes nothing, however late it ends."""
+
     def stands(cancel, job, call):
-        resumed = any(cancel["start"] < _done_by(again) and again["start"] < call["end"] for again in history.requests[job])
+        resumed = any(cancel["start"] < again.get("arrived", _done_by(again)) and again["start"] < call["end"] for again in history.requests[job])
         return _done_by(cancel) < call["start"] and not resumed and not history.loss_between(cancel["start"], call["end"])
 
     for call, run, (suite, name), verdict in history.sightings():
@@ -387,8 +508,29 @@ def healthy_replicas_keep_their_runs(history):
 @promise
 def a_node_whose_disk_hangs_gives_up_its_jobs(history):
     for survey in history.calls("hung_disk"):
-        if survey["member"] or survey["jobs"]:
+        if survey["member"] or survey["jobs"] or not survey["successors"]:
             yield "a node whose disk hung stayed a member, or kept jobs", survey
+
+
+@promise
+def a_graceful_stop_ends_in_time(history):
+    """That it loses nothing is for the other promises to say."""
+    for stop in history.calls("graceful_stop"):
+        if stop["end"] - stop["start"] > STOP_SECONDS:
+            yield f"{stop['machine']} took {stop['end'] - stop['start']:.0f} s to stop", stop
+
+
+@promise
+def a_bucket_has_one_cluster(history):
+    """That the owner keeps its runs, and acknowledges none while it is displaced, is for the other promises to say."""
+    for intrusion in history.calls("second_cluster"):
+        if intrusion["exits"] != [2, 2] or intrusion["ready"]:
+            yield "a second cluster was not refused while the bucket's owner lived", intrusion
+    for displacement in history.calls("displacement"):
+        if displacement["exits"] != [0, 0]:
+            yield "a silent cluster's bucket could not be taken, or not be taken back", displacement
+        if displacement["silent"]:
+            yield "nodes did not say that they were displaced", displacement
 
 
 @promise

@@ -6,13 +6,14 @@ import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import nights
 from corpus import ENDLESS_BUDGET, ENDLESS_QUERY
 from record import now
 
 ACKNOWLEDGED = (200, 201)
 RUNS_A_BATCH = 25
 CANCELLABLE = ("check", "batch", "query")
-UNFINISHED = ("running", "cancelled")
+UNFINISHED = ("running", "cancelled", "failed")
 
 
 class Clients:
@@ -25,6 +26,7 @@ class Clients:
         self._numbers = itertools.count()
         self._stopping = threading.Event()
         self._workloads = []
+        self._nights = nights.Nights(api, seed, self._retry, self._submit_as_stranger)
 
     def __enter__(self):
         self._stopping.clear()
@@ -40,6 +42,8 @@ class Clients:
         workloads += [(2, self.upload_sharded), (12, lambda rng: self.upload_large(rng, "large_plain"))]
         workloads += [(30, lambda rng: self.submit(rng, ["sharded", "large_plain"])), (12, self.cancel_endless), (15, self.cancel_search)]
         workloads += [(6, self.delete_batch), (4, self.edit_suite)]
+        workloads += [(3, self.measure), (30, self.submit_with_include), (8, self.cancel_during_upload), (6, self.delete_during_upload)]
+        workloads += [(8, self._nights.share_a_name), (3, self._nights.use_an_old_name), (10, self._nights.find_issues), (2, self._nights.triage)]
         pool = ThreadPoolExecutor(len(workloads))
         self._workloads = [pool.submit(self._repeat, *workload, random.Random(f"{self.seed} {n}")) for n, workload in enumerate(workloads)]
 
@@ -68,7 +72,7 @@ class Clients:
 
     def _fresh(self, rng, kind, prefix="run"):
         number, sample = next(self._numbers), self.corpus.pick(rng, kind)
-        group = {"small": kind, "sharded": sample}.get(kind)
+        group = {"small": kind, "peaks": kind, "sharded": sample}.get(kind)
         batch = group and f"{group}-{self.seed}-{number // RUNS_A_BATCH}"
         return dict(run=f"{prefix}-{self.seed}-{number}", sample=sample, suite=self._suites(sample)[0], batch=batch)
 
@@ -98,6 +102,9 @@ class Clients:
 
     def upload_sharded(self, rng):
         self._upload(self._any(rng), **self._fresh(rng, "sharded"), way=rng.randrange(2))
+
+    def measure(self, rng):
+        self._upload(self._any(rng), **self._fresh(rng, "peaks"))
 
     def upload_large(self, rng, kind="large"):
         upload = self._fresh(rng, kind)
@@ -227,7 +234,7 @@ class Clients:
         """Without `expect`, where the default is the suite's."""
         if (old := self._stored(rng)) and old["batch"]:
             local = rng.choice(self.corpus.samples[old["sample"]]["reports"][old["suite"]]["verdicts"])
-            if local["expect"] == ("never_held" if local["query"].startswith("possibly") else "held"):
+            if local.get("expect") == ("never_held" if local["query"].startswith("possibly") else "held"):
                 self.api.ask(self._any(rng), old["run"], _question(local), wait=1)
 
     def describe(self, rng):
@@ -282,6 +289,41 @@ class Clients:
                 watch(asked)
         self._retry(lambda url: self.api.delete(url, run), rng, tries=1000)
 
+    def cancel_during_upload(self, rng):
+        """An upload asks for a check, but ends only after that has been cancelled. One that begins later resumes it."""
+        upload = self._fresh(rng, "endless")
+        run, sample, suite = upload["run"], upload["sample"], upload["suite"]
+
+        def overtake():
+            if self.api.check(self._any(rng), run, suite)["status"] == 202:
+                self.api.cancel(self._any(rng), f"/v1/runs/{run}/checks/{suite}", run, suite)
+
+        if self.api.upload(self._any(rng), run, sample)["status"] in ACKNOWLEDGED:
+            self.api.upload_late(self._any(rng), run, sample, suite, overtake)
+            self.api.report(self._any(rng), run, suite)
+            self.api.upload(self._any(rng), run, sample, suite)
+            self.api.report(self._any(rng), run, suite)
+        self._retry(lambda url: self.api.delete(url, run), rng, tries=1000)
+
+    def delete_during_upload(self, rng):
+        """While an upload is open, another stores its run, which is then deleted."""
+        upload = {**self._fresh(rng, "small", "doomed"), "batch": None}
+
+        def overtake():
+            if self.api.upload(self._any(rng), **upload)["status"] in ACKNOWLEDGED:
+                self._retry(lambda url: self.api.delete(url, upload["run"]), rng)
+                self._deleted.append(upload)
+
+        self.api.upload_late(self._any(rng), upload["run"], upload["sample"], upload["suite"], overtake)
+        self.api.logs(self._any(rng), upload["run"])
+
+    def submit_with_include(self, rng):
+        upload = self._fresh(rng, "peaks", "submitted")
+        self.api.submit(self.cutcheck, rng.sample(self.urls, 3), upload["run"], upload["sample"], self._suites(upload["sample"])[-1], included=True)
+
+    def _submit_as_stranger(self, rng, suite, text, run, tar):
+        self.api.submit_files("strangers_submit", self.cutcheck, rng.sample(self.urls, 3), run, tar, {f"{suite}.toml": text}, suite=suite)
+
     def submit(self, rng, kinds=("small", "small", "large", "broken")):
         upload = self._fresh(rng, rng.choice(kinds), "submitted")
         self.api.submit(self.cutcheck, rng.sample(self.urls, 3), upload["run"], upload["sample"], upload["suite"])
@@ -320,11 +362,11 @@ def verdicts_of(entry):
 
 
 def is_final(entry):
-    return is_settled(entry) and all(verdict.get("status") != "cancelled" for verdict in verdicts_of(entry))
+    return is_settled(entry) and all(verdict.get("status") not in UNFINISHED for verdict in verdicts_of(entry))
 
 
 def is_settled(entry):
-    """Whether each verdict is final or cancelled, so that waiting would change nothing."""
+    """Whether each verdict is final, cancelled or failed, so that waiting would change nothing."""
     verdicts = verdicts_of(entry)
     return bool(verdicts) and all(verdict.get("status") != "running" for verdict in verdicts)
 
@@ -349,6 +391,7 @@ def close(api, urls, history, patience_seconds):
         (is_settled, lambda url, key=key, asked=asked: api.ask_again(url, *key, asked["Location"], wait=5, closing=True))
         for key, asked in history.asked.items()
     ]
+    reads += [(is_settled, read) for read in nights.closing_reads(api, history)]
     summaries = [(answered, lambda url, of=of: api.summary(url, *of)) for of in history.batch_suites()]
     for stage in (reads, summaries, [(answered, api.cluster)]):
         with ThreadPoolExecutor(4) as pool:

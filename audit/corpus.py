@@ -12,6 +12,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import peaks
 import witness
 from record import without_stats
 
@@ -54,7 +55,7 @@ ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
 
 
 def recipes(seed, short):
-    """Each sample's kind, its options for `cutcheck generate`, `wall` or `endless`, and its compression."""
+    """Each sample's kind, its options for `cutcheck generate`, or for the function that makes it, and its compression."""
     rng = random.Random(seed)
     shapes = ["payments"] * 2 if short else ["payments"] * 5 + ["lopsided", "chain", "silent"]
     plan = [("small", f"--shape {s} --processes {rng.randint(6, 16)} --events {rng.randint(1500, 4000)}") for s in shapes]
@@ -71,7 +72,7 @@ def recipes(seed, short):
 
     samples += [("sharded", sharded(rng.randint(6, 16), rng.randint(1000, 2500)), how) for how in COMPRESSIONS * (1 if short else 2)]
     samples.append(("large_plain", sharded(32, 36_000), "plain"))  # Large enough for a node to compress it.
-    return samples + [("endless", [rng.randrange(10**6)], "plain")]
+    return samples + [(kind, [rng.randrange(10**6)], "plain") for kind in ("endless", "peaks", "peaks", "unlucky")]
 
 
 def endless(seed):
@@ -110,16 +111,16 @@ def prepare(cutcheck, folder, seed, short):
 
 def _make(cutcheck, folder, name, kind, options, compression):
     with tempfile.TemporaryDirectory() as scratch:
-        by_hand = {"wall": wall, "endless": endless}.get(kind)
+        by_hand = {"wall": wall, "endless": endless, "peaks": peaks.run, "unlucky": peaks.unlucky_run}.get(kind)
         files = by_hand(*options) if by_hand else _generated(cutcheck, options, Path(scratch, "run"))
-        truth = json.loads(files.pop("expected.json"))
+        truth, values = json.loads(files.pop("expected.json")), json.loads(files.pop("peaks.json", "{}"))
         suites = [files.pop("suite.toml", SECOND_SUITE.encode()).decode()] + [SECOND_SUITE] * (kind == "small")
-        suites += [suites[0].replace("expect", SMALL_BUDGET)] * (kind == "hot")
+        suites += [suites[0].replace("expect", SMALL_BUDGET)] * (kind == "hot") + [peaks.SUITE_AS_CODE] * (kind == "peaks")
         if kind == "large_plain":  # Python would take minutes over the witness of a query on pairs of events or messages.
             suites = ["\n\n".join(table for table in suites[0].split("\n\n") if not re.search(r" in (events|sent|received)", table))]
         (folder / f"{name}.0.tar").write_bytes(pack(files, "", compression, level=1))
         (folder / f"{name}.1.tar").write_bytes(pack(dict(reversed(files.items())), "run/", compression, level=2))
-        sample = {"name": name, "kind": kind, "options": options, "truth": truth, "suites": {}, "reports": {}, "exits": {}, "proofs": {}}
+        sample = {"name": name, "kind": kind, "options": options, "truth": truth, "peaks": values, "suites": {}, "reports": {}, "exits": {}, "proofs": {}}
         for text in suites:
             suite = "suite-" + hashlib.sha256(text.encode()).hexdigest()[:8]
             Path(scratch, suite).write_text(text.replace(str(ENDLESS_BUDGET), "1000"))  # The other queries' verdicts are the same.
@@ -127,7 +128,7 @@ def _make(cutcheck, folder, name, kind, options, compression):
             local = subprocess.run(command, capture_output=True)
             sample["suites"][suite] = text
             sample["reports"][suite], sample["exits"][suite] = without_stats(json.loads(local.stdout)), local.returncode
-            if kind in ("small", "sharded") and text != SECOND_SUITE:
+            if kind in ("small", "sharded", "peaks") and text != SECOND_SUITE:
                 sample["proofs"][suite] = _verified_proofs(command, Path(scratch, "report.json"))
     sample["witnesses"] = [] if kind == "broken" else _confirmed_witnesses(files, sample["reports"].values())
     return sample
@@ -148,7 +149,13 @@ def digest_of_verdicts(report):
 def _confirmed_witnesses(files, reports):
     run = witness.Run({name.removesuffix(".jsonl"): log for name, log in files.items() if name.endswith(".jsonl")})
     held = [verdict for report in reports for verdict in report["verdicts"] if "witness" in verdict]
-    return [[ad_hoc_key(v), v["witness"]["cut"]] for v in held if run.confirms(v["query"], v["witness"]["cut"], v.get("skew"))]
+    return [[ad_hoc_key(v), v["witness"]["cut"]] for v in held if run.confirms(_claim(v), v["witness"]["cut"], v.get("skew"))]
+
+
+def _claim(verdict):
+    """What must be true at its witness: for a peak, that the expression has its value."""
+    query = verdict.get("expanded", verdict["query"])
+    return f"possibly ({query.split(None, 1)[1]}) == {verdict['value']}" if verdict["status"] == "measured" else query
 
 
 def ad_hoc_key(question):

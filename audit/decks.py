@@ -8,12 +8,13 @@ from load_faults import LoadFaults
 from network_faults import NetworkFaults
 from quorum_faults import QuorumFaults
 from recovery_faults import RecoveryFaults
+from restart_faults import RestartFaults
 from storage_faults import StorageFaults
 
 SECOND = """broken_links broken_links loss_with_broken_links severed_links lossy_network flapping zookeeper_minority_down
 restarts_with_one_down zookeeper_majority_frozen zone_outage more_zookeeper_servers unread_damage lost_reports flood flood overload""".split()
 BOTH = FIRST + SECOND + ["flood_and_loss"] * 2
-THIRD = ["hung_disk"]
+THIRD = "hung_disk warm_rolling_restart failing_question".split()
 DECKS = {"first": FIRST, "second": SECOND, "both": BOTH, "third": THIRD, "all": BOTH + THIRD}
 RECOVERY = "catalog_lost catalog_restored zookeeper_server_destroyed drained_nodes_destroyed damaged_uploads all_disks_full".split()
 
@@ -21,5 +22,5 @@ SHORT = "kill partition_leader power_loss_of_all old_disk flipped_bits".split()
 SHORT_RECOVERY = "catalog_lost all_disks_full".split()
 
 
-class AllFaults(NetworkFaults, QuorumFaults, StorageFaults, LoadFaults, RecoveryFaults):
+class AllFaults(NetworkFaults, QuorumFaults, StorageFaults, LoadFaults, RestartFaults, RecoveryFaults):
     may_be_overlaid = ON_ONE_MACHINE + ["lossy_network", "flood"]

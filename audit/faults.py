@@ -13,6 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from api import Api
+from lab import PATIENCE_SECONDS
 from record import now
 
 CRASH_POINTS = """upload_received upload_validated upload_kept upload_replicated upload_recorded copy_kept job_started
@@ -78,6 +79,13 @@ class Faults:
 
     def restore(self, when, machines=None):
         self.lab.census(self.clients.tars(), 3, when, machines)
+
+    def _persist(self, call, done=lambda entry: entry["status"] not in (0, 503), machines=None):
+        """Repeats a recorded call at one node after another, until its result is as wanted or patience runs out."""
+        deadline = now() + PATIENCE_SECONDS
+        while not done(entry := call(random.choice(machines or self.lab.machines).url)) and now() < deadline:
+            time.sleep(0.3)
+        return entry
 
     def _wait(self, least_seconds=SESSION_SECONDS + 1, most_seconds=SESSION_SECONDS + 6):
         time.sleep(self.rng.uniform(least_seconds, most_seconds))

@@ -29,6 +29,11 @@ TRIED_BY = {
     "a_drain_ends": "drain",
     "a_suite_version_never_changes": "add_version",
     "pins_and_tags_are_kept": "pin",
+    "a_bare_name_is_never_swapped": "night_report",
+    "mutes_and_merges_are_kept": "mute",
+    "a_node_whose_disk_hangs_gives_up_its_jobs": "hung_disk",
+    "a_graceful_stop_ends_in_time": "graceful_stop",
+    "a_bucket_has_one_cluster": "second_cluster",
     "a_full_disk_says_so": "full_disk_refusal",
     "copies_are_on_disk": "census",
     "nodes_come_back": "lab",
@@ -75,11 +80,18 @@ def report(histories, timed):
         f"{sum(len(h.jobs) + len(h.asked) for h in histories)} jobs acknowledged,",
         f"{sum(1 for h in histories for _ in h.sightings())} verdicts seen, {len(every('attack'))} attacks",
     )
+    late = sum("arrived" in upload for upload in every("upload"))
+    measured, failed = (sum(it[3].get("status") == status for h in histories for it in h.sightings()) for status in ("measured", "failed"))
+    print(
+        f"among them: {late} late uploads, {len(every('night_report'))} reports by a bare name or a draft's,",
+        f"{len(every('mute', 'merge'))} mutes and merges, {measured} measured and {failed} failed verdicts",
+    )
     quiet = [silence for history in histories for silence in silences(history)]
     print("one machine down, until an upload is acknowledged:", _spread([cluster for _, cluster, _ in quiet]))
     print("one machine down, until every other node acknowledges:", _spread([node for _, _, node in quiet]))
     for when in sorted({census["when"] for census in every("census") if census["wanted"] == 3 and census["start"] < census["end"]}):
         print(f"three copies {when}:", _spread([c["end"] - c["start"] for c in every("census") if c["when"] == when]))
+    print("a graceful stop:", _spread([stop["end"] - stop["start"] for stop in every("graceful_stop")]))
     print("all runs expired and off the disks:", _spread([sweep["end"] - sweep["start"] for sweep in every("sweep")]))
 
     broken = collections.defaultdict(list)

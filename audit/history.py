@@ -86,6 +86,9 @@ class History:
         sent = [self.samples[u["sample"]] for u in self.attempts.get(run, ()) if u["whole"] and u["status"] not in (409, 422)]
         return [sample for sample in sent if sample["kind"] != "broken"]
 
+    def summarised_queries(self):
+        return [(call, query) for call in self.calls("summary") if call["status"] == 200 for query in call["reply"]["queries"]]
+
     def sightings(self):
         """Every verdict that a client saw, as (call, run, question, verdict). A summary shows only the status."""
         for call in self.calls("report", "ask", "ask_again", "summary"):

@@ -90,19 +90,33 @@ class Lab:
                     return machine
         return self.zookeeper_servers()[0]
 
+    def next_number(self):
+        return next(self._numbers)
+
+    def cluster_command(self, machine, urls, *arguments):
+        """The exit code of a `cutcheck cluster` command that is run on this machine. One that exits with 4 is to be repeated."""
+        access = ["--server", ",".join(urls), "--cacert", self.credentials / "ca.pem", "--token-file", self.credentials / "admin.token"]
+        deadline = now() + PATIENCE_SECONDS
+        while True:
+            done = machine.run("timeout", "600", self.cutcheck, "cluster", *arguments, *access)
+            self.record.write(op="command", end=now(), command=arguments[0], exit=done.returncode, said=(done.stdout + done.stderr)[-600:])
+            if done.returncode != 4 or now() >= deadline:
+                return done.returncode
+            time.sleep(0.3)
+
     def replace(self, gone):
         """A new machine, with another name and address, takes the place of one that is gone for good."""
-        new, place = Machine(self, next(self._numbers), gone.runs_zookeeper, gone.zone), self.machines.index(gone)
+        new, place = Machine(self, self.next_number(), gone.runs_zookeeper, gone.zone), self.machines.index(gone)
         self.machines[place], self.urls[place] = new, new.url
         new.flags = [f"--replace-keeper={gone.address}:{ZOOKEEPER_PORT}"] if gone.runs_zookeeper else []
         new.start()
         self.await_ready([new])
         new.flags = []
 
-    def await_ready(self, machines=None):
+    def await_ready(self, machines=None, probe="/readyz"):
         start = now()
         for machine in machines or self.machines:
-            while (answer := self.transport.send(machine.url, "GET", "/readyz", timeout=3))[0] != 200:
+            while (answer := self.transport.send(machine.url, "GET", probe, timeout=3))[0] != 200:
                 if now() > start + PATIENCE_SECONDS:
                     self.record.write(op="stuck", start=start, end=now(), machine=machine.name, answer=answer[2].decode())
                     raise Stuck

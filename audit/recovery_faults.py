@@ -6,6 +6,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import nights
 import protocol
 from clients import is_settled
 from faults import Faults, stop_at_once
@@ -96,16 +97,7 @@ class RecoveryFaults(Faults):
         return {path: self._get(path) for path in paths}
 
     def _command(self, *arguments):
-        """The exit code of a `cutcheck cluster` command. One that exits with 4 is to be repeated."""
-        secrets = self.lab.credentials
-        access = ["--server", ",".join(self.lab.urls), "--cacert", secrets / "ca.pem", "--token-file", secrets / "admin.token"]
-
-        def attempt():
-            done = self.lab.machines[0].run("timeout", "600", self.lab.cutcheck, "cluster", *arguments, *access)
-            self.lab.record.write(op="command", end=now(), command=arguments[0], exit=done.returncode, said=(done.stdout + done.stderr)[-600:])
-            return done.returncode
-
-        return _until(lambda code: code != 4, attempt)
+        return self.lab.cluster_command(self.lab.machines[0], self.lab.urls, *arguments)
 
     def _asks_for_rebuild(self):
         def all_ask():
@@ -159,6 +151,7 @@ class RecoveryFaults(Faults):
         with ThreadPoolExecutor(8) as pool:
             for read, items in (logs, runs), (check, history.jobs), (query, history.asked.values()), (summary, history.batch_suites()):
                 list(pool.map(read, items))
+            list(pool.map(self._persist, nights.closing_reads(api, history)))
 
     def drained_nodes_destroyed(self, machine):
         """As soon as `cluster drain` returns, two nodes lose their disks at once. That must cost no run a copy that it needs."""

@@ -1,6 +1,5 @@
 """Damage to stored files that no restart or failed call points to, and a cluster that has run out of disk."""
 import contextlib
-import json
 import os
 import random
 import re
@@ -83,23 +82,29 @@ class StorageFaults(Faults):
         self.restore("after a disk had damaged uploads")
 
     def hung_disk(self, _):
-        """No sync returns, and the process lives on. Meanwhile the node must give up its place and its jobs."""
-        machine = self.rng.choice(self.lab.others(self.lab.leader()))
-        witness = self.lab.leader().url
-        name = next(node["id"] for node in self._read(witness, "/v1/cluster")["nodes"] if node["url"] == machine.url)
+        """No sync returns on the node that has an endless job, and its process lives on. It must give up its place and all its jobs."""
+        api, run, sample = self.operator, f"hung-{self.count}", self.clients.corpus.pick(self.rng, "endless")
+        self._persist(lambda url: api.upload(url, run, sample, *self.clients.corpus.samples[sample]["suites"]))
+        owners = self._owners(run, self.lab.machines)
+        machine = next(machine for machine in self.lab.machines if machine.name in owners)
+        others = self.lab.others(machine)
         machine.set_shim(sync_millis=DAY * 1000)
         try:
             with self._tolerating([machine], "a disk hung"):
                 time.sleep(HUNG_DISK_SECONDS)
-            member = any(node["id"] == name for node in self._read(witness, "/v1/cluster")["nodes"])
-            runs = [self._read(witness, f"/v1/runs/{upload['run']}") for upload in self.clients.acknowledged[-200:]]
-            jobs = [run["run"] for run in runs for check in run.get("checks", ()) if check.get("owner") == name]
-            self.lab.record.write(op="hung_disk", end=now(), url=machine.url, member=member, jobs=jobs)
+            members = [node["id"] for node in self._persist(api.cluster, machines=others)["reply"]["nodes"]]
+            runs = {upload["run"] for upload in self.clients.acknowledged[-200:]}
+            jobs = [name for name in [run, *runs] if machine.name in self._owners(name, others)]
+            facts = dict(member=machine.name in members, jobs=jobs, successors=self._owners(run, others))
+            self.lab.record.write(op="hung_disk", end=now(), url=machine.url, **facts)
         finally:
             machine.set_shim(sync_millis=0)
+            self._persist(lambda url: api.delete(url, run))
 
-    def _read(self, url, path):
-        return json.loads(self.lab.transport.send(url, "GET", path)[2])
+    def _owners(self, run, asked):
+        """The nodes that have the run's unfinished checks."""
+        checks = self._persist(lambda url: self.operator.describe(url, run), machines=asked)["reply"]["checks"]
+        return [check["owner"] for check in checks if "owner" in check]
 
     def all_disks_full(self, _):
         """No node can pass an upload on, so each must refuse it and say why."""

@@ -4,6 +4,7 @@ import unittest
 
 import checker
 import figures
+import peaks
 import witness
 from history import History
 
@@ -15,7 +16,13 @@ REPORT = {"run": "r", "events": 2, "verdicts": [HELD]}
 PROBLEMS = [{"code": "truncated", "line": 3}]
 SAMPLE = dict(kind="small", truth={"two": "held"}, reports={"s": REPORT}, witnesses=[[QUERY, {"a": 1, "b": 1}]])
 SAMPLE.update(exits={"s": 1}, proofs={"s": "verified"})
+MEASURED = dict(HELD, name="most", query="highest 7", status="measured", value=7)
+FAILED = {"name": peaks.UNLUCKY, "query": "lowest 7", "status": "failed", "error": {"message": "a bug"}}
+PEAKS_REPORT = {"run": "p", "verdicts": [MEASURED, dict(MEASURED, name=peaks.UNLUCKY, query="lowest 7")]}
+PEAKS = dict(kind="peaks", truth={}, peaks={"most": 7, peaks.UNLUCKY: 7}, reports={"s": PEAKS_REPORT})
+PEAKS.update(witnesses=[[query, {"a": 1, "b": 1}] for query in ("highest 7", "lowest 7")])
 SAMPLES = {
+    "peaks": dict(PEAKS, name="peaks"),
     "good": dict(SAMPLE, name="good"),
     "other": dict(SAMPLE, name="other"),
     "bad": dict(name="bad", kind="broken", truth={"rejected": "truncated"}, reports={"s": {"rejected": PROBLEMS}}),
@@ -27,6 +34,35 @@ READ = dict(run="r", suite="s", status=200, closing=False)
 
 def summary(status, runs, count=1):
     return {"queries": [{"name": "two", "counts": {status: count}, "runs": {status: runs}}]}
+
+
+def spread(**changes):
+    query = {"name": "most", "counts": {"measured": 1}, "runs": {"measured": ["p"]}, "peak": {"runs": 1, "min": 7, "max": 7}}
+    return dict(reply={"runs": 1, "queries": [{**query, **changes}]})
+
+
+def sometimes(**changes):
+    query = {"name": "rare", "expect": "sometimes", "counts": {"never_held": 2}, "runs": {}, "unreached": True}
+    return dict(reply={"runs": 2, "queries": [{**query, **changes}]})
+
+
+def peaks_report(*verdicts):
+    return dict(reply=dict(PEAKS_REPORT, verdicts=list(verdicts)))
+
+
+def night(run, suite, batch, question):
+    """An upload, and the report that shows which text it was checked against."""
+    upload = dict(op="night_upload", run=run, suite=suite, batch=batch, status=201)
+    return {f"upload {run}": upload, run: dict(op="night_report", run=run, suite=suite, status=200, **answering(question))}
+
+
+def answering(question):
+    return dict(reply={"verdicts": [{"name": question}]})
+
+
+def issues(muted, merged):
+    first = {"id": "i", "muted": bool(muted), "note": muted, "merged": []}
+    return dict(reply={"issues": [first, {"id": "k", "muted": False, "merged": [{"id": "j", "note": merged}] if merged else []}]})
 
 
 # One call after another, with nothing wrong.
@@ -67,7 +103,7 @@ SOUND = {
     "freeze": dict(op="freeze", awake=["u"]),
     "tolerable": dict(op="tolerable", why="one was down", start=0),
     "replicas": dict(op="replicas", runs=1, compared=1, moved={}),
-    "hung disk": dict(op="hung_disk", member=False, jobs=[]),
+    "hung disk": dict(op="hung_disk", member=False, jobs=[], successors=["m1"]),
     "zones": dict(op="zones", crowded={}),
     "overload": dict(op="overload", what="uploads", limit=2, taken=2, odd=[], survived=True),
     "retention": dict(op="retention", seconds=2.7),
@@ -105,6 +141,38 @@ SOUND = {
     "read member": dict(READ, op="logs", run="g", status=404, **PROBLEM),
     "annotated": dict(op="describe", run="r", status=200, reply={"pinned": True, "tags": {"owner": "me"}}),
     "drain": dict(op="drain", exits=[0, 0]),
+    "graceful stop": dict(op="graceful_stop", machine="m0"),
+    "second cluster": dict(op="second_cluster", exits=[2, 2], ready=False),
+    "displaced": dict(op="displacement", exits=[0, 0], silent=[]),
+    "unlucky": dict(UPLOAD, run="p", sample="peaks", batch="peaks", status=201),
+    "failed": dict(READ, op="report", run="p", **peaks_report(MEASURED, FAILED)),
+    "mended": dict(op="failing_question", runs=["p"], lasts_from="unlucky"),
+    "retry": dict(op="check", run="p", suite="s", status=202),
+    "measured": dict(READ, op="report", run="p", reply=PEAKS_REPORT, closing=True),
+    "measured logs": dict(READ, op="logs", run="p", tar="good tar", closing=True),
+    "spread": dict(op="summary", batch="peaks", suite="s", status=200, **spread()),
+    "sometimes": dict(op="summary", batch="none", suite="s", status=200, **sometimes(counts={}, unreached=False)),
+    "define": dict(op="define", suite="n", question="first", status=201),
+    **night("first of a batch", "n", "monday", "first"),
+    "draft": dict(op="draft", suite="n", question="strangers", status=201, reply={"suite": "n@draft"}),
+    **night("stranger's", "n@draft", "monday", "strangers"),
+    "stranger's submit": dict(op="strangers_submit", status=0, **answering("strangers")),
+    **night("after a draft", "n", None, "first"),
+    "edit": dict(op="define", suite="n", question="edited", status=201),
+    **night("same batch", "n", "monday", "first"),
+    **night("next batch", "n", "tuesday", "edited"),
+    "mute": dict(op="mute", suite="t", issue="i", note="old", status=204),
+    "mute again": dict(op="mute", suite="t", issue="i", note="new", status=204),
+    "merge": dict(op="merge", suite="t", issue="j", note="same", status=204),
+    "triaged": dict(op="issues", suite="t", status=200, **issues("new", "same")),
+    "unmute": dict(op="mute", suite="t", issue="i", note=None, status=204),
+    "unmuted": dict(op="issues", suite="t", status=200, **issues(None, "same")),
+    "stored early": dict(UPLOAD, run="l", suite=None, batch=None, status=201),
+    "checked early": dict(op="check", run="l", suite="s", status=202),
+    "overtaking cancel": dict(op="cancel", run="l", job="s", status=204),
+    "late upload": dict(UPLOAD, run="l", batch=None, status=200, lasts_from="checked early", arrived=0),
+    "still cancelled": dict(READ, op="report", run="l", reply=dict(REPORT, verdicts=[CANCELLED])),
+    "overtaking delete": dict(op="delete", run="l", status=204),
     "its logs": dict(READ, op="logs", run="e", tar="good tar", closing=True),
     "found again": dict(READ, op="report", run="e", reply=dict(REPORT, run="e"), closing=True),
     "last logs": dict(READ, op="logs", tar="good tar", closing=True),
@@ -185,7 +253,51 @@ BREACHES = {
         ("summary", dict(reply=summary("cancelled", ["r"]))),
         ("cancel late query", dict(lasts_from="cancel late query")),
     ],
-    "delete_stops_what_is_unfinished": [("cancelled", saying(status="running")), ("resume", dict(suite="t")), ("cancel", dict(status=404))],
+    "delete_stops_what_is_unfinished": [
+        ("cancelled", saying(status="running")),
+        ("resume", dict(suite="t")),
+        ("cancel", dict(status=404)),
+        ("still cancelled", saying(status="running")),
+    ],
+    "peaks_are_exact": [
+        ("measured", peaks_report(dict(MEASURED, value=6))),
+        ("spread", spread(peak=None)),
+        ("spread", spread(peak={"runs": 1, "min": 7, "max": 8})),
+    ],
+    "sometimes_fails_only_a_whole_batch": [("sometimes", sometimes(unreached=False)), ("sometimes", sometimes(counts={"never_held": 1, "running": 1}))],
+    "only_a_failure_of_the_tool_is_failed": [
+        ("running", saying(status="failed")),
+        ("failed", peaks_report(dict(MEASURED, status="failed"), FAILED)),
+        ("failed", peaks_report(dict(MEASURED, status="running"), FAILED)),
+        ("failed", peaks_report(MEASURED, dict(FAILED, error=None))),
+        ("failed", peaks_report(MEASURED, dict(FAILED, status="running"))),
+        ("measured", peaks_report(MEASURED, FAILED)),
+    ],
+    "a_bare_name_is_never_swapped": [
+        ("stranger's", answering("first")),
+        ("stranger's submit", answering("first")),
+        ("after a draft", answering("strangers")),
+        ("after a draft", answering("edited")),
+        ("same batch", answering("edited")),
+        ("edit", dict(status=0, failure="ConnectionRefusedError()")),
+        ("next batch", answering("first")),
+        ("next batch", dict(status=404)),
+    ],
+    "mutes_and_merges_are_kept": [
+        ("triaged", issues("old", "same")),
+        ("triaged", issues(None, "same")),
+        ("triaged", issues("new", None)),
+        ("triaged", dict(status=404, reply={})),
+        ("unmuted", issues("new", "same")),
+        ("merge", dict(status=404)),
+    ],
+    "a_graceful_stop_ends_in_time": [("graceful stop", dict(start=0))],
+    "a_bucket_has_one_cluster": [
+        ("second cluster", dict(exits=[2, 0])),
+        ("second cluster", dict(ready=True)),
+        ("displaced", dict(exits=[0, 2])),
+        ("displaced", dict(silent=["u"])),
+    ],
     "endless_work_starves_no_upload": [("endless work", dict(undecided=["r"])), ("endless work", dict(running=39))],
     "unwanted_work_ends": [("unwanted work", dict(after=True)), ("unwanted work", dict(before=False))],
     "a_rebuild_restores_the_catalog": [
@@ -223,7 +335,7 @@ BREACHES = {
     "no_majority_means_503": [("freeze", dict(start=0))],
     "tolerable_faults_stop_nothing": [("tolerable", dict(start=5)), ("tolerable", dict(end=13))],
     "healthy_replicas_keep_their_runs": [("replicas", dict(moved={"r": []})), ("replicas", dict(compared=0)), ("replicas", dict(runs=0, compared=0))],
-    "a_node_whose_disk_hangs_gives_up_its_jobs": [("hung disk", dict(member=True)), ("hung disk", dict(jobs=["r"]))],
+    "a_node_whose_disk_hangs_gives_up_its_jobs": [("hung disk", change) for change in (dict(member=True), dict(jobs=["r"]), dict(successors=[]))],
     "copies_are_in_different_zones": [("zones", dict(crowded={"r": []}))],
     "overload_is_refused": [("overload", change) for change in (dict(taken=3), dict(taken=0), dict(odd=["500"]), dict(survived=False))],
     "replies_follow_the_contract": [
@@ -268,6 +380,8 @@ class CheckerTest(unittest.TestCase):
     def test_a_call_without_an_answer_may_take_effect_late(self):
         self.assertEqual(broken_by("resume", dict(status=0)), set())
         self.assertEqual(broken_by("cancel", dict(status=0)), set())
+        self.assertEqual(broken_by("edit", dict(status=0)), set())
+        self.assertEqual(broken_by("unmute", dict(status=0)), set())
 
     def test_a_silence_lasts_until_the_next_acknowledgement(self):
         self.assertEqual(figures.longest_silence([0, 11, 12, 30], 10, 15), 18)

@@ -74,6 +74,13 @@ class Run:
 
     def confirms(self, query, cut, skew=None):
         """Whether `cut` names every process, is consistent, and makes the query's predicate true."""
+        return self.is_consistent(cut, skew) and self.value(query.split(None, 1)[1], cut, skew) is True
+
+    def value(self, expression, cut, skew=None):
+        ended = all(cut[process] == len(log) for process, log in self.events.items())
+        return eval(expression, self._names(cut, ended, skew))
+
+    def is_consistent(self, cut, skew=None):
         if set(cut) != set(self.events) or any(not 0 <= cut[p] <= len(self.events[p]) for p in cut):
             return False
         inside = [event for p in cut for event in self.events[p][: cut[p]]]
@@ -85,7 +92,7 @@ class Run:
             latest, earliest = (pick((e["ts"] for e in side if "ts" in e), default=None) for pick, side in ((max, inside), (min, outside)))
             if None not in (latest, earliest) and latest > earliest + Decimal(str(skew)):
                 return False
-        return eval(query.split(None, 1)[1], self._names(cut, ended=not outside, skew=skew)) is True
+        return True
 
     def _states(self, process, count):
         """States 0 to `count`."""
