@@ -11,7 +11,7 @@ import java.util.Optional;
  * few steps, since any schedule would do as evidence too, and the next rule tries some.
  */
 public final class NeverTrueRule implements Rule<DefinitelyGoal> {
-  private static final int PASSES = 100;
+  private static final int PASSES = 10;
 
   @Override
   public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
