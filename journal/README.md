@@ -29,6 +29,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [joins](joins.md) | invariants about one shard, key or message, decided as a database would |
 | | [pruning](pruning.md) | which rules stay, and why none counts on its place in the table |
 | | [writing-out-history](writing-out-history.md) | maps and earlier states as step functions, and sums whose products cancel |
+| | [conservation](conservation.md) | laws by induction over events, and loops that visit only a key's holders |
 | | [bounded-skew](bounded-skew.md) | a bound on clocks as one more process, of ticks |
 | | [search](search.md) | the bounded search, for what no fast method decides |
 | | [spreading-a-search](spreading-a-search.md) | units that divide themselves, and a record of them that shows when the space is covered |

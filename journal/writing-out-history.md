@@ -39,6 +39,8 @@ numbers of values. So does a join of `events` with `events`. Those are the join 
 
 ## Sums of products
 
+This was later replaced by [induction over events](conservation.md).
+
 The bank's total subtracts what one shard has committed and no other has. Written out, that was a sum with half a million parts,
 each addend a product of conditions on two processes, which no rule decides. But with x and y for the two commits, the debit adds
 -a·x·(1 - y) and the credit a·y·(1 - x), and the products cancel. `ProductElimination` writes such addends as polynomials in "event e

@@ -1,0 +1,82 @@
+# Conservation laws
+
+## The problem
+
+"Is the money conserved?" is the first thing that anyone asks of a payments system, and on Tollgate it was what the engine did worst. At 0a21eca, on
+512 processes and 2 million events:
+
+| law | took | and ended |
+| --- | --- | --- |
+| for each account, with rights in flight (`q03`) | 20 to 33 s, in a join that gave up and then a search | `never_held`, which the checker could not confirm |
+| from outboxes through a log to replicated ledgers (`q35`) | 2 s | `incomplete`: too large to write out. On a buggy run too, where it is true at the last cut |
+| `credit_conserved` of payments, when broken | 0.1 s | a witness of all 2 million events |
+
+We had one special case: `ProductElimination` wrote a sum of products as a polynomial of degree two in "event e is in the cut". It did the bank's
+total, and could not do a maximum over three ledgers. See [writing-out-history](writing-out-history.md).
+
+## The idea
+
+Fix a topological order. Every cut but the empty one has a last event e. The cuts whose last event is e lie in a box, between e's causal past and all
+events before e. If e changes a sum by one amount at all consistent cuts of its box, and so does every other event, then the sum at any cut is its first
+value plus the amounts of the cut's events. For a law all amounts are 0. The first event whose amount is not 0 broke it, and that event's past is the witness.
+
+The design's trial proved only "F is never other than c", with a term language, bounds and clocks of its own: 1,678 lines, 1.1 to 2.0 s for `q03` and 7.6 s
+for `q35`, with no skew and no checker.
+
+## What I chose
+
+**It is a rewriting, and not a pattern.** `LawRule` replaces a sum by its value, or by its linear form, and lets the formula fold. So `a > b or a < b`,
+`abs(a - b) > 0`, `not in [0]`, one side of a law, a guard, a disjunction and `definitely` need no case of their own. It also covers what the polynomials did, which
+are gone. A third system, whose questions were written blind, gave a use that I had not foreseen: a count of jobs that are open at a shop and queued at a scheduler is linear,
+because the one interval lies inside the other, and a flow then bounds it.
+
+**The proof has no data.** The claim does not depend on the order, so the checker makes its own sweep. `invariant` is the same for "no event makes this true".
+
+**The engine's own parts.** The graph is the search's (`FormulaCompiler`, `ProgramNodes`), and so is the interval arithmetic. A skew is one more process of ticks, so
+it needed no line. The trial streamed exact vector clocks in a second pass. I start from the event's own receipts and ask `Reachability` only about cells whose
+range blurs a change. That is 6% of `q35` and 12% of `bank_total`, and there is one pass. I did not build the clocks to compare.
+
+**Saying no is cheap.** A sum is tried only if it has one value at three cuts, or the least change would turn its comparison, or it has a product for each of many keys.
+Functions of different processes can't cancel, so plain sums are passed over at sight. A sum is dropped at its first change, and after eight such the sweep ends.
+
+## Writing out was half of the work
+
+`q35` has 350,000 addends. Each of these was needed to get it under the memory limit:
+
+| change | without it |
+| --- | --- |
+| a loop over processes visits a key's holders, and binds its body once, with the entries absent, for all others | 90 ledgers for each record |
+| an inner aggregate is shared by all keys that give it the same arguments, such as `r // 1000000` | a maximum for each record, so that no watermark is shared |
+| `all(l.applied[..] <= r for l in ...)` becomes a comparison with that shared maximum | that spelling was `incomplete` |
+| a busy entry is built once, and a rising one is compared with a number by binary search | a thousand steps for each record |
+| a total that the query repeats is bound once | two spellings were `incomplete` |
+
+The trial found the holders by trying the body on a stand-in process. In our translator that would have needed an "unknown" value in every factory.
+Replacing the entries by their zeros in the syntax tree needs none.
+
+## Invariants
+
+With joins switched off, I tried the induction on every `possibly` of payments and on 31 of Tollgate's. It was far better than I expected: `committed_on_quorum` took 2.5 s,
+`q14` 2.8 s and `q46` 9 s, all cold, and most others well under a second. It failed on what is too large to write out (`log_matching`), and wasted 3 to 4 s on each
+wide sum. So it is the rule for 32 or more disjuncts over 3 to 16 processes, judged by a sample of 16. A join still comes first, since it writes nothing out.
+
+## Wrong guesses
+
+- I let a join have a law for each key first, as before. It spent 14 to 18 s before it gave up. `BalanceRule` now goes first, and twice it did not see a spelling
+  (`not in [0]`, and `max(abs(..))`). It is the one place where the text still matters, and only for the time.
+- When a per-key law is broken and only one side is asked, there may be no witness. I sent that back to the join, for 20 s. The few keys that are left take 2 s by the other rules.
+- I counted the first change of a sum as a failed witness even where I wanted its linear form, so the ninth such sum ended the sweep.
+- Induction took over "two lease holders while n7 is busy", with a disjunct for each pair, and was five times slower than the sweep of the guards.
+- A law that holds only once all processes have reached some period is no job for induction. From the guard's least cut on, its changes cancel, which `linear` now sees.
+
+## What it does not do
+
+- One side of a law that is broken in the other direction, across watermarks, is a bound on a sum that is not linear. On the buggy Tollgate run `q35` with `<` is `incomplete`.
+- Groups of addends are judged apart, so changes that cancel only through the order between two groups are missed. The sum then stays as it was.
+- `bank_total` is no faster in the engine than the polynomials were, about 0.7 s warm, and the new code costs more to compile.
+- The engine grew: about 2,300 lines came and 750 went. `weaken`, `factor` and `staircase` stay, since committed queries need them for sums that are not linear.
+
+## How it is tested
+
+`EventInductionTest` compares the amounts with the sum at every cut of random runs, and also requires that a linear sum is found to be so. `ConservationLawsTest` asks
+five laws of a small pipeline in 21 spellings, against brute force, with and without skew, and checks that a witness is the least cut of the first guilty event.
