@@ -80,9 +80,12 @@ final class ExpressionTranslator {
     }
     Map<List<Term>, T> results = new HashMap<>();
     return () -> {
-      List<Term> key = outerReads.stream().map(Supplier::get).toList();
-      if (!key.stream().allMatch(Term.Constant.class::isInstance)) {
-        return plain.get();
+      List<Term> key = new ArrayList<>(outerReads.size());
+      for (Supplier<Term> read : outerReads) {
+        key.add(read.get());
+        if (!(key.getLast() instanceof Term.Constant)) {
+          return plain.get();
+        }
       }
       return results.computeIfAbsent(
           key,

@@ -9,9 +9,11 @@ import io.cutcheck.trace.MapVariable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -104,11 +106,16 @@ final class KeyAggregate {
     int first = map.first(state.process());
     int end = map.first(state.process() + 1);
     formulas.meter().charge(4L * (end - first));
-    int[] sorted = IntStream.range(first, end).map(map::key).sorted().toArray();
-    return IntStream.range(0, sorted.length)
-        .filter(at -> at == 0 || sorted[at] != sorted[at - 1])
-        .map(at -> sorted[at])
-        .toArray();
+    int[] keys = new int[end - first];
+    Arrays.setAll(keys, at -> map.key(first + at));
+    IntArrays.radixSort(keys);
+    int count = 0;
+    for (int key : keys) {
+      if (count == 0 || key != keys[count - 1]) {
+        keys[count++] = key;
+      }
+    }
+    return Arrays.copyOf(keys, count);
   }
 
   private void add(int key, BoundState state, Accumulator result) {

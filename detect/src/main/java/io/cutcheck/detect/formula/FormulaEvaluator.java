@@ -122,13 +122,22 @@ public final class FormulaEvaluator {
       case Term.Remainder(Term dividend, long divisor) -> Math.floorMod(valueOf(dividend), divisor);
       case Term.Choice(Formula condition, Term then, Term otherwise) ->
           valueOf(isTrue(condition) ? then : otherwise);
-      case Term.Extreme(boolean greatest, List<Term.Option> options) ->
-          options.stream()
-              .filter(option -> isTrue(option.guard()))
-              .mapToLong(option -> valueOf(option.value()))
-              .reduce(greatest ? LocalOperation.MAX : LocalOperation.MIN)
-              .orElse(0);
+      case Term.Extreme extreme -> extreme(extreme);
     };
+  }
+
+  private long extreme(Term.Extreme extreme) {
+    LocalOperation better = extreme.greatest() ? LocalOperation.MAX : LocalOperation.MIN;
+    boolean found = false;
+    long best = 0;
+    for (Term.Option option : extreme.options()) {
+      if (isTrue(option.guard())) {
+        long value = valueOf(option.value());
+        best = found ? better.applyAsLong(best, value) : value;
+        found = true;
+      }
+    }
+    return best;
   }
 
   private long inFlight(InFlightSum flight) {

@@ -100,6 +100,16 @@ public final class FormulaFactory {
   }
 
   public Formula and(Formula left, Formula right) {
+    // A loop over keys does this for each, so the commonest cases make no lists.
+    if (left instanceof Truth(boolean holds)) {
+      return holds ? right : left;
+    }
+    if (left instanceof Local(StepFunction one)
+        && right instanceof Local(StepFunction other)
+        && one != other
+        && one.process() == other.process()) {
+      return of(locals.apply(LocalOperation.MIN, one, other));
+    }
     return join(true, List.of(left, right));
   }
 

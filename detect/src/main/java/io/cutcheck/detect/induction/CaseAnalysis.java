@@ -23,6 +23,8 @@ final class CaseAnalysis {
 
   private static final int GREATEST_DEPTH = 200;
   private static final int WORK_PER_CASE = 20;
+  private static final int MOST_FRUITLESS = 8;
+  private static final int FEW_LINKS = 2;
 
   private final CellGraph graph;
   private final ChangeMarks marks;
@@ -32,10 +34,13 @@ final class CaseAnalysis {
   private final IntFunction<Range> changeOf;
   private final Meter meter;
 
-  /** The present group's change in its first case, which has the box's least cut. */
+  /** The present group's change in its first consistent case. */
   private Range expected;
 
   private int[] deviation;
+
+  /** How often in a row the past told nothing new, since a case last proved inconsistent. */
+  private int fruitless;
 
   /** If {@code ofConditions}, each sum is a single condition that was false before the event. */
   CaseAnalysis(
@@ -61,7 +66,7 @@ final class CaseAnalysis {
     Range total = Range.of(0);
     for (int link = marks.firstLink(sum); link != ChangeMarks.END; link = marks.nextLink(link)) {
       Range change = changeAt(link);
-      while (!change.isSingle() && learnPast(link)) {
+      while (!change.isSingle() && isPastWorthLearning() && learnPast(link)) {
         change = changeAt(link);
       }
       if (change.isSingle()) {
@@ -70,11 +75,8 @@ final class CaseAnalysis {
         unknown.add(link);
       }
     }
-    for (Group group : groupsOf(unknown)) {
-      expected = null;
-      boolean same = isSameInEveryCase(group.links);
-      bounds.forget();
-      if (!same) {
+    for (IntList group : groupsOf(unknown)) {
+      if (!hasOneChange(group, true) && !hasOneChange(group, false)) {
         return OptionalLong.empty();
       }
       total = total.plus(expected);
@@ -85,6 +87,13 @@ final class CaseAnalysis {
   /** After no change was found: a cut at which some of it differs from that at the least cut. */
   Optional<int[]> deviation() {
     return Optional.ofNullable(deviation);
+  }
+
+  private boolean hasOneChange(IntList links, boolean highestFirst) {
+    expected = null;
+    boolean same = isSameInEveryCase(links, highestFirst);
+    bounds.forget();
+    return same;
   }
 
   private Range changeAt(int link) {
@@ -100,10 +109,22 @@ final class CaseAnalysis {
     if (news) {
       bounds.forget();
     }
+    fruitless = news ? 0 : fruitless + 1;
     return news;
   }
 
-  private List<Group> groupsOf(IntList links) {
+  /**
+   * Where the cells that vary belong to concurrent events, as the two sides of a transfer do,
+   * looking into the past finds nothing, at the price of a walk. The cases are right without it.
+   */
+  private boolean isPastWorthLearning() {
+    return fruitless < MOST_FRUITLESS;
+  }
+
+  private List<IntList> groupsOf(IntList links) {
+    if (links.size() <= FEW_LINKS) {
+      return links.isEmpty() ? List.of() : List.of(links);
+    }
     List<Group> groups = new ArrayList<>(0);
     for (int at = 0; at < links.size(); at++) {
       Group joined = new Group(new BitSet(), IntArrayList.of(links.getInt(at)));
@@ -120,12 +141,17 @@ final class CaseAnalysis {
       }
       groups.add(joined);
     }
-    return groups;
+    List<IntList> linksOfGroups = new ArrayList<>();
+    groups.forEach(group -> linksOfGroups.add(group.links));
+    return linksOfGroups;
   }
 
-  private boolean isSameInEveryCase(IntList links) {
+  /**
+   * The highest case has the frontier, so if it comes first, order matters only for a case that
+   * differs. If the lowest does, a case that differs is the {@link #deviation}.
+   */
+  private boolean isSameInEveryCase(IntList links, boolean highestFirst) {
     meter.charge(WORK_PER_CASE + (long) box.depth() * box.depth());
-    bounds.forget();
     Range total = Range.of(0);
     int unknown = -1;
     for (int at = 0; at < links.size(); at++) {
@@ -133,7 +159,11 @@ final class CaseAnalysis {
       unknown = change.isSingle() ? unknown : links.getInt(at);
       total = total.plus(change);
     }
-    if (total.equals(expected) || !box.hasConsistentCut()) {
+    if (total.equals(expected)) {
+      return true;
+    }
+    if ((expected != null || !highestFirst) && !box.hasConsistentCut()) {
+      fruitless = 0;
       return true;
     }
     if (total.isSingle() && expected == null) {
@@ -141,12 +171,18 @@ final class CaseAnalysis {
       return true;
     }
     if (unknown < 0) {
-      deviation = box.leastCut();
+      deviation = highestFirst ? null : box.leastCut();
       return false;
     }
     IntList cells = varying.behind(marks.addend(unknown));
     return !cells.isEmpty()
         && box.depth() < GREATEST_DEPTH
-        && box.inBothHalves(cells.getInt(0), () -> isSameInEveryCase(links));
+        && box.inBothHalves(
+            cells.getInt(0),
+            highestFirst,
+            () -> {
+              bounds.forget();
+              return isSameInEveryCase(links, highestFirst);
+            });
   }
 }

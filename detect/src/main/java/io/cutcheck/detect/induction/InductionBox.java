@@ -113,21 +113,24 @@ final class InductionBox {
 
   /**
    * Halves the box at a step of a cell that varies in it, and says whether a test holds in both
-   * halves. The lower one is first.
+   * halves.
    */
-  boolean inBothHalves(int node, BooleanSupplier test) {
+  boolean inBothHalves(int node, boolean higherFirst, BooleanSupplier test) {
     StepFunction cell = graph.cell(node);
     int other = cell.process();
     int middle = cell.start((cell.stepAt(low(other)) + lastStep(node) + 1) >>> 1);
     int low = assumedLow[other];
     int high = assumedHigh[other];
     assumed.add(other);
-    assumedHigh[other] = middle - 1;
-    boolean holds = test.getAsBoolean();
-    assumedHigh[other] = high;
-    assumedLow[other] = middle;
-    holds = holds && test.getAsBoolean();
+    boolean holds = true;
+    for (int half = 0; half < 2 && holds; half++) {
+      boolean higher = higherFirst == (half == 0);
+      assumedLow[other] = higher ? middle : low;
+      assumedHigh[other] = higher ? high : middle - 1;
+      holds = test.getAsBoolean();
+    }
     assumedLow[other] = low;
+    assumedHigh[other] = high;
     assumed.popInt();
     return holds;
   }

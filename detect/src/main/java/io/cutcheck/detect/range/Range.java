@@ -6,8 +6,20 @@ import io.cutcheck.query.Relation;
 public record Range(long least, long greatest) {
   public static final Range ALL = new Range(Long.MIN_VALUE, Long.MAX_VALUE);
 
+  // Most ranges are of conditions, or of changes that are none, so these are made only once.
+  private static final Range ZERO = new Range(0, 0);
+  private static final Range ONE = new Range(1, 1);
+  private static final Range ZERO_OR_ONE = new Range(0, 1);
+
   public static Range of(long value) {
-    return new Range(value, value);
+    return between(value, value);
+  }
+
+  private static Range between(long least, long greatest) {
+    if ((least | greatest) >>> 1 == 0) {
+      return greatest == 0 ? ZERO : least == 0 ? ZERO_OR_ONE : ONE;
+    }
+    return new Range(least, greatest);
   }
 
   public static boolean sumOverflows(long a, long b) {
@@ -38,6 +50,9 @@ public record Range(long least, long greatest) {
   }
 
   public Range times(long factor) {
+    if (factor == 1 || isZero()) {
+      return this;
+    }
     if (productOverflows(least, factor) || productOverflows(greatest, factor)) {
       return ALL;
     }
@@ -51,9 +66,12 @@ public record Range(long least, long greatest) {
   }
 
   public Range plus(Range other) {
+    if (isZero() || other.isZero()) {
+      return isZero() ? other : this;
+    }
     return sumOverflows(least, other.least) || sumOverflows(greatest, other.greatest)
         ? ALL
-        : new Range(least + other.least, greatest + other.greatest);
+        : between(least + other.least, greatest + other.greatest);
   }
 
   public Range minus(Range other) {
@@ -75,16 +93,24 @@ public record Range(long least, long greatest) {
 
   /** The range of a comparison's truth, as 0 or 1. */
   public Range compared(Relation relation, Range other) {
-    return new Range(always(relation, other) ? 1 : 0, always(relation.opposite(), other) ? 0 : 1);
+    return between(always(relation, other) ? 1 : 0, always(relation.opposite(), other) ? 0 : 1);
   }
 
   /** The values in both, of which there must be one. */
   public Range meet(Range other) {
-    return new Range(Math.max(least, other.least), Math.min(greatest, other.greatest));
+    return covers(other)
+        ? other
+        : between(Math.max(least, other.least), Math.min(greatest, other.greatest));
   }
 
   public Range join(Range other) {
-    return new Range(Math.min(least, other.least), Math.max(greatest, other.greatest));
+    return covers(other)
+        ? this
+        : between(Math.min(least, other.least), Math.max(greatest, other.greatest));
+  }
+
+  private boolean covers(Range other) {
+    return least <= other.least && other.greatest <= greatest;
   }
 
   /** Whether every value in this range is so related to every value in the other. */

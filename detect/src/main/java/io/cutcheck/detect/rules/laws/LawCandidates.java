@@ -10,6 +10,7 @@ import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.query.Modality;
 import io.cutcheck.query.Relation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -61,10 +62,16 @@ final class LawCandidates {
             .toList();
   }
 
-  static List<Candidate> in(Formula formula, PlanningContext context) {
+  /** None if an end of the run settles the question. */
+  static List<Candidate> in(Formula formula, Modality modality, PlanningContext context) {
     LawCandidates candidates = new LawCandidates(context);
     candidates.search(formula, false);
-    return candidates.found;
+    boolean settled =
+        candidates.found.isEmpty()
+            || candidates.atStart.isTrue(formula)
+            || modality == Modality.DEFINITELY && candidates.later.getLast().isTrue(formula);
+    candidates.chargeEvaluations();
+    return settled ? List.of() : candidates.found;
   }
 
   /** {@code onEdge}: the part is inside a comparison that the least change may turn. */

@@ -32,10 +32,8 @@ public final class LawRule implements Rule<WrittenGoal> {
   public Optional<Conclusion> apply(WrittenGoal goal, PlanningContext context) {
     Formula formula = goal.formula();
     boolean possibly = goal.modality() == Modality.POSSIBLY;
-    List<Candidate> candidates = LawCandidates.in(formula, context);
-    if (candidates.isEmpty()
-        || context.isTrue(formula, goal.order().least())
-        || !possibly && context.isTrue(formula, goal.order().greatest())) {
+    List<Candidate> candidates = LawCandidates.in(formula, goal.modality(), context);
+    if (candidates.isEmpty()) {
       return Optional.empty();
     }
     Map<Object, Object> replacements = new IdentityHashMap<>();
