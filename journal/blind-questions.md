@@ -114,3 +114,21 @@ in one order of loops only.
 
 A wrong guess: that one run of each spelling would do on a busy machine. The same work took three times as long from one minute to the
 next, which listed 30 faults where there were 13. Use an idle machine, or `--repeats`.
+
+### Afterwards
+
+These figures are of a5ff263, whose rules were changed for these very questions. As before, they show only that the gaps could be
+closed. They are of one run each, on a busy machine, so the seconds can't be set against those above.
+
+| | blind, at 82fcb96 | afterwards, at a5ff263 |
+| --- | --- | --- |
+| healthy: decided, and confirmed in full | 59, 56 | 60, 60, in 55 s |
+| buggy: decided, and confirmed in full | 58, 58 | 59, 59, in 61 s |
+| contradict a known answer | none | none |
+| spellings that miss the bar on healthy runs | 13 | 2 |
+
+All four losses were made good. What was left at that commit:
+
+- `surely_stock_on_the_road` is `incomplete` on the buggy run.
+- Spellings 1 and 2 of `two_workers_one_job` are decided, but the checker gives up on them after 16 s.
+- On the buggy runs, spelling 2 of `credits_per_shop` and of `in_doubt_time` took 1.8 s, against 0.4 and 0.5 s.
