@@ -51,9 +51,6 @@ public final class Verifier {
   /** A verdict without a proof gets this much less, since more rarely helps. */
   private static final int UNAIDED_SHARE = 4;
 
-  private static final long FREE_STEPS = 20_000_000;
-  private static final long FREE_STEPS_AN_EVENT = 150;
-
   private final Run run;
   private final JoinChecker joins;
   private final GroundingCache groundings;
@@ -74,7 +71,8 @@ public final class Verifier {
     this.groundings = new GroundingCache(joins.columns());
     this.steps = Math.min(steps, Long.MAX_VALUE / 8);
     this.freeSteps =
-        Math.min(steps, FREE_STEPS) + FREE_STEPS_AN_EVENT * ((long) run.events() + run.messages());
+        Math.min(steps, CheckerLimits.FREE_STEPS)
+            + CheckerLimits.FREE_STEPS_AN_EVENT * ((long) run.events() + run.messages());
   }
 
   /** The steps that the checker may take on any question, beyond its budget. */

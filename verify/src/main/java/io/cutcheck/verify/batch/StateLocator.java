@@ -35,22 +35,26 @@ final class StateLocator {
   }
 
   void locate(RowBatch batch) {
-    if (term.source() != StatePath.Source.NAME) {
+    if (term.name() instanceof Name.Messages) {
       locateEnds(batch.members(slot), batch.size);
       return;
     }
     processes = batch.members(slot);
-    if (term.back() == 0) {
+    if (term.source() == StatePath.Source.RANGE_START) {
+      shift(batch.from(slot), 0, from, batch.size);
+    } else if (term.source() == StatePath.Source.RANGE_END) {
+      shift(batch.to(slot), -1, from, batch.size);
+    } else if (term.back() == 0) {
       from = batch.from(slot);
       to = batch.to(slot);
     } else {
-      shift(batch.from(slot), from, batch.size);
-      shift(batch.to(slot), to, batch.size);
+      shift(batch.from(slot), term.back(), from, batch.size);
+      shift(batch.to(slot), term.back(), to, batch.size);
     }
   }
 
-  private void shift(int[] states, int[] shifted, int count) {
-    for (int row = 0, back = term.back(); row < count; row++) {
+  private static void shift(int[] states, int back, int[] shifted, int count) {
+    for (int row = 0; row < count; row++) {
       shifted[row] = Math.max(0, states[row] - back);
     }
   }

@@ -243,8 +243,11 @@ public final class FormulaBuilder {
     };
   }
 
-  /** "x if c else 0" adds x where c holds. */
+  /** "x if c else 0" adds x where c holds, and a sum of sums is one sum. */
   private static JoinFormula sum(Block members, JoinFormula body) {
+    if (body instanceof Aggregate inner && inner.fold() == Fold.SUM) {
+      return new Aggregate(Fold.SUM, members.and(inner.members()), inner.value());
+    }
     return body instanceof Operation(Operator operator, List<JoinFormula> parts)
             && operator == Operator.CHOICE
             && parts.getLast().equals(Constant.FALSE)
@@ -306,7 +309,7 @@ public final class FormulaBuilder {
               namedProcesses.computeIfAbsent(
                   it.process(),
                   text -> states(null, Name.Tense.CURRENT, new int[] {run.named(text)})));
-      case Expr.StateRef.Previous it -> state(it.state(), scope).shifted(1);
+      case Expr.StateRef.Previous it -> state(it.state(), scope).previous();
       case Expr.StateRef.Sender it ->
           new StatePath(scope.get(it.message()), StatePath.Source.SENDER, 0);
       case Expr.StateRef.Receiver it ->

@@ -4,11 +4,15 @@ package io.cutcheck.verify.formula;
  * A state that is reached through a name. The receiver of a lost message is one beyond the last
  * state of its destination, so no cut has it.
  *
- * @param back how often {@code prev} is applied; -1 for the next state
+ * @param back how often {@code prev} is applied
  */
 public record StatePath(Name name, Source source, int back) {
   public enum Source {
     NAME,
+    /** The first state of the range that the name is bound to. */
+    RANGE_START,
+    /** The state after its last, which may be one beyond the log. */
+    RANGE_END,
     SENDER,
     RECEIVER
   }
@@ -17,7 +21,7 @@ public record StatePath(Name name, Source source, int back) {
     return new StatePath(name, Source.NAME, 0);
   }
 
-  public StatePath shifted(int further) {
-    return new StatePath(name, source, back + further);
+  public StatePath previous() {
+    return new StatePath(name, source, back + 1);
   }
 }

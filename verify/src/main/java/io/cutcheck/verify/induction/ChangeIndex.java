@@ -2,6 +2,7 @@ package io.cutcheck.verify.induction;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimitReached;
+import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Extreme;
@@ -17,7 +18,6 @@ import java.util.BitSet;
 /** For each event, the terms that read something that it changes. Terms are numbered from 0. */
 final class ChangeIndex {
   private static final int END = -1;
-  private static final int MOST_ENTRIES = 24_000_000;
 
   /** Bounds on a longer local are too costly over a box that reaches far back. */
   private static final int SHORT_LOCAL = 64;
@@ -97,7 +97,7 @@ final class ChangeIndex {
 
   private void mark(int event) {
     if (last[event] == END || termOf.getInt(last[event]) != terms) {
-      if (termOf.size() == MOST_ENTRIES) {
+      if (termOf.size() == CheckerLimits.MOST_ENTRIES) {
         throw new CheckerLimitReached("each event changes too much of the query for an induction");
       }
       marked.set(event);

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.induction;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.run.Run;
 import java.util.ArrayDeque;
@@ -12,7 +13,6 @@ import java.util.Deque;
  * of its send alone.
  */
 final class RunningClocks {
-  private static final long MOST_KEPT_ENTRIES = 32_000_000;
 
   private final Run run;
   private final Meter meter;
@@ -80,7 +80,7 @@ final class RunningClocks {
         message++) {
       receives += run.receive(message) == Run.LOST ? 0 : 1;
     }
-    if (receives > 0 && spare.isEmpty() && keptEntries < MOST_KEPT_ENTRIES) {
+    if (receives > 0 && spare.isEmpty() && keptEntries < CheckerLimits.MOST_KEPT_ENTRIES) {
       keptEntries += width;
       spare.push(new int[width + 1]);
     }

@@ -11,17 +11,22 @@ import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Fold;
+import io.cutcheck.verify.formula.JoinFormula.Operation;
+import io.cutcheck.verify.formula.JoinFormula.Operator;
 import io.cutcheck.verify.formula.JoinFormula.Reached;
+import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.formula.Name;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Finds an aggregate's members for each case of a batch, and adds each to that case's total once.
- * It leaves the cases as they are: whether the cut has a member is one more conjunct, a process is
- * one member whatever its states, and only its own ranges of past states are divided.
+ * It leaves the cases as they are: whether the cut has a member is one more conjunct, and only its
+ * own names' ranges are divided.
  */
 final class InnerNest extends Nest {
   private final Fold fold;
@@ -40,7 +45,7 @@ final class InnerNest extends Nest {
 
   InnerNest(
       BlockContext context, JoinPlan plan, Aggregate aggregate, Block members, Totals totals) {
-    super(context, plan, withPresence(members));
+    super(context, plan, withPresence(context, members));
     this.fold = aggregate.fold();
     this.value = aggregate.value();
     this.totals = totals;
@@ -64,13 +69,39 @@ final class InnerNest extends Nest {
         pipeline(BindingOrder.of(block, plan), value, new Bisection(context, this::examine));
   }
 
-  private static Block withPresence(Block members) {
+  private static Block withPresence(BlockContext context, Block members) {
     List<JoinFormula> present =
         members.names().stream()
-            .filter(name -> !(name instanceof Name.States it && it.isCurrent()))
+            .filter(name -> !isOneRow(context, members, name))
             .flatMap(name -> Presence.of(name).stream())
             .toList();
     return members.and(new Block(List.of(), present));
+  }
+
+  /**
+   * Whether the name is for processes that are one row each. If only equalities with values that
+   * change lead to them, they are a row for each stretch of states instead, and the cut has one.
+   */
+  private static boolean isOneRow(BlockContext context, Block members, Name name) {
+    if (!(name instanceof Name.States states && states.isCurrent())) {
+      return false;
+    }
+    Set<Name> alone = Set.of(name);
+    Predicate<JoinFormula> readsMap =
+        it -> it instanceof Read read && read.isEntry() && read.state().name().equals(name);
+    Predicate<JoinFormula> changes =
+        it -> it instanceof Read read && !read.table().isSteadyOn(states.processes());
+    List<JoinFormula> keys =
+        members.conjuncts().stream()
+            .filter(it -> it instanceof Operation link && link.operator() == Operator.EQUAL)
+            .filter(link -> link.names().size() > 1 && !link.hasAggregate())
+            .flatMap(link -> link.operands().stream())
+            .filter(side -> side.names().equals(alone))
+            .toList();
+    return keys.isEmpty()
+        || !keys.stream().allMatch(key -> key.contains(changes))
+        || members.conjuncts().stream().anyMatch(it -> it.contains(readsMap))
+        || Arrays.equals(context.box.lower(), context.box.upper());
   }
 
   void addMembers(RowBatch batch) {
@@ -126,7 +157,9 @@ final class InnerNest extends Nest {
 
   @Override
   boolean canSplit(Name name) {
-    return pastNames.contains(name);
+    return name instanceof Name.States
+        && block.names().contains(name)
+        && !isOneRow(context, block, name);
   }
 
   @Override

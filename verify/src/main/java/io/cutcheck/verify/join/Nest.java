@@ -11,8 +11,10 @@ import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Before;
 import io.cutcheck.verify.formula.JoinFormula.Operator;
+import io.cutcheck.verify.formula.JoinFormula.Reached;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.formula.Name;
+import io.cutcheck.verify.formula.StatePath;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -94,6 +96,14 @@ abstract class Nest {
   final Sink pipeline(List<Name> order, JoinFormula value, Sink last) {
     List<Name> unbound = new ArrayList<>(order);
     List<Conjunct> waiting = new ArrayList<>(conjuncts);
+    // That the cut is within a range stops being true if the range is cut, so it is asked last.
+    waiting.removeIf(
+        it ->
+            it.formula()
+                .contains(
+                    part ->
+                        part instanceof Reached(StatePath(Name.States name, _, _))
+                            && name.isCurrent()));
     List<UnaryOperator<Sink>> stages = new ArrayList<>();
     List<Conjunct> initial = takeReady(waiting, unbound);
     stages.add(next -> filter(initial, next));

@@ -13,7 +13,10 @@ import java.util.List;
 final class Presence {
   private Presence() {}
 
-  /** The conditions for that. A state is there from its own event until the next one. */
+  /**
+   * The conditions for that. A range of states is there from its first until the one after its
+   * last.
+   */
   static List<JoinFormula> of(Name name) {
     return switch (name) {
       case Name.Keys _ -> List.of();
@@ -23,8 +26,8 @@ final class Presence {
             case EVENT -> List.of(new Reached(StatePath.of(it)));
             case CURRENT ->
                 List.of(
-                    new Reached(StatePath.of(it)),
-                    new Reached(StatePath.of(it).shifted(-1)).negated());
+                    new Reached(new StatePath(it, StatePath.Source.RANGE_START, 0)),
+                    new Reached(new StatePath(it, StatePath.Source.RANGE_END, 0)).negated());
           };
       case Name.Messages it -> {
         JoinFormula sent = new Reached(new StatePath(it, StatePath.Source.SENDER, 0));

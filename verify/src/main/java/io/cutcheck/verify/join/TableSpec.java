@@ -68,7 +68,10 @@ record TableSpec(
     }
     access.guards().forEach(guard -> onZones.add(new Conjunct(guard, 0)));
     access.names().stream()
-        .filter(_ -> nest.isOutermost())
+        .filter(
+            name ->
+                nest.isOutermost()
+                    || name instanceof Name.States it && it.isCurrent() && nest.canSplit(it))
         .flatMap(name -> Presence.of(name).stream())
         .forEach(present -> onZones.add(new Conjunct(present, 0)));
     return new TableSpec(access, own, keys, probes, hashed, onZones, isLast);

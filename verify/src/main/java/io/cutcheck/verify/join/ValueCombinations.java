@@ -12,6 +12,7 @@ import io.cutcheck.verify.formula.JoinFormula.Operation;
 import io.cutcheck.verify.formula.JoinFormula.Operator;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.formula.Name;
+import io.cutcheck.verify.limits.CheckerLimits;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +25,6 @@ import java.util.function.IntToLongFunction;
  * visit every pair of states.
  */
 final class ValueCombinations {
-  private static final int MOST_COMBINATIONS = 1 << 16;
 
   private ValueCombinations() {}
 
@@ -38,9 +38,10 @@ final class ValueCombinations {
     List<long[]> values = new ArrayList<>();
     int combinations = 1;
     for (JoinFormula read : reads) {
-      values.add(valuesOf(((Read) read).table(), MOST_COMBINATIONS / combinations, context));
+      values.add(
+          valuesOf(((Read) read).table(), CheckerLimits.MOST_COMBINATIONS / combinations, context));
       combinations *= values.getLast().length;
-      if (combinations > MOST_COMBINATIONS) {
+      if (combinations > CheckerLimits.MOST_COMBINATIONS) {
         return false;
       }
     }

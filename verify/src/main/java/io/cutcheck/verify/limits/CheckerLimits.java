@@ -35,5 +35,61 @@ public final class CheckerLimits {
   /** The batches of cases that may wait to be halved. */
   public static final int WAITING_HALVES = 2_000;
 
+  /** The size of the terms that one pass may build, in array entries of about 12 bytes. */
+  public static final long MAX_SIZE = 24_000_000;
+
+  /** The minima, maxima and conditionals that are lifted out of one comparison. */
+  public static final int MAX_LIFTED_PARTS = 3;
+
+  /** The size that lifting one of them may give. */
+  public static final long MAX_LIFTED_SIZE = 1 << 20;
+
+  /** The size that lifting several may give. */
+  public static final long MAX_LIFTED_PRODUCT = 1 << 12;
+
+  /** The cases that lifting several may give, with all that is nested in them. */
+  public static final long MAX_LIFTED_NESTED = 1 << 15;
+
+  /** The bounds on terms in windows that are kept, at eight bytes each. */
+  public static final int MOST_REMEMBERED_BOUNDS = 1 << 21;
+
+  /** The windows of a thinned chain. Bounds on most terms cost their size times this. */
+  public static final int MOST_THINNED_WINDOWS = 4096;
+
+  /** The processes that are a chain of their own at one time, at eight bytes an event each. */
+  public static final int MOST_LABELLED_PROCESSES = 2;
+
+  /** The array entries that a search of schedules may keep. */
+  public static final long MAX_STORED = 32_000_000;
+
+  /** The cases that are split off before a search starts. Each may cost passes over the run. */
+  public static final int MOST_EARLY_CASES = 64;
+
+  /** The rounds in which elimination and bounds feed each other, before a case is split. */
+  public static final int MAX_ROUNDS = 16;
+
+  /** The disjuncts that a step for every schedule is tried on. */
+  public static final int MOST_DISJUNCTS = 16;
+
+  /** The sums that a bound is tried on, if the term lacks the one that it names. */
+  public static final int MOST_GUESSES = 4;
+
+  /** The entries of the index from events to the terms that they change, in an induction. */
+  public static final int MOST_ENTRIES = 24_000_000;
+
+  /** The entries of an induction's vector clocks that are kept, at four bytes each. */
+  public static final long MOST_KEPT_ENTRIES = 32_000_000;
+
+  /** The combinations of its variables' values that an equation is tried on. */
+  public static final int MOST_COMBINATIONS = 1 << 16;
+
+  /**
+   * The steps that any question may take beyond its budget, with so many more for each event and
+   * message.
+   */
+  public static final long FREE_STEPS = 20_000_000;
+
+  public static final long FREE_STEPS_AN_EVENT = 150;
+
   private CheckerLimits() {}
 }

@@ -18,7 +18,6 @@ import java.util.stream.Stream;
  * gets labels of its own, which answer for it at once.
  */
 public final class EventPrecedence {
-  private static final int MOST_LABELLED_PROCESSES = 2;
   private static final int STEPS_PER_EVENT = 4;
 
   private final RunClocks clocks;
@@ -185,7 +184,7 @@ public final class EventPrecedence {
     walked[process] += events;
     if (walked[process] > 2L * run.events() && !labelledProcesses.contains(process)) {
       meter.charge(2L * STEPS_PER_EVENT * run.events());
-      if (processLabels.size() == MOST_LABELLED_PROCESSES) {
+      if (processLabels.size() == CheckerLimits.MOST_LABELLED_PROCESSES) {
         processLabels.removeFirst();
         labelledProcesses.removeInt(0);
       }

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.order;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.MeteredCache;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -9,8 +10,6 @@ import java.util.Optional;
 
 /** The windows of chains through a whole run. Questions about one run often share a chain. */
 public final class WindowCache {
-  /** Bounds on most terms cost their size times the number of windows. */
-  private static final int MOST_THINNED_WINDOWS = 4096;
 
   private final CutInterval whole;
   private final RunClocks clocks;
@@ -34,7 +33,7 @@ public final class WindowCache {
 
   /** The same for the whole run, but a long chain is thinned evenly. */
   public Optional<ChainWindows> ofThinned(int[] chain, Meter meter) {
-    int stride = 1 + chain.length / MOST_THINNED_WINDOWS;
+    int stride = 1 + chain.length / CheckerLimits.MOST_THINNED_WINDOWS;
     int[] thinned = new int[chain.length / stride];
     Arrays.setAll(thinned, i -> chain[i * stride + stride - 1]);
     return of(whole, thinned, meter);
@@ -46,7 +45,7 @@ public final class WindowCache {
     return new LongestChainWindows(
         whole.run(),
         clocks.longestChain(meter),
-        thinned ? MOST_THINNED_WINDOWS : Integer.MAX_VALUE);
+        thinned ? CheckerLimits.MOST_THINNED_WINDOWS : Integer.MAX_VALUE);
   }
 
   /** The windows of a long chain among these events. */

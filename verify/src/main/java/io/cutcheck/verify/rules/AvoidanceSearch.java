@@ -2,6 +2,7 @@ package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimitReached;
+import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.PastCursor;
@@ -25,8 +26,6 @@ import java.util.stream.IntStream;
  * says how many of them each process has done.
  */
 final class AvoidanceSearch {
-  /** In array entries; a point or a clock counts as its processes and some overhead. */
-  private static final long MAX_STORED = 32_000_000;
 
   private final HappenedBefore order;
   private final Meter meter;
@@ -130,7 +129,7 @@ final class AvoidanceSearch {
 
   private void store() {
     stored += processes.length + 24;
-    if (stored > MAX_STORED) {
+    if (stored > CheckerLimits.MAX_STORED) {
       throw new CheckerLimitReached("there are too many schedules for the checker to try");
     }
   }

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.rules.OpenCase.Stage;
 import io.cutcheck.verify.run.Run;
@@ -24,11 +25,9 @@ import java.util.stream.Stream;
  * chooses. The case's term must be restricted to its interval, and not be a constant.
  */
 final class CaseDivider {
-  /** Each case that is split off before the search starts may cost passes over the run. */
-  private static final int MOST_EARLY_CASES = 64;
 
   private final Meter meter;
-  private int earlyCasesLeft = MOST_EARLY_CASES;
+  private int earlyCasesLeft = CheckerLimits.MOST_EARLY_CASES;
 
   CaseDivider(Meter meter) {
     this.meter = meter;

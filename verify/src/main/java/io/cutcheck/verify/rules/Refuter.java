@@ -2,6 +2,7 @@ package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.induction.CaseCloser;
+import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.ChainWindows;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.WindowCache;
@@ -27,8 +28,6 @@ import java.util.Optional;
  * the term is true.
  */
 final class Refuter implements CaseCloser {
-  /** Elimination can feed the bounds and they it, a little each time; splitting is then quicker. */
-  private static final int MAX_ROUNDS = 16;
 
   private final LinearForms forms;
   private final WindowCache windowCache;
@@ -70,7 +69,7 @@ final class Refuter implements CaseCloser {
     CutInterval cuts = given.cuts();
     GroundTerm term = Restriction.of(given.term(), cuts, meter);
     boolean withSums = false;
-    for (int round = 0; round < MAX_ROUNDS && !(term instanceof Constant); round++) {
+    for (int round = 0; round < CheckerLimits.MAX_ROUNDS && !(term instanceof Constant); round++) {
       ConjunctSlice slice = new ConjunctSlice(term, meter);
       // Sums are dear, so they wait until the other conjuncts have done what they can.
       withSums = given.stage() != Stage.SEARCH && (round > 0 ? !withSums : slice.isTrivial());

@@ -2,6 +2,7 @@ package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.sums.LinearForm;
 import io.cutcheck.verify.sums.LinearForms;
@@ -22,8 +23,6 @@ import java.util.stream.IntStream;
 
 /** Replays the steps that show that every schedule passes a cut at which a term is true. */
 final class UnavoidabilityReplay {
-  /** Each disjunct that a step is tried on may cost a pass over the run. */
-  private static final int MOST_DISJUNCTS = 16;
 
   private final CutInterval whole;
   private final LinearForms forms;
@@ -54,7 +53,7 @@ final class UnavoidabilityReplay {
               .isEmpty();
       case Derivation.FirstTime it ->
           about(it.processes(), term).stream()
-              .limit(MOST_DISJUNCTS)
+              .limit(CheckerLimits.MOST_DISJUNCTS)
               .anyMatch(disjunct -> firstTime(disjunct, it));
       case Derivation.SchedulesSearched it ->
           !AvoidanceSearch.canAvoid(

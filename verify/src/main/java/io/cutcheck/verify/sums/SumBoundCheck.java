@@ -3,6 +3,7 @@ package io.cutcheck.verify.sums;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.SumBound;
 import io.cutcheck.query.proof.SumId;
+import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.ChainWindows;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.WindowCache;
@@ -26,8 +27,6 @@ import java.util.Set;
 
 /** Checks the bounds that a derivation claims for the sums of one term. */
 public final class SumBoundCheck {
-  /** Evidence for a sum that the term does not have is tried on so many of those that it has. */
-  private static final int MOST_GUESSES = 4;
 
   private final GroundTerm term;
 
@@ -90,7 +89,9 @@ public final class SumBoundCheck {
                       new Multiple(it.weights(), Math.multiplyExact(it.factor(), named.factor()))));
     }
     List<List<Multiple>> mixes =
-        mix.isEmpty() ? wanted.stream().limit(MOST_GUESSES).map(List::of).toList() : List.of(mix);
+        mix.isEmpty()
+            ? wanted.stream().limit(CheckerLimits.MOST_GUESSES).map(List::of).toList()
+            : List.of(mix);
     for (List<Multiple> each : mixes) {
       facts = facts.and(each, ceiling(total(each, cuts), cuts, bound));
     }

@@ -2,6 +2,7 @@ package io.cutcheck.verify.term;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimitReached;
+import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.term.GroundTerm.Binary;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Extreme;
@@ -28,10 +29,10 @@ import java.util.Set;
  * {@link ArithmeticException}. One instance serves one pass over a term, and limits its memory.
  */
 public class ArithmeticBuilder {
-  /** In array entries of about 12 bytes; a term counts as {@link #TERM_SIZE} of them. */
-  private static final long MAX_SIZE = 24_000_000;
 
+  /** A term counts as so many array entries. */
   private static final int TERM_SIZE = 6;
+
   private static final int TERM_STEPS = 20;
 
   /** With no more than these, looking for a repeat costs more than it saves. */
@@ -81,7 +82,7 @@ public class ArithmeticBuilder {
   public final void made(int entries) {
     meter.charge(TERM_STEPS + entries);
     size += TERM_SIZE + entries;
-    if (size > MAX_SIZE) {
+    if (size > CheckerLimits.MAX_SIZE) {
       throw new CheckerLimitReached("the query is too large for the checker once it is expanded");
     }
   }

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.term;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.term.GroundTerm.Binary;
 import io.cutcheck.verify.term.GroundTerm.Choice;
 import io.cutcheck.verify.term.GroundTerm.Constant;
@@ -22,10 +23,6 @@ import java.util.function.UnaryOperator;
  * conditional becomes "and" and "or" of simpler ones, unless there would be too many.
  */
 public final class TermBuilder extends ArithmeticBuilder {
-  private static final int MAX_LIFTED_PARTS = 3;
-  private static final long MAX_LIFTED_SIZE = 1 << 20;
-  private static final long MAX_LIFTED_PRODUCT = 1 << 12;
-  private static final long MAX_LIFTED_NESTED = 1 << 15;
 
   private final Map<GroundTerm, GroundTerm> negations = new IdentityHashMap<>(2);
 
@@ -226,13 +223,14 @@ public final class TermBuilder extends ArithmeticBuilder {
       if (term instanceof Extreme || term instanceof Choice) {
         found = index;
         size *= term.operands().size();
-        if (++count > MAX_LIFTED_PARTS
-            || size > (count == 1 ? MAX_LIFTED_SIZE : MAX_LIFTED_PRODUCT)) {
+        if (++count > CheckerLimits.MAX_LIFTED_PARTS
+            || size
+                > (count == 1 ? CheckerLimits.MAX_LIFTED_SIZE : CheckerLimits.MAX_LIFTED_PRODUCT)) {
           return -1;
         }
       }
     }
-    long most = count == 1 ? MAX_LIFTED_SIZE : MAX_LIFTED_NESTED;
+    long most = count == 1 ? CheckerLimits.MAX_LIFTED_SIZE : CheckerLimits.MAX_LIFTED_NESTED;
     return found >= 0 && cases(sum, most) <= most ? found : -1;
   }
 

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.term;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.Windows;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm.Binary;
@@ -28,7 +29,6 @@ import java.util.Map;
  * not their product.
  */
 public final class WindowBounds {
-  private static final int MOST_REMEMBERED = 1 << 21;
 
   private final int size;
   private final Meter meter;
@@ -93,7 +93,7 @@ public final class WindowBounds {
     meter.charge(8 + size);
     if (bounds == null) {
       bounds = compute(term, above);
-      if ((long) known.size() * size > MOST_REMEMBERED) {
+      if ((long) known.size() * size > CheckerLimits.MOST_REMEMBERED_BOUNDS) {
         known.clear();
       }
       known.put(term, bounds);

@@ -134,6 +134,9 @@ class LargeBucketsTest {
             + " for m in inflight for e in events)",
         "any(m.v + n.v >= %d and before(receiver(m), sender(n)) and m.key == \"k1\" for m in"
             + " received for n in inflight)",
+        "any(count(q.x // 8 == p.x // 8 and q.x > 3 for q in procs) * 9 + p.x >= %d for p in"
+            + " procs)",
+        "any(m.v - sum(q.x for q in procs if q.x // 25 == m.v // 25) >= %d for m in inflight)",
         "all(p.x < 48 for p in procs) and any(p.x + q.x >= %d for p, q in pairs(procs))",
         "sum(p.x for p in procs) - 200 >= %d"
       })
