@@ -122,6 +122,12 @@ public final class CutOrder {
   /** It gallops from the last answer for this process, since cases mostly come in order of time. */
   private int lastBelow(int[] labels, int label, int process, int from, int to) {
     int before = first[process] - 1;
+    if (from == to || labels[before + from + 1] >= label) {
+      return from;
+    }
+    if (labels[before + to] < label) {
+      return to;
+    }
     int low = Math.clamp(lastAnswers[process], from, to);
     int high = low + 1;
     for (int stride = 2; low > from && labels[before + low] >= label; stride *= 4) {
