@@ -13,6 +13,7 @@ import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.verify.join.CheckedPredicate;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
+import io.cutcheck.verify.limits.SearchTooLong;
 import io.cutcheck.verify.order.CutBox;
 import io.cutcheck.verify.rules.GroundChecker;
 import java.util.List;
@@ -103,7 +104,9 @@ record TrueCutSearch(
   private Optional<int[]> either(Attempt first, Attempt second) {
     try {
       return first.apply(meter.share(meter.remaining() / 8 * 7));
-    } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
+    } catch (OutOfSteps | SearchTooLong _) {
+      return second.apply(meter.share(usualSteps / 8));
+    } catch (CheckerLimitReached | ArithmeticException _) {
       return second.apply(meter.share(Math.max(usualSteps / 8, usualSteps - meter.used())));
     }
   }

@@ -38,7 +38,7 @@ public final class GroundChecker {
 
   /** A consistent cut at which the predicate is true, or nothing if there is none. */
   public Optional<int[]> trueCut(Expr predicate, Derivation derivation, Meter meter) {
-    return refutations(new LinearForms(order.run(), meter), meter)
+    return refutations(new LinearForms(order.run(), meter), derivation, meter)
         .counterexample(ground(predicate, derivation, meter), windowCache.whole(), derivation)
         .map(this::withoutTicks);
   }
@@ -47,7 +47,7 @@ public final class GroundChecker {
   public boolean isUnavoidable(Expr predicate, Derivation derivation, Meter meter) {
     GroundTerm term = ground(predicate, derivation, meter);
     LinearForms forms = new LinearForms(order.run(), meter);
-    var refutations = refutations(forms, meter);
+    var refutations = refutations(forms, derivation, meter);
     var replay = new UnavoidabilityReplay(windowCache.whole(), forms, refutations, meter);
     return replay.shows(term, derivation)
         || !AvoidanceSearch.canAvoid(term, windowCache.whole(), meter);
@@ -87,14 +87,18 @@ public final class GroundChecker {
         ? ConservationCheck.linearised(
             term,
             order,
-            new Refuter(new LinearForms(order.run(), meter), windowCache, longestSearch, meter),
+            new Refuter(new LinearForms(order.run(), meter), windowCache, allowance(first), meter),
             meter)
         : term;
   }
 
-  private RefutationReplay refutations(LinearForms forms, Meter meter) {
-    var refuter = new Refuter(forms, windowCache, longestSearch, meter);
+  private RefutationReplay refutations(LinearForms forms, Derivation first, Meter meter) {
+    var refuter = new Refuter(forms, windowCache, allowance(first), meter);
     return new RefutationReplay(forms, windowCache, refuter, meter);
+  }
+
+  private SearchProgress.Allowance allowance(Derivation first) {
+    return new SearchProgress.Allowance(longestSearch, first instanceof Derivation.Searched);
   }
 
   private int[] withoutTicks(int[] cut) {

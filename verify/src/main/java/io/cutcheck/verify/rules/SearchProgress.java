@@ -1,33 +1,42 @@
 package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
+import io.cutcheck.verify.limits.SearchTooLong;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 
 /**
- * Ends a long depth-first search that would not finish in the steps that are left, or in the most
- * that a search may take. The parts of a case are taken to be equally hard (Knuth 1975), and the
- * rest to go at the latest pace.
+ * Ends a long depth-first search that would not finish in the steps that it may take. The parts of
+ * a case are taken to be equally hard (Knuth 1975), and the rest to go at the pace of the latest
+ * half of the search. That is tested each time the steps have doubled.
  */
 final class SearchProgress {
-  /** The pace is measured over so many steps, and the first stretch does not count. */
-  private static final long STRETCH = CheckerLimits.STEPS / 2;
+  private static final long FIRST_TEST = CheckerLimits.STEPS / 16;
+
+  /** Before the usual steps are used, the estimate must be so many times too large. */
+  private static final int EARLY_MARGIN = 8;
 
   private final Meter meter;
-  private final long longest;
+  private final Allowance allowance;
+  private final long start;
 
   /** The share of the whole search that each open case has. The last is the next. */
   private final DoubleArrayList shares = new DoubleArrayList();
 
-  private double closedInStretch;
-  private long stretchStart;
-  private boolean isFirstStretch = true;
+  private long nextTest = FIRST_TEST / 2;
+  private double closedSinceTest;
 
-  SearchProgress(Meter meter, long longest, int cases) {
-    this.longest = longest;
+  /**
+   * @param longest the most further steps that a search may look like taking
+   * @param isEven whether its cases are much alike, as in a search of all cuts, so that an early
+   *     estimate can be trusted
+   */
+  record Allowance(long longest, boolean isEven) {}
+
+  SearchProgress(Meter meter, Allowance allowance, int cases) {
     this.meter = meter;
-    this.stretchStart = meter.used();
+    this.allowance = allowance;
+    this.start = meter.used();
     shares.add(1);
     divided(cases);
   }
@@ -35,21 +44,21 @@ final class SearchProgress {
   /** The next case has been replaced by so many; by none, if it is closed. */
   void divided(int parts) {
     double share = shares.popDouble();
-    closedInStretch += parts == 0 ? share : 0;
+    closedSinceTest += parts == 0 ? share : 0;
     for (int part = 0; part < parts; part++) {
       shares.add(share / parts);
     }
-    long steps = meter.used() - stretchStart;
-    if (steps >= STRETCH) {
-      double left = shares.doubleStream().sum();
-      if (!isFirstStretch
-          && left * steps > closedInStretch * Math.min(meter.remaining(), longest)) {
-        throw new CheckerLimitReached(
-            "the checker's search would take too long; verify --budget gives it more");
+    if (meter.used() - start >= nextTest) {
+      boolean isEarly = nextTest < CheckerLimits.STEPS;
+      double allowed = Math.min(meter.remaining(), allowance.longest);
+      double needed = shares.doubleStream().sum() / closedSinceTest * (nextTest / 2);
+      if (isEarly
+          ? allowance.isEven && nextTest > FIRST_TEST && needed > EARLY_MARGIN * allowed
+          : needed > allowed) {
+        throw new SearchTooLong();
       }
-      isFirstStretch = false;
-      closedInStretch = 0;
-      stretchStart = meter.used();
+      closedSinceTest = 0;
+      nextTest *= 2;
     }
   }
 }

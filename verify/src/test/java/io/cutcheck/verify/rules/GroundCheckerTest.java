@@ -93,7 +93,12 @@ class GroundCheckerTest {
                   new TermBuilder(meter, !byInduction),
                   meter);
           if (byInduction) {
-            var refuter = new Refuter(new LinearForms(run, meter), null, Verifier.STEPS, meter);
+            var refuter =
+                new Refuter(
+                    new LinearForms(run, meter),
+                    null,
+                    new SearchProgress.Allowance(Verifier.STEPS, false),
+                    meter);
             term = ConservationCheck.linearised(term, trial.order, refuter, meter);
           }
           List<int[]> cuts = trial.truth.cuts();
