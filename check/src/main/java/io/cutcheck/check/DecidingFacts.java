@@ -140,6 +140,14 @@ final class DecidingFacts {
     return readsOf(state).computeIfAbsent(history.form(), _ -> new StateRead(state, history));
   }
 
+  /**
+   * Whether a message decides, or a value that some event has set and that has none of these names.
+   */
+  boolean hasChangesBesides(List<String> names) {
+    return !fields.isEmpty()
+        || variableReads().anyMatch(it -> it.since() > 0 && !names.contains(it.history.name()));
+  }
+
   /** Drops the reads of these variables. */
   void forget(List<String> names) {
     reads.values().forEach(ofState -> names.forEach(ofState::remove));

@@ -1,11 +1,8 @@
 package io.cutcheck.check;
 
-import io.cutcheck.check.DecidingFacts.ProcessState;
-import io.cutcheck.check.DecidingFacts.StateRead;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
-import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.meter.OutOfSteps;
@@ -37,10 +34,10 @@ final class PredicateWalk {
   private static final OptionalLong FALSE = OptionalLong.of(0);
   private static final OptionalLong NOT_KNOWN = OptionalLong.empty();
 
-  private final Trace trace;
   private final Query query;
   private final CutEvaluator evaluator;
   private final DecidingFacts facts;
+  private final ReadRecorder reads;
   private final Optional<TippingEvent> tipping;
   private final List<String> sentences = new ArrayList<>();
   private boolean hasCompared;
@@ -66,7 +63,7 @@ final class PredicateWalk {
       CutEvaluator evaluator,
       DecidingFacts facts,
       Optional<TippingEvent> tipping) {
-    this.trace = trace;
+    this.reads = new ReadRecorder(trace, evaluator, facts);
     this.tipping = tipping;
     this.query = query;
     this.evaluator = evaluator;
@@ -94,7 +91,7 @@ final class PredicateWalk {
     if (visits++ > MOST_VISITS) {
       return;
     }
-    note(expr, scope);
+    reads.note(expr, scope);
     switch (expr) {
       case Expr.Not not ->
           visit(not.operand(), scope, known.stream().map(value -> 1 - value).findAny());
@@ -141,7 +138,7 @@ final class PredicateWalk {
         && it.left() instanceof Expr.VariableOf one
         && it.right() instanceof Expr.VariableOf other
         && one.variable().equals(other.variable())) {
-      facts.disagreements.add(List.of(read(one, scope), read(other, scope)));
+      facts.disagreements.add(List.of(reads.read(one, scope), reads.read(other, scope)));
     }
   }
 
@@ -200,43 +197,6 @@ final class PredicateWalk {
             () -> operands.forEach(operand -> visit(operand, scope, NOT_KNOWN)));
   }
 
-  private void note(Expr expr, List<BoundMember> scope) {
-    switch (expr) {
-      case Expr.VariableOf it -> read(it, scope);
-      case Expr.StateProperty it -> {
-        ProcessState state = state(it.state(), scope);
-        facts.add(state, ValueHistory.ofProperty(trace, state.process(), it.property()));
-      }
-      case Expr.MapSize it -> {
-        ProcessState state = state(it.map().state(), scope);
-        facts.add(state, ValueHistory.ofSize(trace, state.process(), it.map().map()));
-      }
-      case Expr.MapEntry it -> addEntry(it.map(), evaluator.keyText(it.key(), scope), scope);
-      case Expr.HasKey it -> addEntry(it.map(), evaluator.keyText(it.key(), scope), scope);
-      case Expr.FieldOf it -> facts.fieldsOf(member(it.message(), scope).member()).add(it.field());
-      case Expr.Comparison(Relation relation, Expr.FieldOf left, Expr.FieldOf right, _)
-          when relation == Relation.EQUAL && !left.message().equals(right.message()) ->
-          addJoinedField(left, scope);
-      default -> {}
-    }
-  }
-
-  private StateRead read(Expr.VariableOf variable, List<BoundMember> scope) {
-    ProcessState state = state(variable.state(), scope);
-    return facts.add(state, ValueHistory.ofVariable(trace, state.process(), variable.variable()));
-  }
-
-  private void addEntry(Expr.MapRef map, String key, List<BoundMember> scope) {
-    ProcessState state = state(map.state(), scope);
-    facts.add(state, ValueHistory.ofEntry(trace, state.process(), map.map(), key));
-    facts.keys.add(key);
-  }
-
-  private void addJoinedField(Expr.FieldOf field, List<BoundMember> scope) {
-    facts.joinedFields.add(field.field());
-    facts.keys.add(evaluator.keyText(field, scope));
-  }
-
   private void visitAggregate(Expr.Aggregate aggregate, List<BoundMember> outer, Lean lean) {
     if (aggregates++ >= MOST_AGGREGATES) {
       return;
@@ -261,7 +221,7 @@ final class PredicateWalk {
     if (summary.deciding().isEmpty()) {
       Set<String> own = new HashSet<>();
       aggregate.clauses().forEach(clause -> own.addAll(clause.domain().names()));
-      aggregate.children().forEach(part -> noteSoughtKeys(part, outer, own));
+      aggregate.children().forEach(part -> reads.noteSoughtKeys(part, outer, own));
     }
   }
 
@@ -296,7 +256,7 @@ final class PredicateWalk {
     int names = outer.size();
     for (Expr.Clause clause : aggregate.clauses()) {
       if (clause.domain() instanceof Domain.PresentKeys present) {
-        addEntry(present.map(), facts.keyText(scope.get(names)), scope.subList(0, names));
+        reads.addEntry(present.map(), facts.keyText(scope.get(names)), scope.subList(0, names));
       }
       names += clause.domain().names().size();
       if (clause.filter().isPresent()) {
@@ -307,42 +267,5 @@ final class PredicateWalk {
 
   private static List<BoundMember> concat(List<BoundMember> outer, List<BoundMember> inner) {
     return Stream.concat(outer.stream(), inner.stream()).toList();
-  }
-
-  /** Where an aggregate finds nothing, what decides it is the key that it looked for. */
-  private void noteSoughtKeys(Expr expr, List<BoundMember> outer, Set<String> own) {
-    List<Expr> sought =
-        switch (expr) {
-          case Expr.MapEntry _, Expr.HasKey _ -> expr.children();
-          case Expr.Comparison(Relation relation, Expr.FieldOf left, Expr.FieldOf right, _)
-              when relation == Relation.EQUAL ->
-              List.of(left, right);
-          default -> List.of();
-        };
-    for (Expr key : sought) {
-      if (key instanceof Expr.FieldOf field && !own.contains(field.message())) {
-        note(field, outer);
-        addJoinedField(field, outer);
-      }
-    }
-    if (!(expr instanceof Expr.Aggregate)) {
-      expr.children().forEach(child -> noteSoughtKeys(child, outer, own));
-    }
-  }
-
-  private ProcessState state(StateRef reference, List<BoundMember> scope) {
-    return switch (reference) {
-      case StateRef.Bound it -> facts.stateOf(member(it.name(), scope));
-      case StateRef.Named it -> facts.current(trace.processNamed(it.process()));
-      case StateRef.Previous it -> state(it.state(), scope).previous();
-      case StateRef.Sender it ->
-          facts.after(trace.messages().sendEvent(member(it.message(), scope).member()));
-      case StateRef.Receiver it ->
-          facts.after(trace.messages().receiveEvent(member(it.message(), scope).member()));
-    };
-  }
-
-  private static BoundMember member(String name, List<BoundMember> scope) {
-    return scope.reversed().stream().filter(it -> it.name().equals(name)).findFirst().orElseThrow();
   }
 }

@@ -61,13 +61,9 @@ final class ReasonFinder {
             .filter(_ -> aboutTheEnd)
             .flatMap(test -> TippingEvent.of(trace, explainer.minimize(cut, test), evaluator));
     unbalancing.ifPresent(it -> it.addChanges(query.predicate(), facts));
-    boolean hasOtherFacts =
-        facts
-                .variableReads()
-                .anyMatch(it -> it.since() > 0 && !markers.contains(it.history().name()))
-            || !facts.fields.isEmpty();
-    facts.forget(hasOtherFacts ? markers : List.of());
-    tipping = last.filter(_ -> !aboutTheEnd || !hasOtherFacts && !markers.isEmpty());
+    boolean onlyMarkers = !markers.isEmpty() && !facts.hasChangesBesides(markers);
+    facts.forget(onlyMarkers ? List.of() : markers);
+    tipping = last.filter(_ -> !aboutTheEnd || onlyMarkers);
   }
 
   private static boolean mentionsEnded(Expr expr) {
@@ -92,9 +88,7 @@ final class ReasonFinder {
     String opening =
         tipping.isPresent()
             ? "It becomes true at "
-            : parted.isPresent()
-                ? "The deciding values part at "
-                : "The deciding values last change at ";
+            : parted.isPresent() ? "The deciding values part at " : "A deciding fact dates from ";
     List<String> sentences = new ArrayList<>();
     culprit.ifPresent(it -> sentences.add(opening + it.inWords()));
     sentences.addAll(details);

@@ -143,7 +143,7 @@ class TippingEventTest {
     assertThat(
             reason(trace, "any(p.stopped and p.locks > 0 for p in procs)").sentences().getFirst())
         .isEqualTo(
-            "The deciding values last change at b.jsonl:2, where an event on b changes locks from 0"
+            "A deciding fact dates from b.jsonl:2, where an event on b changes locks from 0"
                 + " to 1 (+1).");
     assertThat(
             reason(trace, "ended and any(p.hash != q.hash for p, q in pairs(procs))").sentences())
