@@ -2,6 +2,7 @@ package io.cutcheck.check;
 
 import io.cutcheck.check.WitnessMinimizer.Witness;
 import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Query;
@@ -79,9 +80,15 @@ public record WitnessExplainer(
     return new ReasonFinder(this, new Witness(cut, List.of())).ofNearMiss(culprit);
   }
 
+  /**
+   * A question about the end has hundreds of last events, each of which makes its first part false.
+   * The evaluator compiles all that it is given, so it gets one part at a time.
+   */
   private Witness minimal(int[] cut) {
+    List<Expr> parts =
+        query.predicate() instanceof Expr.And and ? and.operands() : List.of(query.predicate());
     return query.modality() == Modality.POSSIBLY
-        ? minimize(cut, at -> at.isTrue(query.predicate()))
+        ? minimize(cut, at -> parts.stream().allMatch(at::isTrue))
         : new Witness(cut, List.of());
   }
 
