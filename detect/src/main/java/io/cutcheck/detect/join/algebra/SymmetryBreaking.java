@@ -2,10 +2,6 @@ package io.cutcheck.detect.join.algebra;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -13,15 +9,6 @@ import java.util.stream.Stream;
  * are, every match has a mirror image at the same cut, so only one of the two need be looked for.
  */
 public final class SymmetryBreaking {
-  private static final Set<ScalarOperator> COMMUTATIVE =
-      Set.of(
-          ScalarOperator.AND,
-          ScalarOperator.OR,
-          ScalarOperator.EQUAL,
-          ScalarOperator.ADD,
-          ScalarOperator.MULTIPLY,
-          ScalarOperator.MIN,
-          ScalarOperator.MAX);
 
   private SymmetryBreaking() {}
 
@@ -52,31 +39,7 @@ public final class SymmetryBreaking {
         && one.firstState() == other.firstState()
         && Arrays.equals(one.processes(), other.processes())
         && !Scalars.hasAggregate(all)
-        && shapeOf(all, name -> name)
-            .equals(shapeOf(all, name -> name == one ? other : name == other ? one : name));
-  }
-
-  /** An object that is equal for scalars that differ only in the order of commuting operands. */
-  private static Object shapeOf(Scalar scalar, UnaryOperator<BoundName> rename) {
-    List<Object> operands = scalar.operands().stream().map(it -> shapeOf(it, rename)).toList();
-    List<StateTerm> states =
-        scalar.states().stream()
-            .map(it -> new StateTerm(rename.apply(it.name()), it.anchor(), it.stepsBack()))
-            .toList();
-    return switch (scalar) {
-      case Scalar.Apply it when COMMUTATIVE.contains(it.operator()) ->
-          List.of(
-              it.operator(),
-              operands.stream()
-                  .collect(Collectors.groupingBy(Function.identity(), Collectors.counting())));
-      case Scalar.Apply it -> List.of(it.operator(), operands);
-      case Scalar.OfState it ->
-          new Scalar.OfState(states.getFirst(), it.attribute(), it.variable());
-      case Scalar.OfEntry it -> List.of(it.map(), it.presence(), it.keyIsText(), states, operands);
-      case Scalar.HappensBefore _ -> new Scalar.HappensBefore(states.getFirst(), states.getLast());
-      case Scalar.OfPosition it -> new Scalar.OfPosition(states.getFirst(), it.position());
-      case Scalar.Literal _, Scalar.OfMessage _, Scalar.OfKey _, Scalar.AtFullCut _ -> scalar;
-      case Scalar.Reduce _ -> throw new IllegalArgumentException("an aggregate has no shape");
-    };
+        && Shapes.of(all, name -> name)
+            .equals(Shapes.of(all, name -> name == one ? other : name == other ? one : name));
   }
 }

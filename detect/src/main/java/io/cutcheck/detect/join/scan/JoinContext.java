@@ -50,6 +50,9 @@ public final class JoinContext {
   /** The aggregates that have turned out to be the same at all cuts. */
   final Map<Scalar, Long> constants = new HashMap<>();
 
+  /** The tables so far, by all that went into them. The two names of a pair often have the same. */
+  final Map<Object, Table> tables = new HashMap<>();
+
   /** By slot; null where no window starts. */
   private final List<Window> windows = new ArrayList<>();
 

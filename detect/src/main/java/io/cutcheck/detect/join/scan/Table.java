@@ -3,6 +3,7 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.detect.join.algebra.Shapes;
 import io.cutcheck.detect.join.column.ColumnStore;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
@@ -33,8 +34,11 @@ final class Table {
   private final int[][] columns;
   private int size;
   private boolean oneRowEach;
-  private final Set<Scalar> met = new HashSet<>();
-  private final Map<Scalar, Boolean> singleValued = new HashMap<>();
+
+  /** By shape, so that tables with the same rows can share them. */
+  private Set<Object> met = new HashSet<>();
+
+  private Map<Object, Boolean> singleValued = new HashMap<>();
   private final Map<List<Scalar>, Double> expectedBuckets = new HashMap<>();
   private final Batch batch = new Batch();
 
@@ -79,26 +83,40 @@ final class Table {
     return !free.isEmpty() && names.containsAll(free) && Scalars.ignoresCut(scalar);
   }
 
+  /** Equal for what two tables determine alike. */
+  Object shapeOf(Scalar scalar) {
+    return Shapes.of(scalar, names::indexOf);
+  }
+
+  /** Takes the rows of a table of other names, which nothing will change. */
+  void shareRowsOf(Table other) {
+    System.arraycopy(other.columns, 0, columns, 0, columns.length);
+    size = other.size;
+    met = other.met;
+    singleValued = other.singleValued;
+  }
+
   boolean isAbout(Scalar scalar) {
     return !Collections.disjoint(names, Scalars.freeNames(scalar));
   }
 
   /** Whether the condition was true throughout each row as it was added. */
   boolean meets(Scalar condition) {
-    return met.contains(condition);
+    return determines(condition) && met.contains(shapeOf(condition));
   }
 
   void markAsMet(Scalar condition) {
-    met.add(condition);
+    met.add(shapeOf(condition));
   }
 
   void markAsSingle(Scalar scalar) {
-    singleValued.put(scalar, true);
+    singleValued.put(shapeOf(scalar), true);
   }
 
   /** Whether the scalar has one value in each row, so that the rows can be hashed by it. */
   boolean hasSingleValues(Scalar scalar) {
-    return determines(scalar) && singleValued.computeIfAbsent(scalar, this::testSingleValues);
+    return determines(scalar)
+        && singleValued.computeIfAbsent(shapeOf(scalar), _ -> testSingleValues(scalar));
   }
 
   /** Reads a scalar of the rows. A column sees that it is constant where intervals might not. */

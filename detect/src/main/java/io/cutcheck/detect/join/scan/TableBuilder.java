@@ -12,11 +12,14 @@ import io.cutcheck.detect.join.interval.Node;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Messages;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Fills a {@link Table}. A process gets a row for each stretch of its states in which its own
@@ -54,10 +57,43 @@ final class TableBuilder {
 
   /** The members of the only name's domain. {@code sides} are those of its equalities. */
   Table members(boolean oneRowEach, List<Scalar> sides) {
-    if (!name.isState()) {
-      fill(name.isKey() ? this::addKeys : this::addMessages);
-      return table;
+    return switch (name.sort()) {
+      case KEY -> once(List.of(), false, () -> fill(this::addKeys));
+      case CURRENT_STATE, PAST_STATE ->
+          once(sides, oneRowEach, () -> fillStates(oneRowEach, sides));
+      default -> once(List.of(), false, () -> fill(this::addMessages));
+    };
+  }
+
+  /** The stretches in which a process has the entry, which is of the table's state and key. */
+  Table holders(Scalar.OfEntry entry, boolean oneRowEach, List<Scalar> sides) {
+    conditions.removeIf(entry.reading(true)::equals);
+    List<Scalar> recipe = Stream.concat(Stream.of(entry), sides.stream()).toList();
+    return once(recipe, oneRowEach, () -> fillHolders(entry, oneRowEach, sides));
+  }
+
+  /** Fills the table, unless another has the rows that these conditions and scalars would give. */
+  private Table once(List<Scalar> scalars, boolean oneRowEach, Runnable filling) {
+    Object recipe =
+        Arrays.asList(
+            name.isState()
+                ? Arrays.stream(name.processes()).map(this::firstState).boxed().toList()
+                : name.sort(),
+            IntArrayList.wrap(name.processes()),
+            table.key().map(),
+            conditions.stream().map(table::shapeOf).collect(Collectors.toSet()),
+            scalars.stream().filter(table::determines).map(table::shapeOf).toList());
+    // An index merges the rows of a table that must have one for each process.
+    Table known = oneRowEach ? null : context.tables.putIfAbsent(recipe, table);
+    if (known == null) {
+      filling.run();
+    } else {
+      table.shareRowsOf(known);
     }
+    return table;
+  }
+
+  private void fillStates(boolean oneRowEach, List<Scalar> sides) {
     boolean single = bounds.isSingleCut() && name.sort() == BoundName.Sort.CURRENT_STATE;
     List<Scalar> ofColumn =
         conditions.stream().filter(it -> !single && ColumnStore.onlyState(it).isPresent()).toList();
@@ -66,15 +102,11 @@ final class TableBuilder {
     fill(() -> addStretches(context.columns.columnOf(Scalars.and(ofColumn))));
     table.joinRanges(oneRowEach);
     sides.stream().filter(table::determines).forEach(side -> cutAt(side, true));
-    return table;
   }
 
-  /** The stretches in which a process has the entry, which is of the table's state and key. */
-  Table holders(Scalar.OfEntry entry, boolean oneRowEach, List<Scalar> sides) {
-    Scalar present = entry.reading(true);
+  private void fillHolders(Scalar.OfEntry entry, boolean oneRowEach, List<Scalar> sides) {
     Scalar value = entry.reading(false);
-    conditions.removeIf(present::equals);
-    table.markAsMet(present);
+    table.markAsMet(entry.reading(true));
     fill(() -> addEntries(entry.map(), entry.state().stepsBack()));
     if (!oneRowEach && sides.contains(value)) {
       table.markAsSingle(value);
@@ -84,7 +116,6 @@ final class TableBuilder {
     sides.stream()
         .filter(side -> table.determines(side) && (oneRowEach || !side.equals(value)))
         .forEach(side -> cutAt(side, false));
-    return table;
   }
 
   /** With keys, only the entries at the row's key: anything else would be cut once for each key. */
@@ -179,12 +210,15 @@ final class TableBuilder {
   }
 
   private void addRange(int process, int from, int to) {
-    boolean current = name.sort() == BoundName.Sort.CURRENT_STATE;
-    firstStates[size] = Math.max(from, current ? bounds.least(process) : name.firstState());
+    firstStates[size] = Math.max(from, firstState(process));
     lastStates[size] = Math.min(to, bounds.greatest(process));
     if (firstStates[size] <= lastStates[size]) {
       add(process);
     }
+  }
+
+  private int firstState(int process) {
+    return name.sort() == BoundName.Sort.CURRENT_STATE ? bounds.least(process) : name.firstState();
   }
 
   private void add(int member) {

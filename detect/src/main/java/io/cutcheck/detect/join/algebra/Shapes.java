@@ -1,0 +1,51 @@
+package io.cutcheck.detect.join.algebra;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Compares scalars up to their names, and up to the order of operands that commute. */
+public final class Shapes {
+  private static final Set<ScalarOperator> COMMUTATIVE =
+      Set.of(
+          ScalarOperator.AND,
+          ScalarOperator.OR,
+          ScalarOperator.EQUAL,
+          ScalarOperator.ADD,
+          ScalarOperator.MULTIPLY,
+          ScalarOperator.MIN,
+          ScalarOperator.MAX);
+
+  private Shapes() {}
+
+  /**
+   * An object that is equal for two scalars that are alike once each name is replaced. The scalar
+   * must have no aggregate.
+   */
+  public static Object of(Scalar scalar, Function<BoundName, Object> rename) {
+    List<Object> operands = scalar.operands().stream().map(it -> of(it, rename)).toList();
+    List<?> states =
+        scalar.states().stream()
+            .map(it -> List.of(rename.apply(it.name()), it.anchor(), it.stepsBack()))
+            .toList();
+    return switch (scalar) {
+      case Scalar.Apply it when COMMUTATIVE.contains(it.operator()) ->
+          List.of(
+              it.operator(),
+              operands.stream()
+                  .collect(Collectors.groupingBy(Function.identity(), Collectors.counting())));
+      case Scalar.Apply it -> List.of(it.operator(), operands);
+      case Scalar.OfState it -> Arrays.asList(it.attribute(), it.variable(), states);
+      case Scalar.OfEntry it -> List.of(it.map(), it.presence(), it.keyIsText(), states, operands);
+      case Scalar.OfMessage it ->
+          Arrays.asList(it.attribute(), it.field(), rename.apply(it.message()));
+      case Scalar.OfKey it -> List.of(it.asText(), rename.apply(it.key()));
+      case Scalar.HappensBefore _ -> states;
+      case Scalar.OfPosition it -> List.of(it.position(), states);
+      case Scalar.Literal _, Scalar.AtFullCut _ -> scalar;
+      case Scalar.Reduce _ -> throw new IllegalArgumentException("an aggregate has no shape");
+    };
+  }
+}
