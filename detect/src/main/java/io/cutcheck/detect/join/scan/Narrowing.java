@@ -29,18 +29,23 @@ final class Narrowing implements Stage {
   /** Only changes the batch. */
   @Override
   public void push(Batch batch) {
-    for (int window : batch.windows()) {
-      if (context.windowAt(window) == JoinContext.Window.PAST_STATE) {
-        requireFirstState(batch.column(window - 2), batch.column(window + 1), batch.size());
-      }
-    }
-    matches.dropLaterCases(batch);
+    withoutOrder(batch);
     if (batch.windows().length > 1) {
       byWindows(batch, true);
       if (filter.apply(batch) && bounds.findTicks(batch)) {
         byTicks(batch);
       }
     }
+  }
+
+  /** All that is needed while there is only one name, whose windows always have a cut. */
+  void withoutOrder(Batch batch) {
+    for (int window : batch.windows()) {
+      if (context.windowAt(window) == JoinContext.Window.PAST_STATE) {
+        requireFirstState(batch.column(window - 2), batch.column(window + 1), batch.size());
+      }
+    }
+    matches.dropLaterCases(batch);
   }
 
   /** The cut needs only some state of a past state's range, and the first asks least. */

@@ -57,7 +57,8 @@ final class Pipeline {
     Stage stage = last;
     for (int place = paths.size() - 1; place >= 0; place--) {
       if (place < paths.size() - 1) {
-        stage = then(new Narrowing(scope, knownAfter(place), matches), stage);
+        Narrowing after = new Narrowing(scope, knownAfter(place), matches);
+        stage = then(place == 0 ? after::withoutOrder : after, stage);
       }
       Narrowing narrowing = new Narrowing(scope, List.of(), matches);
       stage = then(narrowing::byMessages, new Filter(scope, completedBy(place)).before(stage));
