@@ -1,6 +1,7 @@
 package io.cutcheck.detect.join.interval;
 
 import io.cutcheck.detect.order.ClusterClocks;
+import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.GroupClocks;
 import io.cutcheck.detect.order.TickIndex;
@@ -12,8 +13,9 @@ import java.util.Arrays;
 /**
  * What the windows of a case imply for the state of any process. All cuts lie between a least and a
  * greatest one. Within those, a window bounds its own process; those of its cluster, by their
- * clocks; and all others, by the ticks of the {@link Timeline}. That is a part of the real order,
- * so the bounds hold every consistent cut of the case, and may hold more.
+ * clocks; the senders of what its first event receives; and all others, by the ticks of the {@link
+ * Timeline}. That is a part of the real order, so the bounds hold every consistent cut of the case,
+ * and may hold more.
  */
 public final class CutBounds {
   /** Clocks cost a pass over their cluster, which a few cases do not repay. */
@@ -92,9 +94,9 @@ public final class CutBounds {
     }
   }
 
-  /** Narrows ranges by a window on the same process or cluster. They may end up empty. */
+  /** Narrows ranges by a window on the same process, or by the order. They may end up empty. */
   public void narrowByWindow(
-      Batch batch, int window, int[] process, int[] from, int[] to, boolean byClocks) {
+      Batch batch, int window, int[] process, int[] from, int[] to, boolean byOrder) {
     meter.charge(batch.size());
     int[] other = batch.column(window);
     int[] otherFrom = batch.column(window + 1);
@@ -103,7 +105,7 @@ public final class CutBounds {
       if (other[row] == process[row]) {
         from[row] = Math.max(from[row], otherFrom[row]);
         to[row] = Math.min(to[row], otherTo[row]);
-      } else if (byClocks
+      } else if (byOrder
           && clusters.areClustered(other[row], process[row])
           && hasClocks(other[row])) {
         GroupClocks group = clocks[other[row]];
@@ -111,8 +113,23 @@ public final class CutBounds {
         int place = clusters.positionOf(process[row]);
         from[row] = Math.max(from[row], group.least(member, otherFrom[row], place));
         to[row] = Math.min(to[row], group.greatest(member, otherTo[row], place));
+      } else if (byOrder && otherFrom[row] > 0) {
+        from[row] =
+            Math.max(
+                from[row], stateHeardOf(process[row], events.event(other[row], otherFrom[row])));
       }
     }
+  }
+
+  /** A state often begins with a message from the very process that a condition asks about. */
+  private int stateHeardOf(int process, int event) {
+    Edges needs = order.needs();
+    int state = 0;
+    for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
+      int sent = needs.target(edge) - events.first(process) + 1;
+      state = sent <= events.countOf(process) ? Math.max(state, sent) : state;
+    }
+    return state;
   }
 
   private boolean hasClocks(int process) {

@@ -64,7 +64,7 @@ final class Narrowing implements Stage {
   }
 
   /** Nothing reads a message's window, so it only has to meet each other one once. */
-  private void byWindows(Batch batch, boolean byClocks) {
+  private void byWindows(Batch batch, boolean byOrder) {
     for (int window : batch.windows()) {
       for (int other : batch.windows()) {
         if (isOfMessage(window) ? isOfMessage(other) && other > window : other != window) {
@@ -74,7 +74,7 @@ final class Narrowing implements Stage {
               batch.column(window),
               batch.column(window + 1),
               batch.column(window + 2),
-              byClocks);
+              byOrder);
         }
       }
     }
