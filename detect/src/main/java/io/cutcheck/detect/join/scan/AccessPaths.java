@@ -171,10 +171,22 @@ final class AccessPaths {
       Scalar probe = condition.operands().get(1 - side);
       if (!Scalars.freeNames(probe).isEmpty()
           && JoinOrder.isKnown(probe, unbound)
-          && table.hasSingleValues(own)) {
+          && table.hasSingleValues(own)
+          && isWorthHashing(table, own)) {
         return Optional.of(new AccessPath.Link(Optional.of(condition), own, probe));
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * An aggregate that is hashed on a changing value has no bounds until the value to look up is
+   * single. That is a loss if most processes have the same values anyway.
+   */
+  private static boolean isWorthHashing(Table table, Scalar side) {
+    return !table.hasOneRowEach()
+        || table.key().isKey()
+        || table.compile(side).isExact()
+        || 2 * table.expectedBucket(List.of(side)) < table.member().processes().length;
   }
 }

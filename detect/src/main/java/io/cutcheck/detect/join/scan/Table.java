@@ -77,6 +77,10 @@ final class Table {
     return oneRowEach;
   }
 
+  void requireOneRowEach() {
+    oneRowEach = true;
+  }
+
   /** Whether the value follows from a row alone, whatever else the cut holds. */
   boolean determines(Scalar scalar) {
     Set<BoundName> free = Scalars.freeNames(scalar);
@@ -227,7 +231,6 @@ final class Table {
 
   /** Joins the ranges of one process and key that touch or, with {@code acrossGaps}, all. */
   void joinRanges(boolean acrossGaps) {
-    oneRowEach = acrossGaps;
     int[] process = columns[0];
     int[] from = columns[1];
     int[] to = columns[2];

@@ -85,6 +85,9 @@ final class TableBuilder {
             scalars.stream().filter(table::determines).map(table::shapeOf).toList());
     // An index merges the rows of a table that must have one for each process.
     Table known = oneRowEach ? null : context.tables.putIfAbsent(recipe, table);
+    if (oneRowEach) {
+      table.requireOneRowEach();
+    }
     if (known == null) {
       filling.run();
     } else {
@@ -100,8 +103,10 @@ final class TableBuilder {
     conditions.removeAll(ofColumn);
     ofColumn.forEach(table::markAsMet);
     fill(() -> addStretches(context.columns.columnOf(Scalars.and(ofColumn))));
-    table.joinRanges(oneRowEach);
-    sides.stream().filter(table::determines).forEach(side -> cutAt(side, true));
+    List<Scalar> changing =
+        sides.stream().filter(it -> table.determines(it) && !table.compile(it).isExact()).toList();
+    table.joinRanges(oneRowEach && changing.isEmpty());
+    changing.forEach(side -> cutAt(side, true));
   }
 
   private void fillHolders(Scalar.OfEntry entry, boolean oneRowEach, List<Scalar> sides) {
