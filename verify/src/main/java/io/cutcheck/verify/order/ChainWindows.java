@@ -130,7 +130,7 @@ public final class ChainWindows implements Windows {
       }
       cut.labelPassedEvents(mustFrom, i + 1);
       cut.pass(chain[i]);
-      if (!cut.close() || i > 0 && !cut.has(chain[i - 1])) {
+      if (!cut.close() || i > 0 && (chain[i] == chain[i - 1] || !cut.has(chain[i - 1]))) {
         return false;
       }
     }

@@ -17,6 +17,16 @@ import org.junit.jupiter.api.Test;
 
 /** Windows are just the spans of their cuts, and anything but a chain is turned down. */
 class ChainWindowsTest {
+  /** The window between the two would have no cuts, and a forged flow in it crashed the checker. */
+  @Test
+  void anEventDoesNotFollowItself() {
+    var clocks = new RunClocks(new TraceRun(RandomRuns.withHistory(1036, 5, 24).trace()));
+    for (String skew : List.of("inf", "7")) {
+      CutInterval whole = CutInterval.whole(clocks.order(ClockSkew.parse(skew)));
+      assertThat(ChainWindows.of(whole, new int[] {5, 5}, Meter.unlimited())).isEmpty();
+    }
+  }
+
   @Test
   void agreeWithBruteForce() {
     int chains = 0;
