@@ -9,6 +9,7 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRun;
@@ -188,7 +189,9 @@ final class NearMisses {
       addClaim(target, new Outcome.Avoidable("forged", given), Proof.UNAIDED, false);
       return;
     }
-    addClaim(target, new Outcome.NeverHeld("forged", ""), Proof.UNAIDED, false);
+    for (Proof proof : List.of(Proof.UNAIDED, anyShortProof(cut.length))) {
+      addClaim(target, new Outcome.NeverHeld("forged", ""), proof, false);
+    }
     cut[random.nextInt(cut.length)] += random.nextBoolean() ? 1 : -1;
     var truth = new BruteForce(trace, target.question.skew());
     if (trace.events().count() < 100
@@ -200,6 +203,22 @@ final class NearMisses {
           Proof.UNAIDED,
           false);
     }
+  }
+
+  /** Steps that need no evidence can be offered for any claim. */
+  private Proof anyShortProof(int processes) {
+    Derivation.Weakening[] weakenings = Derivation.Weakening.values();
+    return Proof.of(
+        switch (random.nextInt(8)) {
+          case 0 -> Derivation.INVARIANT;
+          case 1 -> Derivation.JOIN_AS_WRITTEN;
+          case 2 -> Derivation.BOUNDS;
+          case 3 -> new Derivation.Factoring(Derivation.BOUNDS);
+          case 4 ->
+              new Derivation.CountWeakening(
+                  weakenings[random.nextInt(weakenings.length)], Derivation.BOUNDS);
+          default -> new Derivation.DirectMessages(random.nextInt(processes));
+        });
   }
 
   /** It may break the order, leave out the end of the run, or have an event too many. */
