@@ -36,6 +36,9 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | trusting | [proofs](proofs.md) | what a proof holds, and whether to check every one |
 | | [checking-joins](checking-joins.md) | the checker has joins of its own, and uses them for witnesses too |
 | | [replaying-derivations](replaying-derivations.md) | a checker quick enough to confirm every verdict by default |
+| | [confirming-witnesses](confirming-witnesses.md) | a witness gets a plain evaluator again, with a few shortcuts |
+| | [checking-induction](checking-induction.md) | the checker's side of conservation laws |
+| | [bugs-in-the-checker](bugs-in-the-checker.md) | planting bugs in the checker, and claims that are only just false |
 | | [planted-truth](planted-truth.md) | knowing a generated run's verdicts without checking it |
 | | [wrong-verdicts](wrong-verdicts.md) | the wrong verdicts that deliberate attacks on the engine found, and what held up |
 | | [wrong-verdicts](wrong-verdicts.md) | what an adversary got out of the detectors, and what held up |
