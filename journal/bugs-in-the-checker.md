@@ -1,0 +1,52 @@
+# Planting bugs in the checker
+
+## The problem
+
+A wrong `never_held` needs a bug on both sides, but only the engine had ever had bugs planted in it. A reviewer inverted one line of the checker's join. That
+passed all of `verify`'s tests, and would have confirmed a false `never_held`: the line was reached only on runs larger than brute force can check.
+
+## What a test of a checker needs
+
+A bug in the engine shows as a wrong answer to an ordinary question. A bug in the checker shows only on a false claim, and only if it hides *every* cut at which
+the predicate is true. So the claims must be only just false. `NearMisses` makes them from the engine's own verdicts, which needs no brute force and so works at any size:
+
+- it moves a query's threshold to where the verdict flips, and asks both sides again with a fifth of the receives dropped, and with more skew;
+- wherever two such neighbours differ, each gets the other's evidence, as it is and with one number altered;
+- it also offers no proof, a step that needs no evidence, a schedule that is none, and a witness moved by one event.
+
+Each round of `ClaimCorpus` has tiny runs, long runs of few processes, and faulty runs of 48 to 64 processes. `FalseClaimsTest` puts 48 rounds, over 70,000
+claims, before the checker, and then before a copy that is compiled with every threshold lowered to 2. `mvn verify` runs two rounds.
+
+`CheckerBugsTest` shares the engine's harness, which now takes any module and runs on several threads. For the checker it plants more kinds of bug: an inverted
+test, and an off-by-one in either direction at every comparison, sum and difference. A bug that the committed claims do not show is tried on fresh rounds, and has
+*escaped* if it confirms a false claim there.
+
+## The counts
+
+A bug is counted by the first way in which it shows, so many of those that fail otherwise would also confirm a false claim.
+
+| claims: committed; fresh rounds | bugs | confirm a false claim | fail otherwise | no harm seen | not reached | escaped |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12; 12, without the join | 3,443 | 570 | 1,482 | 1,212 | 163 | 16 |
+| 48; 48, with more queries | 5,055 | 871 | 2,322 | 1,735 | 107 | 20 |
+| 48; 8, with altered proofs and schedules | 5,059 | 880 | 2,264 | 1,814 | 100 | 1 |
+
+The escapes came in families: products of pairs, staircases, windows by direct messages, and schedules that end early. Each family got queries in `EdgeQueries`, or a new
+kind of forgery. The third row took 24 minutes of CPU, which is about 3 on eight cores. "Not reached" is mostly what other tests cover: reading archives, gaps, and hints.
+
+The reviewer's bug, put back into the old join, confirms 8 false claims in the first round, the first on a run of 51 processes.
+
+The altered proofs found one real bug. Under a bound on skew, a chain that repeats an event was accepted, and a flow in the empty window between the two made the
+checker throw. It could not have confirmed anything false.
+
+## What it does not show
+
+Escapes fall as rounds are added, but there is no last one, and "no harm seen" is not "harmless": most of those only make the checker slower or weaker, but nobody has
+read them all. For the same reason the test does not demand that none escapes, which any change to a proof could break by chance. It fails if more than one in fifty of the
+harmful bugs does. Run it with `-Dfresh=48 -Dseed=N` after a change to the checker; `check/target/checker-bugs.txt` then has each escape with its claim.
+
+## Options that lost
+
+- **Brute force on larger runs.** A run of 64 processes with few enough cuts is nearly a chain, and has little for the order to get wrong.
+- **Thresholds that a test can set.** They would be fields in the hot loops, or an argument to everything. Compiling the source again takes a few seconds, and finds a new threshold by its name.
+- **Lowering the limits at which the checker gives up.** Then it confirms nothing, rightly or wrongly. Those five are left alone.
