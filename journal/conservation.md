@@ -34,7 +34,7 @@ because the one interval lies inside the other, and a flow then bounds it.
 
 **The engine's own parts.** The graph is the search's (`FormulaCompiler`, `ProgramNodes`), and so is the interval arithmetic. A skew is one more process of ticks, so
 it needed no line. The trial streamed exact vector clocks in a second pass. I start from the event's own receipts and ask `Reachability` only about cells whose
-range blurs a change. That is 6% of `q35` and 12% of `bank_total`, and there is one pass. I did not build the clocks to compare.
+range blurs a change. That was 6% of `q35` and 12% of `bank_total`, and there is one pass. Now the case that has the frontier comes first, since it needs no question, and looking up stops while it finds nothing. I did not build the clocks to compare.
 
 **Saying no is cheap.** A sum is tried only if it has one value at three cuts, or the least change would turn its comparison, or it has a product for each of many keys.
 Functions of different processes can't cancel, so plain sums are passed over at sight. A sum is dropped at its first change, and after eight such the sweep ends.
@@ -60,6 +60,20 @@ With joins switched off, I tried the induction on every `possibly` of payments a
 `q14` 2.8 s and `q46` 9 s, all cold, and most others well under a second. It failed on what is too large to write out (`log_matching`), and wasted 3 to 4 s on each
 wide sum. So it is the rule for 32 or more disjuncts over 3 to 16 processes, judged by a sample of 16. A join still comes first, since it writes nothing out.
 
+## The result
+
+`tollgate/score.py --full`, seed 412, one core of a busy machine, one try:
+
+| run | decided, and confirmed in full | seconds | times `zstd -t` | MiB | of which `q35`, `q03` |
+| --- | --- | --- | --- | --- | --- |
+| healthy | 60 of 60 | 38 | 88 | 1,711 | 7.2 and 2.0 s |
+| buggy | 60 of 60 | 33 | 77 | 1,565 | 2.5 and 1.4 s |
+| stopped under load | 60 of 60 | 46 | 71 | 1,543 | 9.0 and 2.4 s |
+
+That is 78 times `zstd -t` in all, against 136 before, and **it misses the bar of 60.** `q35` is a fifth of a healthy run, about half of it in the engine. Cold, a third of the
+engine's part is compiling. Of the rest, a quarter is writing out and half the sweep, which mostly waits for memory: each addend is a few small objects. An operator
+for "the entries above a watermark" that keeps them in flat arrays from the start is what I would try next, on both sides. After `q35` no question takes over 3 s.
+
 ## Wrong guesses
 
 - I let a join have a law for each key first, as before. It spent 14 to 18 s before it gave up. `BalanceRule` now goes first, and twice it did not see a spelling
@@ -67,13 +81,14 @@ wide sum. So it is the rule for 32 or more disjuncts over 3 to 16 processes, jud
 - When a per-key law is broken and only one side is asked, there may be no witness. I sent that back to the join, for 20 s. The few keys that are left take 2 s by the other rules.
 - I counted the first change of a sum as a failed witness even where I wanted its linear form, so the ninth such sum ended the sweep.
 - Induction took over "two lease holders while n7 is busy", with a disjunct for each pair, and was five times slower than the sweep of the guards.
+- I expected much from not marking a watermark's comparisons when only a follower catches up. It saved 6% of the steps of `q35` for 30 lines, and I did not keep it.
 - A law that holds only once all processes have reached some period is no job for induction. From the guard's least cut on, its changes cancel, which `linear` now sees.
 
 ## What it does not do
 
 - One side of a law that is broken in the other direction, across watermarks, is a bound on a sum that is not linear. On the buggy Tollgate run `q35` with `<` is `incomplete`.
 - Groups of addends are judged apart, so changes that cancel only through the order between two groups are missed. The sum then stays as it was.
-- `bank_total` is no faster in the engine than the polynomials were, about 0.7 s warm, and the new code costs more to compile.
+- `bank_total` gained nothing. Warm, the engine takes 0.5 to 0.6 s, about what the polynomials took, and 1.1 s with the checker. The first time it takes 2.9 s, and 5 s with the checker, since there is more code to compile.
 - The engine grew: about 2,300 lines came and 750 went. `weaken`, `factor` and `staircase` stay, since committed queries need them for sums that are not linear.
 
 ## How it is tested
