@@ -36,8 +36,7 @@
     <format.flags>--dry-run --set-exit-if-changed</format.flags>
     <!-- Long fuzzing and planted bugs run only in the profile "long". -->
     <excludedGroups>long</excludedGroups>
-    <!-- Test classes run side by side, in a JVM for every four cores. -->
-    <forkCount>0.25C</forkCount>
+    <test.classes>concurrent</test.classes>
   </properties>
 
   <dependencyManagement>
@@ -277,6 +276,15 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- A thread for every four cores. Several JVMs would need Maven itself to run on Java 25. -->
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled=true
+              junit.jupiter.execution.parallel.mode.classes.default=${test.classes}
+              junit.jupiter.execution.parallel.config.dynamic.factor=0.25
+              junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor=1
+            </configurationParameters>
+          </properties>
         </configuration>
       </plugin>
       <plugin>

@@ -9,8 +9,8 @@
   <artifactId>cutcheck-cli</artifactId>
 
   <properties>
-    <!-- One JVM hands out the ports. The tests run side by side on threads. -->
-    <forkCount>1</forkCount>
+    <!-- Tests that mostly wait for real processes ask to run side by side. The others take turns. -->
+    <test.classes>same_thread</test.classes>
   </properties>
 
   <dependencies>

@@ -26,8 +26,8 @@
   </modules>
 
   <properties>
-    <!-- One JVM hands out a module's ports. Its tests run side by side on threads. -->
-    <forkCount>1</forkCount>
+    <!-- Tests that mostly wait for real processes ask to run side by side. The others take turns. -->
+    <test.classes>same_thread</test.classes>
   </properties>
 
   <dependencyManagement>
