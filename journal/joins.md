@@ -156,8 +156,31 @@ it could replace the old one outright, with no question to hand back.
 - **Summaries before pairs.** Once pairing has cost an eighth of a table's size, each bucket gets its least and greatest values.
 - **A bit for each change.** Counting bits finds a state's value in constant time, where each read had searched.
 - **Twelve parts, not two.** Most ranges have to be cut nearly all the way down, and halves evaluate twice as many cases as there are leaves.
+- **The reply is the order.** A window also bounds the senders of what its first event receives. That halved the steps of "approved, and nobody holds it".
 - **Zones in step.** Each case walks its bucket's tree with a place of its own, and one round tests a zone for all of them. A breadth-first descent
   would have been simpler, but an `any` could not then stop at its first member.
+
+### What it gained
+
+The engine alone, in milliseconds of one thread's CPU, on the second round over a full-size run. The old and the new ran side by side three times, on an
+overloaded machine.
+
+| question | 0a21eca | now | what is left |
+| --- | --- | --- | --- |
+| `committed_on_quorum` | 1,169, 1,285, 1,233 | 221, 368, 340 | |
+| `log_matching` | 380, 433, 693 | 255, 255, 302 | hashing half a million entries |
+| `in_doubt_time` | 341, 282, 338 | 82, 123, 128 | |
+| `append_from_one_leader` | 243, 217, 305 | 61, 91, 65 | |
+| `msg_term_le_sender` | 235, 208, 190 | 107, 118, 124 | |
+| `leader_completeness` | 324, 466, 369 | 273, 331, 347 | it is the first to need the run's clocks and timeline |
+| `lease_exclusive` | 397, 417, 411 | 276, 428, 307 | the order under its skew, and a second timeline |
+| all joins of payments | 4,410, 4,595, 4,712 | 1,861, 2,475, 2,249 | |
+| the same, first round | 5,981, 6,347, 7,016 | 3,556, 4,340, 3,900 | |
+| all joins of Tollgate | 4,606, 4,984, 4,537 | 2,546, 2,319, 2,640 | |
+
+That is twice as fast when warm and 1.6 times when cold, where the trial's kernel had promised seven. The trial counted one kernel against both of ours, and
+knew its questions. And a quarter of what is left is not joining at all, but building the orders that the joins read. The hardest case hardly gained:
+`acked_but_not_stored` of the quorum store splits three processes for every acknowledged write, and takes about 2.3 s against 2.6.
 
 ### The plan
 
@@ -174,13 +197,15 @@ fixed rules too, and read nothing but the order of the names and the groups for 
   then decided when it was evaluated again to choose a split, and the join gave up for want of one. No small run has enough events to show that.
 - **That big batches are always better.** On aggregates over a whole run, a batch goes wide where only depth finds a match. Against the old join on 4,975
   random questions about runs of up to 1,000 events, with 30 million steps each, the new one gave up on 67 that the old one decided, and decided 9 more.
-  With batches that stay small while their rows are dear, that is 34 against 10. The two never disagreed.
+  With batches that stay small while their rows are dear, that is 34 against 11. The two never disagreed.
 - **Distributing any `or` with a side that needs a key.** It pulled an unrelated `any` into the join, and cost 64 times as much. All sides must need one.
+- **Hashing every inner aggregate on a changing value.** `count(w.job == j …) >= 2` went from `incomplete` to 11 million steps. But a sum over gateways with the
+  same `window` went from 9 ms to 600, since it had no bounds until the window was single. It is now done only where the value tells processes apart.
 - **That the shape of a question tells whether it suits a join.** Given 100 million steps on all that had been kept from it, the join decided most pairs of
   processes in under 5 million, where writing them out took up to a second. It now gets a short turn on those. It loses on products and exact
   differences of two busy values, so the pair sweep stays.
 
 ### What it did not do
 
-It is not smaller: the join grew from 5,600 lines to 6,900. A batch needs explicit loops and buffers where a tuple needed a call. The two tables of a
-symmetric pair are still built separately, and an aggregate over a whole run still costs up to twice the old join's steps.
+It is not smaller: the join grew from 5,700 lines to 6,900. A batch needs explicit loops and buffers where a tuple needed a call. Over those random
+questions it takes 1.4 times the old join's steps, most of them on aggregates over a whole run.

@@ -22,8 +22,11 @@ Two verdicts were lost, so the trial had been too hopeful.
 | the hull of a disjunction; the two late retries of `interval` | nothing changed | deleted |
 | `distribute`, `two sides`, a join along one schedule | nothing changed | stay: see below |
 
-The last three are each the only rule for a plain shape of question: a sum under an `or`, two named processes that are compared for
-equality, and `definitely` of something that is too large to write out. No suite had such a question, which was the suites' fault.
+The last three each serve a plain shape of question that no suite had, so such questions were added. Without `distribute`, `credits_while_one_of_ten_holds`
+is `incomplete` on a budget of 100 million. Without `two sides`, `two_named_processes_agree` takes 427 million steps instead of 4 million. The join along a
+schedule is for `definitely` of something that is too large to write out; I did not run that comparison.
+
+The join has since made up for `shallow`: it takes 5 million steps on that question.
 
 With `project` went the only order whose events were numbered afresh, which every rule that names an event had to translate back.
 

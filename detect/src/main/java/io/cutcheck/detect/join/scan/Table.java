@@ -59,6 +59,7 @@ final class Table {
     return names.getFirst().isKey() ? null : names.getFirst();
   }
 
+  /** The name of the key, or else the only name. */
   BoundName key() {
     return names.getLast();
   }
