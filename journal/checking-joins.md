@@ -1,54 +1,91 @@
 # Checking joins
 
 **Problem.** Most payments questions are `never_held` by the engine's join rule. Its proof can't list the cases: log matching alone
-has millions. And 1.0's witness evaluator was nested loops with no meter, so a self-join of 100,000 lost messages took minutes.
+has millions. So the checker joins again, from the query's text, with code whose authors have not read the engine's. That was 4.7 of a
+payments run's 13 s when warm, and the profile was flat: each case cost a few virtual calls and binary searches, and there were millions.
 
-**Decision.** The checker joins again, from the query's text. Its author worked from a description of the argument and did not read
-the engine. The proof holds only an order of names. A witness is the same code on a box of one cut, so there is one evaluator.
-[docs/proofs.md](../docs/proofs.md#the-join-rule) has the argument.
+**Decision.** Keep the second opinion, and make it work on a batch of cases at a time. The proof gives the order of the names and the
+groups for vector clocks, and the checker has no planner. [docs/proofs.md](../docs/proofs.md#the-join-rule) has the argument. Witnesses have
+an evaluator of their own.
 
-The price: a witness is no longer checked "straight from the contract, with no rewriting". `JoinCheckerTest` holds the evaluator to
-testkit's, which is.
+Three designs were tried before that, on a cold payments run: both sides join a tuple at a time, 24 to 25 s; only the checker joins, 18 to 19 s;
+one kernel that works a set at a time, 10 s. Most of the gain comes from the sets, not from dropping an opinion. And fuzzing on small runs
+missed planted bugs that could give a wrong answer in each of three trials, so one opinion is not enough.
 
 ## Figures
 
-`bench/JoinChecks.java` on one core with the launcher's compiler flags, in a heap of 640 MiB: the 22 payments questions that are `never_held`
-by a join, at 512 processes and 2 million events, on a new seed. CPU time includes compiling. Three runs each, in turn.
+`bench/CheckerCosts.java` on one core of a quiet machine, with the serial collector and no other tuning: all 49 verdicts of a payments run of 512 processes
+and 2 million events, on a new seed. CPU seconds of the checker's thread, in three runs each, in turn.
 
-| | all 22 | log matching | a witness, on a run with every bug |
-| --- | --- | --- | --- |
-| first version (62b2814) | 6.7, 6.8, 7.1 s | 1.6 to 1.7 s | up to 0.28 s |
-| 07b806d | 5.2, 6.1, 6.1 s | 0.9 to 1.3 s | 15 of 17 within 0.07 s, the worst 0.18 s |
+| | first round | fourth round | `committed_on_quorum` | `log_matching` | `atomicity` | `bank_total` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0a21eca | 8.4, 7.9, 8.3 | 4.1, 4.2, 4.8 | 0.53 to 0.62 | 0.35 to 0.41 | 0.25 | 0.30 to 0.36 |
+| 4e3f287 | 6.9, 6.5, 6.9 | 2.8, 2.6, 2.8 | 0.32 to 0.36 | 0.23 to 0.25 | 0.06 to 0.07 | 0.41 to 0.42 |
 
-The aim was 3 s, and it is missed. The profile is flat: each case is a few virtual calls and binary searches, and there are
-millions of cases. Compiling takes a good part of the rest.
+That is 1.5 times as fast when warm, where the trial's kernel suggested three. That kernel was planned for these questions: it cut ranges at every
+change at once, where this one halves them, and it needed no hints for halving.
+`leader_completeness` is slower (0.11 to 0.17 s), since it pays for the second half of the clocks, and `bank_total` is now an induction.
+
+The checker did not get smaller. It has 19,000 lines, against 17,400 before and an aim of 12,900. The new join is 5,500 lines with its columns,
+against 5,800 and its box of cuts; operators on batches take more words than a tree of nodes does. Sweeps of pairs, bisection of boxes, two
+shortcuts of grounding and three steps went, some 800 lines. The witness evaluator and induction added 2,500.
+
+## The design
+
+- **One join operator.** The trial had separate steps to summarise and to pair. Here a bucket's summary is the root of a tree of zones, and the
+  tree is only built once large buckets have cost as much as sorting them would. So the plan need not choose, and a wrong choice can't be quadratic.
+- **A test is a table.** `p.txn[k] == "aborted"` becomes a step function of its own, in one pass. It is exact over a range of states, where the
+  least and greatest code of a string are not, and its few series are just the processes and keys that can match.
+- **Holders, and the others.** Whether a process that lacks a key can match may depend on the case (`p.version[m.key] >= m.version`). So those
+  processes are a second table in which the entry is 0. Its summary closes nearly every case in one test, and no rule has to prove anything.
+- **The cut is more columns.** A message in flight is two ranges, a past state one. Halving on a process that only an inner aggregate reads adds
+  another. That made the exact last step one more operator on batches, and not the old join behind a fast one.
+- **A first look without order.** An inner aggregate is first bounded with no clocks, taking whole zones as "perhaps in the cut". That replaced
+  the analysis of predicates that stay true.
+- **Overflow gives the widest interval.** Failing on it lost a whole report, for a product of a process with itself that `pairs` rules out.
 
 ## What was tried
 
-Steps are the meter's, in millions, and don't depend on the machine. "Star" is a run of 420 nodes that talk only through 40 routers.
+Times are warm, on a machine with three times as many threads as cores, so only large ratios mean much. Steps don't depend on the machine.
+
+| change | before | after |
+| --- | --- | --- |
+| a rank over a bit for each state, for a variable's step, in place of galloping. `clock_sanity` | 263 ms | 90 |
+| messages of one kind from an index. `commit_abort_on_wire` | 87 ms | under 25 |
+| a table for a partner's last state, in place of galloping; it doubles the clocks' memory. `committed_on_quorum` | 502 ms | 283 |
+| a pass along the causal order from a list with two predecessors for each event, which has no branches | 46 ms | 10 |
+| the plan's order, against the names as written. `stale_read_causal` | over 1,186 million steps | 61 |
+| following a key into another map. Tollgate's `q46` | 708 million | 13 |
+| the join for a sweep of pairs. `busy_past_deadline`, 302 by 16 processes under skew | over 536 million | 155 |
+| the same, for the yardstick's `lag_spelled_out` | 8 ms | 128 |
+| trying each case of `backpressure` by its direct messages, without the run's longest chain first (undone) | 71 million | 110 |
+| rows for stretches in an inner aggregate, which made `q44` lose its quick bound; then the sum of all members as a bound | 16 million | under 1 |
+
+**Wrong guesses.**
+- That the plan must name equalities, access paths and pruning. All follow from the order by fixed rules, so they were cut from the proof.
+- That those rules were then complete. With the engine's real plans `q46` took 15 s, since its key came from one map and was looked up in another.
+  And a question written blind cut each key's states at 5,000 labels before it looked at the key's entry.
+- That the passes along the order were slow for their cache misses. It was the branch on "does this event receive?".
+- That pairs could all go to the join with nothing lost. `p.queue * q.queue == 397` needs the sets of values, which the guard showed.
+- That a larger budget should simply go to the checker. It then repeated a search of two billion cuts for minutes on one thread. It now measures its
+  pace. That estimate stayed within a factor of two all through such a search.
+
+**Not done.** A symmetric pair is looked at in both orders, as the summary closes both at once. Buckets are sorted by time only, so two inequalities
+on values that have nothing to do with time get little from zones. `count(…) >= 2` is not turned into two names. The pair of ranges is halved, where
+cutting it into more parts might save a third of the cases. Grounding still has an index of maps of its own.
+
+## The first join
+
+It took a tuple at a time, and chose its own order of names (last in 0a21eca). These lessons carried over. Steps are in millions, and "star" is a
+run of 420 nodes that talk only through 40 routers.
 
 | change | before | after |
 | --- | --- | --- |
 | groups for vector clocks from the query (equal `shard`), then from the traffic. Star, a quorum | over 600 | 120 |
-| the same. Star, two owners | 540 | 83 |
 | a key's holders, where a conjunct is false without the key. Star, acknowledged writes | over 600 | 58 |
-| the better half of a slice first, for `max`. Star, stale reads | over 600 | 265 |
-| one order of a symmetric pair. Log matching | 115 | 75 |
-| the message before its process, against the engine's order. A message's term | 110 | 59 |
 | inequalities in the last step. A three-way join for stale reads | over 400 | 46 |
 | an index from values to keys. A record twice in a log | over 600 | 24 |
-| `max` of one entry over its holders only. Commits past a watermark | 517 | 34 |
 
-The first four were measured together, as one commit (5477f3f); 62b2814 has the groups from the query.
-
-**Wrong guesses.**
-- That the query says which processes belong together. A group's order often passes through a process that the query never names.
-- That binding the key first would halve log matching, by reading the index in order. It gained about a sixth; symmetry gained more.
-- That the engine's order of names would suit the checker too. It is now only the tie-breaker.
-
-**Bugs that the random tests found.** A key tested against a list of both strings and integers was compared in one way only, which could
-confirm a false claim. And a remembered aggregate kept a split point that the box had since left, so one case was split for ever. The second
-showed only with the thresholds for slices and remembering set to zero, which is worth doing by hand after any change there.
-
-**Not within reach.** A count of the messages in flight in a hot bucket, against a tight bound: three such questions on the star run
-pass 1,200 million steps, where the engine takes 7 to 10 s. Each case searches the bucket from its top; passing the parent's live rows down should fix it.
+A group's order often passes through a process that the query never names. And random tests found two bugs in it: a key that was tested against a list
+of both strings and integers in one way only, and a remembered split point that made one case split for ever. The second showed only with the thresholds
+set to zero, which is why the tests now lower the sizes of batches and zones.
