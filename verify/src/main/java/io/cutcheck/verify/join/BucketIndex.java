@@ -10,13 +10,16 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 final class BucketIndex {
   static final int ABSENT = -1;
 
+  private static final int MAP_BITS = 12;
+  private static final int NEARNESS_BITS = 6;
   private static final int MOST_DIRECT = 1 << 21;
 
   /**
    * By fingerprint, a bucket. A single value is its own fingerprint. A tuple whose fingerprint is
-   * taken by another has the next free one.
+   * taken by another has the next free one. Tuples whose sums are near share a map, which then
+   * stays in the cache while keys ascend.
    */
-  private final Long2IntOpenHashMap buckets = new Long2IntOpenHashMap(16, 0.6f);
+  private final Long2IntOpenHashMap[] maps = new Long2IntOpenHashMap[1 << MAP_BITS];
 
   private final LongArrayList tuples = new LongArrayList();
 
@@ -24,10 +27,6 @@ final class BucketIndex {
   private int[] direct = new int[0];
 
   private int size;
-
-  BucketIndex() {
-    buckets.defaultReturnValue(ABSENT);
-  }
 
   int size() {
     return size;
@@ -64,9 +63,12 @@ final class BucketIndex {
 
   private int find(Evaluator[] keys, int row, boolean adding) {
     long fingerprint = 0;
+    long sum = 0;
     for (Evaluator key : keys) {
       fingerprint = HashCommon.mix(fingerprint) + key.low[row];
+      sum += key.low[row];
     }
+    Long2IntOpenHashMap buckets = map((int) (sum >> NEARNESS_BITS) & maps.length - 1);
     int bucket = buckets.get(fingerprint);
     while (bucket != ABSENT && keys.length > 1 && !matches(bucket, keys, row)) {
       bucket = buckets.get(++fingerprint);
@@ -79,6 +81,14 @@ final class BucketIndex {
       }
     }
     return bucket;
+  }
+
+  private Long2IntOpenHashMap map(int index) {
+    if (maps[index] == null) {
+      maps[index] = new Long2IntOpenHashMap(8, 0.6f);
+      maps[index].defaultReturnValue(ABSENT);
+    }
+    return maps[index];
   }
 
   private boolean matches(int bucket, Evaluator[] keys, int row) {
