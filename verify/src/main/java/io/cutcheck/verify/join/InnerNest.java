@@ -28,7 +28,7 @@ import java.util.function.Predicate;
  * It leaves the cases as they are: whether the cut has a member is one more conjunct, and only its
  * own names' ranges are divided.
  */
-final class InnerNest extends Nest {
+final class InnerNest extends LoopNest {
   private final Fold fold;
   private final JoinFormula value;
   private final Totals totals;

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  * names are bound, the order between processes is brought in. A case is then closed if a conjunct
  * is surely false or it has no cut, and is halved otherwise.
  */
-final class OuterNest extends Nest {
+final class OuterNest extends LoopNest {
   private final CaseCuts cuts;
   private final ConjunctFilter filter;
   private final int[] kept;

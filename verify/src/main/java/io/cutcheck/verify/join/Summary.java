@@ -21,7 +21,7 @@ final class Summary extends Evaluator {
     SUM
   }
 
-  private final Table table;
+  private final CandidateTable table;
   private final ZoneTree tree;
   private final int zoneSlot;
   private final Supplier<Evaluator> ofRows;
@@ -38,7 +38,7 @@ final class Summary extends Evaluator {
       EvaluatorCompiler rows,
       JoinFormula formula,
       Rollup rollup,
-      Table table,
+      CandidateTable table,
       ZoneTree tree,
       int slot) {
     super(rows.context());

@@ -31,7 +31,7 @@ final class TableJoin implements Sink {
   /** With no more rows than this in any bucket, summaries would only repeat them. */
   private static final int UNSUMMARISED = 2;
 
-  private final Nest nest;
+  private final LoopNest nest;
   private final BlockContext context;
   private final TableSpec spec;
   private final Sink next;
@@ -43,7 +43,7 @@ final class TableJoin implements Sink {
   /** By depth in the tree of zones, the operator that goes on to their parts. */
   private final List<Sink> toParts = new ArrayList<>();
 
-  private Table table;
+  private CandidateTable table;
   private ZoneTree tree;
   private int settled;
   private Consumer<RowBatch> byValues;
@@ -51,7 +51,7 @@ final class TableJoin implements Sink {
   private Consumer<RowBatch> byNest;
   private Sink toRows;
 
-  TableJoin(Nest nest, TableSpec spec, Sink next) {
+  TableJoin(LoopNest nest, TableSpec spec, Sink next) {
     this.nest = nest;
     this.context = nest.context;
     this.spec = spec;
@@ -109,7 +109,7 @@ final class TableJoin implements Sink {
 
   private void build() {
     Evaluator[] keys = spec.keys().stream().map(nest.compiler::compile).toArray(Evaluator[]::new);
-    table = new Table(context, spec.access().names(), nest.slot, keys);
+    table = new CandidateTable(context, spec.access().names(), nest.slot, keys);
     nest.scan(spec, table).push(nest.start(context.unit()));
     tree = new ZoneTree(context, table);
     settled = spec.hashed() | Conjunct.mask(spec.own()) & ~table.open;

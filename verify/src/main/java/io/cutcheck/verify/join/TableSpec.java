@@ -37,7 +37,7 @@ record TableSpec(
     List<Conjunct> onZones,
     boolean isLast) {
 
-  static TableSpec of(Nest nest, Access access, List<Conjunct> ready, boolean isLast) {
+  static TableSpec of(LoopNest nest, Access access, List<Conjunct> ready, boolean isLast) {
     List<Conjunct> conjuncts = new ArrayList<>();
     access.links().forEach(link -> conjuncts.add(new Conjunct(link, 0)));
     for (Conjunct it : ready) {
@@ -78,7 +78,7 @@ record TableSpec(
   }
 
   /** Which side of an equality reads the table alone, while the other does not read it; or -1. */
-  private static int hashedSide(JoinFormula formula, Nest nest, List<Name> table) {
+  private static int hashedSide(JoinFormula formula, LoopNest nest, List<Name> table) {
     if (!(formula instanceof Operation(Operator operator, List<JoinFormula> sides))
         || operator != Operator.EQUAL
         || formula.contains(it -> it instanceof Aggregate || it instanceof Before)) {
@@ -99,7 +99,7 @@ record TableSpec(
   }
 
   /** Whether the part may change within a range of states that can't be cut. */
-  private static boolean variesInRow(JoinFormula part, Nest nest) {
+  private static boolean variesInRow(JoinFormula part, LoopNest nest) {
     StatePath term =
         switch (part) {
           case Read it -> it.state();

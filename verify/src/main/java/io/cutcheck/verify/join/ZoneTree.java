@@ -18,7 +18,7 @@ final class ZoneTree {
   final int largestBucket;
 
   private final BlockContext context;
-  private final Table table;
+  private final CandidateTable table;
   private final int zoneSize;
 
   // By zone, the range of its parts; or for a leaf, of its places in the order of rows.
@@ -30,7 +30,7 @@ final class ZoneTree {
   private int[] leafOfRow;
   private long rowsVisited;
 
-  ZoneTree(BlockContext context, Table table) {
+  ZoneTree(BlockContext context, CandidateTable table) {
     this.context = context;
     this.table = table;
     this.zoneSize = context.sizes.zone();

@@ -97,8 +97,8 @@ public final class GroundChecker {
     return new RefutationReplay(forms, windowCache, refuter, meter);
   }
 
-  private SearchProgress.Allowance allowance(Derivation first) {
-    return new SearchProgress.Allowance(longestSearch, first instanceof Derivation.Searched);
+  private SearchPace.Allowance allowance(Derivation first) {
+    return new SearchPace.Allowance(longestSearch, first instanceof Derivation.Searched);
   }
 
   private int[] withoutTicks(int[] cut) {

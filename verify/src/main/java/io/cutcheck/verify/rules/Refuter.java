@@ -31,12 +31,11 @@ final class Refuter implements CaseCloser {
 
   private final LinearForms forms;
   private final WindowCache windowCache;
-  private final SearchProgress.Allowance allowance;
+  private final SearchPace.Allowance allowance;
   private final Meter meter;
   private final CaseDivider splitter;
 
-  Refuter(
-      LinearForms forms, WindowCache windowCache, SearchProgress.Allowance allowance, Meter meter) {
+  Refuter(LinearForms forms, WindowCache windowCache, SearchPace.Allowance allowance, Meter meter) {
     this.allowance = allowance;
     this.forms = forms;
     this.windowCache = windowCache;
@@ -46,7 +45,7 @@ final class Refuter implements CaseCloser {
 
   /** A cut of one of the cases at which its term is true, or nothing if there is none. */
   Optional<int[]> counterexample(List<OpenCase> cases) {
-    var progress = new SearchProgress(meter, allowance, cases.size());
+    var progress = new SearchPace(meter, allowance, cases.size());
     Deque<OpenCase> open = new ArrayDeque<>(cases);
     while (!open.isEmpty()) {
       OpenCase left = narrow(open.pop()).orElse(null);

@@ -97,7 +97,7 @@ class GroundCheckerTest {
                 new Refuter(
                     new LinearForms(run, meter),
                     null,
-                    new SearchProgress.Allowance(Verifier.STEPS, false),
+                    new SearchPace.Allowance(Verifier.STEPS, false),
                     meter);
             term = ConservationCheck.linearised(term, trial.order, refuter, meter);
           }

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A search is given up when, and only when, its pace shows that it can't finish. */
-class SearchProgressTest {
+class SearchPaceTest {
   private static final long STEPS_PER_CASE = 1_000_000;
 
   /** The search may look like taking 2,400 cases more. */
@@ -25,7 +25,7 @@ class SearchProgressTest {
   void closesSoManyCases(int cases, boolean isEven, int expected) {
     Meter meter = Meter.unlimited();
     var progress =
-        new SearchProgress(meter, new SearchProgress.Allowance(4 * Verifier.STEPS, isEven), cases);
+        new SearchPace(meter, new SearchPace.Allowance(4 * Verifier.STEPS, isEven), cases);
     try {
       for (int closed = 0; closed < cases; closed++) {
         meter.charge(STEPS_PER_CASE);

@@ -17,7 +17,7 @@ import java.util.function.ObjIntConsumer;
  * The rows that one or two names may be bound to, in <em>buckets</em> of equal keys. It is filled
  * by pushing batches into it.
  */
-final class Table implements Sink {
+final class CandidateTable implements Sink {
   private static final int STEPS_PER_ROW = 6;
 
   final List<Name> names;
@@ -35,7 +35,7 @@ final class Table implements Sink {
 
   private record StoredColumn(int slot, int offset, IntArrayList values) {}
 
-  Table(BlockContext context, List<Name> names, int maskSlot, Evaluator[] keys) {
+  CandidateTable(BlockContext context, List<Name> names, int maskSlot, Evaluator[] keys) {
     this.context = context;
     this.names = names;
     this.maskSlot = maskSlot;

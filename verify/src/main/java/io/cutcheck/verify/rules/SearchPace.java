@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
  * a case are taken to be equally hard (Knuth 1975), and the rest to go at the pace of the latest
  * half of the search. That is tested each time the steps have doubled.
  */
-final class SearchProgress {
+final class SearchPace {
   private static final long FIRST_TEST = CheckerLimits.STEPS / 16;
 
   /** Before the usual steps are used, the estimate must be so many times too large. */
@@ -33,7 +33,7 @@ final class SearchProgress {
    */
   record Allowance(long longest, boolean isEven) {}
 
-  SearchProgress(Meter meter, Allowance allowance, int cases) {
+  SearchPace(Meter meter, Allowance allowance, int cases) {
     this.meter = meter;
     this.allowance = allowance;
     this.start = meter.used();

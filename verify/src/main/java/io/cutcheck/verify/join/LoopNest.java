@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  * The operators that bind a block's names, one step after another. Each conjunct is tested as soon
  * as its names are bound. Subclasses say what becomes of the cases that are left.
  */
-abstract class Nest {
+abstract class LoopNest {
   final BlockContext context;
   final EvaluatorCompiler compiler;
 
@@ -46,7 +46,7 @@ abstract class Nest {
   final List<Conjunct> conjuncts = new ArrayList<>();
   private final Map<JoinFormula, Evaluator> evaluators = new IdentityHashMap<>();
 
-  Nest(BlockContext context, JoinPlan plan, Block block) {
+  LoopNest(BlockContext context, JoinPlan plan, Block block) {
     this.context = context;
     this.compiler =
         new EvaluatorCompiler(
@@ -54,7 +54,7 @@ abstract class Nest {
             it -> it instanceof Aggregate a ? new AggregateEvaluator(context, plan, a) : null);
     this.slot = context.newSlot();
     List<JoinFormula> formulas = new ArrayList<>(new LinkedHashSet<>(block.conjuncts()));
-    formulas.sort(Comparator.comparingInt(Nest::expense));
+    formulas.sort(Comparator.comparingInt(LoopNest::expense));
     if (formulas.size() > Integer.SIZE) {
       List<JoinFormula> surplus = formulas.subList(Integer.SIZE - 1, formulas.size());
       JoinFormula merged = JoinFormula.junction(Operator.AND, surplus);
