@@ -14,7 +14,7 @@ the predicate is true. So the claims must be only just false. `NearMisses` makes
 - wherever two such neighbours differ, each gets the other's evidence, as it is and with one number altered;
 - it also offers no proof, a step that needs no evidence, a schedule that is none, and a witness moved by one event.
 
-Each round of `ClaimCorpus` has tiny runs, long runs of few processes, and faulty runs of 48 to 64 processes. `FalseClaimsTest` puts 48 rounds, over 70,000
+Each round of `ClaimCorpus` has tiny runs, long runs of few processes, and faulty runs of 48 to 64 processes. `FalseClaimsTest` puts 51 rounds, over 80,000
 claims, before the checker, and then before a copy that is compiled with every threshold lowered to 2. `mvn verify` runs two rounds.
 
 `CheckerBugsTest` shares the engine's harness, which now takes any module and runs on several threads. For the checker it plants more kinds of bug: an inverted
@@ -30,9 +30,11 @@ A bug is counted by the first way in which it shows, so many of those that fail 
 | 12; 12, without the join | 3,443 | 570 | 1,482 | 1,212 | 163 | 16 |
 | 48; 48, with more queries | 5,055 | 871 | 2,322 | 1,735 | 107 | 20 |
 | 48; 8, with altered proofs and schedules | 5,059 | 880 | 2,264 | 1,814 | 100 | 1 |
+| 48; 48, with steps that need no evidence | 4,974 | 926 | 2,298 | 1,647 | 99 | 4 |
+| 48; 24 others, on the checker as it then was | 5,019 | 893 | 2,282 | 1,734 | 107 | 3 |
 
 The escapes came in families: products of pairs, staircases, windows by direct messages, and schedules that end early. Each family got queries in `EdgeQueries`, or a new
-kind of forgery. The third row took 24 minutes of CPU, which is about 3 on eight cores. "Not reached" is mostly what other tests cover: reading archives, gaps, and hints.
+kind of forgery. The four of the fourth row got tests of their own (`HappenedBeforeTest`, `LocalAssumptionTest`), and the rounds of the last three are now committed. The third row took 24 minutes of CPU, which is about 3 on eight cores. "Not reached" is mostly what other tests cover: reading archives, gaps, and hints.
 
 The reviewer's bug, put back into the old join, confirms 8 false claims in the first round, the first on a run of 51 processes.
 

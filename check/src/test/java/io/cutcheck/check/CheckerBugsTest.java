@@ -66,9 +66,11 @@ class CheckerBugsTest {
     judges.put(
         "lowered",
         bugs.load(Claim.Judge.class, Function.class, LoweredThresholds.compileInto(scratch)));
-    committed = probes(ClaimCorpus.ofRounds(0, FalseClaimsTest.ROUNDS, scratch));
+    committed = probes(ClaimCorpus.committed(scratch));
     fresh =
-        probes(ClaimCorpus.ofRounds(FIRST_FRESH_ROUND, FIRST_FRESH_ROUND + FRESH_ROUNDS, scratch));
+        probes(
+            ClaimCorpus.ofRounds(
+                IntStream.range(FIRST_FRESH_ROUND, FIRST_FRESH_ROUND + FRESH_ROUNDS), scratch));
     List<Site> sites = bugs.sites();
     List<Result> results =
         PlantedBugs.onTrialThreads(
@@ -85,7 +87,7 @@ class CheckerBugsTest {
     System.out.printf("%d claims, %d bugs: %s%n", committed.size() / 2, results.size(), counts);
     assertThat(
             results.stream().filter(it -> it.fate == Fate.ESCAPED).map(CheckerBugsTest::describe))
-        .as("bugs that only fresh claims show; add queries for them to EdgeQueries")
+        .as("bugs that only fresh claims show; commit their rounds, or add queries to EdgeQueries")
         .hasSizeLessThan((int) (counts.get(Fate.CONFIRMS_A_FALSE_CLAIM) / 50));
     assertThat(counts.getOrDefault(Fate.NOT_REACHED, 0L)).isLessThan(results.size() / 5);
   }

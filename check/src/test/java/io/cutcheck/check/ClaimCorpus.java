@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
  * few processes, and faulty runs of 48 to 64 processes.
  */
 final class ClaimCorpus {
+  private static final int FIRST_ROUNDS = Integer.getInteger("rounds", 48);
   private static final Pattern RECEIVES = Pattern.compile("\"recv\":\\[[^]]*]");
 
   private final int seed;
@@ -49,10 +50,16 @@ final class ClaimCorpus {
     misses = new NearMisses(random);
   }
 
-  static List<Claim> ofRounds(int first, int end, Path scratch) {
+  /** The first rounds, and those later ones in which a planted bug once escaped. */
+  static List<Claim> committed(Path scratch) {
+    return ofRounds(
+        IntStream.concat(IntStream.range(0, FIRST_ROUNDS), IntStream.of(5002, 5008, 5015)),
+        scratch);
+  }
+
+  static List<Claim> ofRounds(IntStream rounds, Path scratch) {
     return PlantedBugs.onTrialThreads(
-            IntStream.range(first, end).boxed().toList(),
-            round -> new ClaimCorpus(round, scratch).claims())
+            rounds.boxed().toList(), round -> new ClaimCorpus(round, scratch).claims())
         .stream()
         .flatMap(List::stream)
         .toList();

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,20 +17,19 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class FalseClaimsTest {
   static final String CHECKER = "io.cutcheck.verify.";
-  static final int ROUNDS = Integer.getInteger("rounds", 48);
 
   @TempDir Path scratch;
 
   @Test
   void onTheFirstRounds() {
-    assertJudgedRightly(ClaimCorpus.ofRounds(0, 2, scratch), new Claim.Judge());
+    assertJudgedRightly(ClaimCorpus.ofRounds(IntStream.of(0, 1), scratch), new Claim.Judge());
   }
 
   @Test
   @Tag("long")
   @SuppressWarnings("unchecked")
   void onAllRoundsAndWithEveryThresholdLowered() throws Exception {
-    List<Claim> claims = ClaimCorpus.ofRounds(0, ROUNDS, scratch);
+    List<Claim> claims = ClaimCorpus.committed(scratch);
     assertJudgedRightly(claims, new Claim.Judge());
     var lowered =
         new CopyLoader(
