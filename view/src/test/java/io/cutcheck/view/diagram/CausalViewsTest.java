@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
 import io.cutcheck.check.Reason;
+import io.cutcheck.check.diagnosis.Diagnoser;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.Status;
 import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
@@ -152,6 +154,26 @@ class CausalViewsTest {
     assertThat(window.messages())
         .extracting(DiagramWindow.Arrow::deciding)
         .containsExactly("duplicate delivery", null);
+  }
+
+  @Test
+  void aNearMissHasTheProcessThatSlipsPast() throws Exception {
+    String blink = "{\"set\":{\"on\":true}}\n{\"set\":{\"on\":false}}\n";
+    RunSource run = RunSource.ofLogs("run", Map.of("a.jsonl", blink, "b.jsonl", blink));
+    Trace trace = Traces.read(run);
+    Question question = Question.adHoc("definitely all(p.on for p in procs)");
+    var diagnoser = new Diagnoser(trace, new Checker(trace), CheckOptions.DEFAULT);
+    var miss = diagnoser.diagnose(question, Status.AVOIDABLE, false).nearest().orElseThrow();
+
+    DiagramWindow window =
+        SpaceTimeDiagram.ofNearMiss(trace, question.query(), miss)
+            .window(DiagramRequest.OPENING, run, Limits.DEFAULT);
+
+    assertThat(window.lanes()).hasSize(2);
+    assertThat(window.marks())
+        .filteredOn(DiagramWindow.Mark::culprit)
+        .extracting(DiagramWindow.Mark::event)
+        .containsExactly(2);
   }
 
   private static DiagramWindow opening(Map<String, String> logs, String query) throws Exception {
