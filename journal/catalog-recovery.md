@@ -58,3 +58,14 @@ a step that renews them. And two set-aside manifests that differed only in pins 
 
 Writing the manifest after each of the rebuild's transactions, as an upload does, would not do. A run with many checks is restored in several,
 and a replica takes a manifest that has less than its own for a sign that the catalog went back.
+
+## A backup is not evidence
+
+An edited backup could attach a run's stored verdict to another question, and so give a false `never_held`, "confirmed in full". Comparing the stored report with the question
+(on paper) is not enough, since a verdict does not record its budget or parameters. So a backup now supplies no verdicts at all: they come from the manifests, or the run is checked again.
+Rebuilding and draining need an admin token.
+
+## Pins beside a node of 1.0
+
+A node of 1.0 rewrote a run's record without the fields that it did not know, which dropped pins and tags during an upgrade. Refusing pins while such a node is a member (on paper) would
+miss one that is down. So they are also kept in a znode that 1.0 does not rewrite. With a real 1.0 both now survive, and `scripts/test-upgrade` passed with 180 runs.

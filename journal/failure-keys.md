@@ -1,5 +1,7 @@
 # Grouping failures by cause
 
+The rarest event has since given way to [the tipping event](tipping-event.md).
+
 **Problem.** In 1.0 a failure's key named its processes, so 105 runs with two bugs fell into 36 groups.
 
 **Options**, tried on the payments simulator with one planted bug a run:

@@ -40,6 +40,8 @@ through an event of another lane. The events that end the deciding states are no
 
 ## Comparing nights
 
+Nights are now compared by [issues](issues.md), and these timings are from before that.
+
 A cause is a query and a `reason.key`, so the comparison needs the reports of both nights' failures. Storing a summary when a batch ends
 (on paper) would be quicker, but a batch has no end: runs join it, leave it, and are checked again. So a node counts from the catalog, and
 reuses the counts of a finished batch for 1,000 times as long as they took, up to 15 minutes, while its number of runs is the same.

@@ -11,7 +11,7 @@ four fail, as a real night's known noise.
 
 | rule | outcome |
 | --- | --- |
-| a key at a time, joining a group that has 80% of its runs | the noisy question's keys were divided among real bugs in 19 of 50 nights, and `double_credit` made three issues |
+| a key at a time, joining a group that has 80% of its runs | the noisy question's keys were divided among real bugs on many nights, and `double_credit` made three issues |
 | a question at a time; 95% of its runs; unlikely by chance (1%), or half of the reasons share a process or variable | no question was divided by chance |
 | and, for one or two runs, the same sort of process is enough | `failover` went from three issues to one |
 
@@ -42,3 +42,23 @@ I first stored an issue as soon as its night had nothing running. But a night wi
 A mute must survive what a pin does. The shared records were copied only once a minute, and a catalog that had gone back in time would overwrite that copy. So an entry is
 a last-writer-wins register that copies merge, and the call waits for two disks. A review found two more holes: a mute and a merge at once lost one of them, so they are separate
 entries; and in a bucket a slow writer of all the records could overwrite a mute, so each change is an object of its own. A rebuild also used to forget the order of the nights.
+
+## On seeds that were not tuned on
+
+A real node took 20 nights of 30 small runs (`bench/false-alarms.py`), with three bugs throughout. Then further bugs were added, one at a time.
+
+| nights | false alarms in 17 nights | issues | added bugs that were flagged |
+| --- | --- | --- | --- |
+| payments, all three bugs in every run | 0 | 5 | 8 of 8 |
+| payments, one bug a run | 0 | 6 | 8 of 8 |
+| tollgate, all three bugs in every run | 0 | 3 | 5 of 5 |
+| tollgate, one bug a run | 1 | 4 | 5 of 5 |
+| Apache Ratis, its one bug in half the runs | 0 | 1 | not tried |
+
+The issues of payments include the noisy question and unsettled runs. The false alarm was a question that failed for the first time, in one run. Ratis's healthy runs were drawn from a pool of 30.
+
+An earlier rule, on other seeds, let a failure join a known issue if they shared a process *or* a variable. It passed two runs of `rights_dup` as a variant, so both are now needed. That trial also
+missed `early_ack` added over `self_promote`, which have the same fingerprints; nothing in the present rule would tell those apart.
+
+Each of 28 bugs, in a night of 18 runs, with and without 12 healthy ones, made one issue (34 cases) or two (22). Spread over three nights of 6 runs, `diverge` and `stuck_txn` made three.
+Two bugs that begin on the same night can be lumped together, and an issue can't be split. The largest history that was timed had 14 nights of 300 runs.
