@@ -61,6 +61,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | speed | [start-up-and-memory](start-up-and-memory.md) | the JVM's settings, and the launcher |
 | | [one-core](one-core.md) | less copying and compiling, and a node's garbage collector |
 | | [compiling-payments](compiling-payments.md) | why the JVM's settings stayed as they were |
+| | [warm-up](warm-up.md) | which flags still pay, why there is no AOT cache, and how a check stays within 1.5 GiB |
 | | [hot-node](hot-node.md) | when most uploads go to one node; what else a node spends, warm and cold |
 | | [scale](scale.md) | measurements on 12 to 1,000 machines |
 | showing | [page](page.md) | a diagram that stays readable at two million events |
