@@ -46,7 +46,7 @@ Three runs in one process, the mean of six processes each:
 | A, with G1 | 32.6 | 15.7 | 2,259 |
 | only the quick compiler | 27.0 | 20.1 | 1,247 |
 
-**The AOT cache lost again** (`789bbdb0`, removed by the next commit). I wrote a training suite with a question of each common form, on a run with maps, skew and
+**The AOT cache lost again** (`48ebcd85`, removed by the next commit). I wrote a training suite with a question of each common form, on a run with maps, skew and
 two-phase commit, expecting most of the 12% that the design's trial got by training on payments itself. It got 1%. Why the profiles carry over so badly I did not find out.
 Training on payments would be training on the benchmark.
 
