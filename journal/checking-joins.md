@@ -26,9 +26,9 @@ That is 1.5 times as fast when warm, where the trial's kernel suggested three. T
 change at once, where this one halves them, and it needed no hints for halving.
 `leader_completeness` is slower (0.11 to 0.17 s), since it pays for the second half of the clocks, and `bank_total` is now an induction.
 
-The checker did not get smaller. It has 19,000 lines, against 17,400 before and an aim of 12,900. The new join is 5,500 lines with its columns,
+The checker did not get smaller. It has 19,200 lines, against 17,400 before and an aim of 12,900. The new join is 5,500 lines with its columns,
 against 5,800 and its box of cuts; operators on batches take more words than a tree of nodes does. Sweeps of pairs, bisection of boxes, two
-shortcuts of grounding and three steps went, some 800 lines. The witness evaluator and induction added 2,500.
+shortcuts of grounding and three steps went, some 800 lines. The witness evaluator and induction added 2,600.
 
 ## The design
 
@@ -60,6 +60,7 @@ Times are warm, on a machine with three times as many threads as cores, so only 
 | the same, for the yardstick's `lag_spelled_out` | 8 ms | 128 |
 | trying each case of `backpressure` by its direct messages, without the run's longest chain first (undone) | 71 million | 110 |
 | rows for stretches in an inner aggregate, which made `q44` lose its quick bound; then the sum of all members as a bound | 16 million | under 1 |
+| many small hash maps, by the sum of a tuple, in place of one. `in_doubt_time` | 191, 206 ms | 169, 158 |
 
 **Wrong guesses.**
 - That the plan must name equalities, access paths and pruning. All follow from the order by fixed rules, so they were cut from the proof.
@@ -69,6 +70,8 @@ Times are warm, on a machine with three times as many threads as cores, so only 
 - That pairs could all go to the join with nothing lost. `p.queue * q.queue == 397` needs the sets of values, which the guard showed.
 - That a larger budget should simply go to the checker. It then repeated a search of two billion cuts for minutes on one thread. It now measures its
   pace. That estimate stayed within a factor of two all through such a search.
+
+Five bugs were planted in the new join by hand, in its zones, trimming and folding. Each failed `JoinCheckerTest` or `LargeBucketsTest`.
 
 **Not done.** A symmetric pair is looked at in both orders, as the summary closes both at once. Buckets are sorted by time only, so two inequalities
 on values that have nothing to do with time get little from zones. `count(…) >= 2` is not turned into two names. The pair of ranges is halved, where
