@@ -106,7 +106,8 @@ class NightlyHabitsTest {
             "--wait");
     assertThat(submitted.out()).contains("never");
     assertThat(status("stranger/checks/shared")).isEqualTo("never_held");
-    a.put("/v1/suites/shared@v9", NO).is(409);
+    assertThat(a.put("/v1/suites/shared@v9", NO).is(409).json().get("detail").toString())
+        .contains("not a stored version", "POST to /v1/suites/shared/versions");
     a.put("/v1/suites/shared@draft-000000000000", NO).is(409);
 
     b.put("/v1/suites/shared", YES).is(200);

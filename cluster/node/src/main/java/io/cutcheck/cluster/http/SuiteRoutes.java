@@ -43,18 +43,19 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
     String text = call.text(SuiteTable.MAX_BYTES);
     Suite suite = parse(text);
     catalog.catchUp();
-    var stored =
-        lookup
-            .versions()
-            .put(name, text)
-            .orElseThrow(
-                () ->
-                    new HttpProblem(
-                        409,
-                        "the suite "
-                            + name
-                            + " has other content; to edit it, POST to its /versions"));
+    var stored = lookup.versions().put(name, text).orElseThrow(() -> conflict(name));
     reply(call, name, stored, suite);
+  }
+
+  /** A version that is put by its name may not exist at all, and has no /versions of its own. */
+  private static HttpProblem conflict(String name) {
+    Optional<SuiteVersion> exact = SuiteVersion.parse(name);
+    String problem =
+        exact.isPresent()
+            ? "%s is not a stored version with this content; to add a version".formatted(name)
+            : "the suite %s has other content; to edit it".formatted(name);
+    String suite = exact.map(SuiteVersion::suite).orElse(name);
+    return new HttpProblem(409, "%s, POST to /v1/suites/%s/versions".formatted(problem, suite));
   }
 
   private void addVersion(HttpCall call) throws IOException {
