@@ -20,8 +20,10 @@ import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.UnsetKeys;
 import io.cutcheck.verify.Verifier;
 import io.cutcheck.verify.limits.CheckerLimitReached;
+import io.cutcheck.verify.run.TraceRun;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -120,7 +122,8 @@ public final class Checker {
     Verdict verdict = publish(question, decision, warnings(fit, decision), budget, options);
     if (explained && verdict.status() == Status.HELD && decision instanceof Decision.Held held) {
       long start = System.nanoTime();
-      return explainer(question.query(), question.skew(), held.tuple(), options.safePoint())
+      Query query = UnsetKeys.resolved(question, new TraceRun(trace)).query();
+      return explainer(query, question.skew(), held.tuple(), options.safePoint())
           .complete(verdict, question, certifier)
           .withStats(Map.of("reason_millis", millisSince(start)));
     }

@@ -129,6 +129,15 @@ class CheckerTest {
     assertThat(checker.check(question, WITH_PROOFS).status()).isEqualTo(status);
   }
 
+  @Test
+  void aWitnessIsShrunkWithAnUnsetStringAsTheEmptyKey() throws Exception {
+    String log = "{\"init\":{\"log\":{\"0\":1}}}\n{\"set\":{\"log\":{\"\":1}}}";
+    Checker checker = new Checker(new RandomRun("two keys", Map.of("a.jsonl", log)).trace());
+    String table = "[q]\nunset = { s = '' }\nquery = 'possibly any(p.s in p.log for p in procs)'";
+    Verdict verdict = checker.check(Suite.parse(table).questions().getFirst(), WITH_PROOFS);
+    assertThat(((Outcome.Held) verdict.outcome()).witness().cut()).containsExactly(1);
+  }
+
   private static void compareWithBruteForce(RandomRun run, List<Question> questions)
       throws IOException {
     Trace trace = run.trace();

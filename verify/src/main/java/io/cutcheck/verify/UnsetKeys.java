@@ -14,13 +14,14 @@ import java.util.function.Predicate;
  * value meets a key: there a string is the key "", and an integer the key "0". This writes the
  * empty string in those places, where the question's {@code unset} declares one.
  */
-record UnsetKeys(Run run, Predicate<String> isString) {
+public record UnsetKeys(Run run, Predicate<String> isString) {
   /** Whether the predicate's meaning depends on the type of a name that the run lacks. */
   static boolean matterTo(Expr predicate, Run run) {
     return !new UnsetKeys(run, _ -> true).resolved(predicate, false).equals(predicate);
   }
 
-  static Question resolved(Question question, Run run) {
+  /** The question as any evaluator of the checker must be given it. */
+  public static Question resolved(Question question, Run run) {
     Query query = question.query();
     Map<String, UnsetType> unset = question.unset();
     Predicate<String> isString =

@@ -19,6 +19,7 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.trace.Timestamps;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.UnsetKeys;
 import io.cutcheck.verify.join.CheckedPredicate;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
@@ -90,7 +91,7 @@ public final class Diagnoser {
     startNanos = System.nanoTime();
     patient = withMargin;
     try {
-      return findOut(question, status, withMargin);
+      return findOut(UnsetKeys.resolved(question, new TraceRun(trace)), status, withMargin);
     } catch (PatienceExhausted _) {
       return Diagnosis.saying(List.of("Finding out more about it would take too long."));
     }
