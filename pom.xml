@@ -36,7 +36,9 @@
     <format.flags>--dry-run --set-exit-if-changed</format.flags>
     <!-- Long fuzzing and planted bugs run only in the profile "long". -->
     <excludedGroups>long</excludedGroups>
+    <!-- How test classes run: in most modules, and in those whose tests start real nodes. -->
     <test.classes>concurrent</test.classes>
+    <test.classes.with.nodes>concurrent</test.classes.with.nodes>
   </properties>
 
   <dependencyManagement>
@@ -343,6 +345,8 @@
       <id>long</id>
       <properties>
         <excludedGroups/>
+        <!-- The long tests of faults fill the machine. Only those that ask for it run side by side. -->
+        <test.classes.with.nodes>same_thread</test.classes.with.nodes>
       </properties>
     </profile>
     <profile>

@@ -9,8 +9,7 @@
   <artifactId>cutcheck-cli</artifactId>
 
   <properties>
-    <!-- Tests that mostly wait for real processes ask to run side by side. The others take turns. -->
-    <test.classes>same_thread</test.classes>
+    <test.classes>${test.classes.with.nodes}</test.classes>
   </properties>
 
   <dependencies>

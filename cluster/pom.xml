@@ -26,8 +26,7 @@
   </modules>
 
   <properties>
-    <!-- Tests that mostly wait for real processes ask to run side by side. The others take turns. -->
-    <test.classes>same_thread</test.classes>
+    <test.classes>${test.classes.with.nodes}</test.classes>
   </properties>
 
   <dependencyManagement>

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * runs takes a quarter of an hour. For nights of full size, fill a cluster with {@code
  * bench/page-nights 14 20000 URL}, and run this with {@code -Dnights.url=URL}.
  */
+@Tag("long")
 class NightsBrowserTest {
   private static final long MOST_BYTES = 1_000_000;
 

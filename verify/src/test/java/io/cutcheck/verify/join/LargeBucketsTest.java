@@ -25,11 +25,13 @@ import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What tiny runs never reach: zones of large buckets, groups of processes, and limits on work. */
+@Tag("long")
 class LargeBucketsTest {
   private static final int SEEDS = Integer.getInteger("runs", 3);
   private static final int MESSAGES = 100_000;
