@@ -16,15 +16,11 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 
 /** Parses uploaded logs, which may be hostile, within the memory that the scheduler has granted. */
 public final class UploadValidator {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(90);
   private static final long SLACK_BYTES = 32 << 20;
-
-  /** The estimate is usually well above what reading takes, so the first try reserves no more. */
-  private static final List<Integer> ESTIMATE_FACTORS = List.of(1, 3);
 
   /** A valid run in memory. Closing it gives the memory back. */
   record ValidatedRun(Trace trace, Permit permit) implements AutoCloseable {
@@ -59,13 +55,12 @@ public final class UploadValidator {
    */
   ValidatedRun validate(RunSource logs, long estimate, Runnable queued)
       throws RejectedRun, IOException, InterruptedException {
-    for (int factor : ESTIMATE_FACTORS) {
-      long memory = SLACK_BYTES + factor * estimate;
-      if (memory >= limits.memoryBytes()) {
-        break;
-      }
+    long cost = TraceLoader.cost(estimate);
+    // The reader counts what it may come to hold, which was up to twice what was ever live at once.
+    long allowed = SLACK_BYTES + 2 * estimate;
+    if (allowed < limits.memoryBytes()) {
       try {
-        return validate(logs, memory, TraceLoader.cost(estimate), queued);
+        return validate(logs, SLACK_BYTES + estimate, allowed, cost, queued);
       } catch (RejectedRun e) {
         // The estimate may have been too low. Only the full limit can reject a run as too large.
         if (e.problems().stream().noneMatch(this::mayBeForMemory)) {
@@ -73,7 +68,7 @@ public final class UploadValidator {
         }
       }
     }
-    return validate(logs, limits.memoryBytes(), TraceLoader.cost(estimate), queued);
+    return validate(logs, limits.memoryBytes(), limits.memoryBytes(), cost, queued);
   }
 
   /** A compression bomb takes seconds to reach the limit on bytes, and need not do so twice. */
@@ -82,16 +77,17 @@ public final class UploadValidator {
         && !problem.message().contains("decompressed bytes");
   }
 
-  private ValidatedRun validate(RunSource logs, long memory, long cost, Runnable queued)
+  private ValidatedRun validate(
+      RunSource logs, long reserved, long allowed, long cost, Runnable queued)
       throws RejectedRun, IOException, InterruptedException {
-    Permit permit = scheduler.requestToAcknowledge(memory, cost);
+    Permit permit = scheduler.requestToAcknowledge(reserved, cost);
     queued.run();
     Trace trace = null;
     try {
       long requestedAt = stages.now();
       permit.requireAdmission(LONGEST_WAIT);
       long admittedAt = stages.end(Stage.WAITING_TO_VALIDATE, requestedAt);
-      trace = read(permit, logs, source -> parse(source, memory));
+      trace = read(permit, logs, source -> parse(source, allowed));
       stages.end(Stage.VALIDATING, admittedAt);
       permit.resize(SLACK_BYTES + trace.memoryBytes());
       return new ValidatedRun(trace, permit);
