@@ -8,7 +8,7 @@ from clients import ACKNOWLEDGED
 
 SILENCE_BAR_SECONDS = 10
 
-# Without such an entry in the record, a promise has not been put to the test.
+# Without one of these entries in the record, a promise has not been put to the test.
 TRIED_BY = {
     "runs_are_kept_for_their_retention": "mortal_read",
     "runs_expire_and_leave_the_disks": "sweep",
@@ -33,7 +33,7 @@ TRIED_BY = {
     "mutes_and_merges_are_kept": "mute",
     "a_node_whose_disk_hangs_gives_up_its_jobs": "hung_disk",
     "a_graceful_stop_ends_in_time": "graceful_stop",
-    "a_bucket_has_one_cluster": "second_cluster",
+    "a_bucket_has_one_cluster": "second_cluster displacement",
     "a_full_disk_says_so": "full_disk_refusal",
     "copies_are_on_disk": "census",
     "nodes_come_back": "lab",
@@ -100,7 +100,7 @@ def report(histories, timed):
             broken[name] += cases
     if timed:
         broken["uploads_resume_in_time"] = [(f"{took:.1f} s", down) for down, took, _ in quiet if took > SILENCE_BAR_SECONDS]
-    untried = [name for name, cases in broken.items() if not cases and name in TRIED_BY and not every(TRIED_BY[name])]
+    untried = [name for name, cases in broken.items() if not cases and name in TRIED_BY and not every(*TRIED_BY[name].split())]
     broken = {name: cases for name, cases in broken.items() if name not in untried}
     print("not tried:", ", ".join(untried) or "nothing")
     for name, cases in broken.items():
