@@ -144,6 +144,23 @@ class ObjectStoreTest {
   }
 
   @Test
+  void aNodeThatCannotReadTheReportsDoesNotDenyAnIssue() throws Exception {
+    try (var s3 = startS3();
+        var cluster = TestCluster.up(folder.resolve("cluster"), 1, s3.flags())) {
+      Api api = cluster.api(0);
+      api.put("/v1/suites/s", "[q]\nquery = 'possibly true'\n").is(201);
+      api.put("/v1/runs/run?suite=s&batch=b", Sample.of(folder, "run", 1).bytes()).is(201);
+      api.get("/v1/runs/run/checks/s?wait=60").is(200);
+      String mute = "/v1/suites/s/issues/00000000/mute";
+
+      s3.server().kill();
+      api.put(mute, "").is(503);
+      s3.startServer();
+      api.persist("PUT", mute, new byte[0]).is(404);
+    }
+  }
+
+  @Test
   void runsExpireFromTheBucket() throws Exception {
     try (var s3 = startS3();
         var cluster = TestCluster.up(folder.resolve("cluster"), 1, s3.flags("--retention=4s"))) {

@@ -33,7 +33,6 @@ public record IssueRoutes(ResourceLookup lookup, IssueService issues) {
 
   private void list(HttpCall call) throws IOException, InterruptedException {
     IssueTracker tracker = track(call);
-    int unread = tracker.nights().stream().mapToInt(NightFailures::unread).sum();
     List<Issue> all = tracker.issues();
     call.reply(
         200,
@@ -41,7 +40,7 @@ public record IssueRoutes(ResourceLookup lookup, IssueService issues) {
             "count",
             all.size(),
             "ungrouped",
-            unread,
+            unread(tracker),
             "issues",
             all.stream().limit(call.limit(500)).toList()));
   }
@@ -54,7 +53,7 @@ public record IssueRoutes(ResourceLookup lookup, IssueService issues) {
         tracker.issues().stream()
             .filter(issue -> issue.id().equals(id))
             .findFirst()
-            .orElseThrow(() -> HttpProblem.notFound("batch with the issue " + id + " any more")));
+            .orElseThrow(() -> missing(tracker, "batch with the issue " + id + " any more")));
   }
 
   private void mute(HttpCall call, boolean muted, String note)
@@ -108,6 +107,17 @@ public record IssueRoutes(ResourceLookup lookup, IssueService issues) {
   private static KnownIssue find(IssueTracker tracker, String id) {
     return tracker
         .find(id)
-        .orElseThrow(() -> HttpProblem.notFound("issue %.40s of this suite".formatted(id)));
+        .orElseThrow(() -> missing(tracker, "issue %.40s of this suite".formatted(id)));
+  }
+
+  /** Issues are worked out from reports, so only a node that has read all can deny one. */
+  private static HttpProblem missing(IssueTracker tracker, String what) {
+    return unread(tracker) == 0
+        ? HttpProblem.notFound(what)
+        : new HttpProblem(503, "this node has not been able to read all reports of the suite yet");
+  }
+
+  private static int unread(IssueTracker tracker) {
+    return tracker.nights().stream().mapToInt(NightFailures::unread).sum();
   }
 }
