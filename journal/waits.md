@@ -35,7 +35,7 @@ So a full node now holds a few uploads for up to 45 s before it says 503. Traces
 pass for five minutes; in strict order most runs of an overloaded night would be parsed twice. In one `submit` of 150 runs, too short for that to tell, 67 were, at 2.4 s each.
 
 **One thief for both stores.** `JobStealer` needed only to prefer the runs that it has, to take one urgent job at a time, and to see that a job which was taken over is waiting again.
-A stolen first check is fetched and parsed again, in 5 to 7 s, by a node that had nothing to do. At full load about one run in twenty was read again.
+A stolen first check is fetched and parsed again, in 5 to 7 s, by a node that had nothing to do. At full load about one run in thirty was read again.
 
 **Silence starts a second copy of the work, and evicts nobody.** A shorter session would take slow nodes for dead ones, and move their data. Instead, after 2 s
 without an answer to a knock, a forwarder turns to another peer and an awaited job is given to another node, while the first keeps its place and finishes if it can.
