@@ -244,9 +244,9 @@ one of 29 s at one node: a new leader that had acknowledged nothing for 9 s when
 - It knew three paths that need no token; the page's files have been added to the promise, and to the audit.
 - `ip netns exec` copies the mounts, so one node kept another's dead file system alive through its power loss.
 
-## The latest audit
+## The audit of e59ab4d
 
-After the last fixes, `e59ab4d` was audited once more on each store, and broke no promise.
+After that round's last fixes, `e59ab4d` was audited once more on each store, and broke no promise.
 
 | cluster | options | faults | runs acknowledged | checks kept |
 | --- | --- | --- | --- | --- |
@@ -254,3 +254,47 @@ After the last fixes, `e59ab4d` was audited once more on each store, and broke n
 | 4 nodes, Ceph | `--seed 2106 --ceph --faults 22 --recovery --pace 2` | 28 | 1,071 | 31 of 31 |
 
 These runs did not try expiry, the overload limits, zones, five ZooKeeper servers or separate machines.
+
+## The latest audit
+
+After 0a21eca the cluster got drafts of suites, an owner for its bucket, the status `failed`, peaks, issues, and new rules for stopping, starting and silent
+nodes. Someone who had written none of that listed the promises afresh, and added checks for bare names, late uploads, peaks, `sometimes`, `failed`,
+mutes and merges, graceful stops and a second cluster.
+
+**Can they fail?** Each has records that break it, in `test_checker.py`. Nodes of 0a21eca broke those for the hung disk (it stayed a member and kept its
+job), the second cluster (both rebuilds succeeded), the forged backup (a false `never_held`), bare names (41 reports), and late uploads (cancelled checks
+ran again, and deleted runs came back).
+
+| | seed, commit | what happened | fix and regression test |
+| --- | --- | --- | --- |
+| 13 | `--seed 3102 --ceph --deck third`, 2e3e8888 | Uploading a run again did not retry its `failed` question: the guard against late uploads knew only cancellations. Its own test found it in the same hour | 1f7fcd8a; `FailedQuestionTest` |
+| 14 | `--seed 3101 --deck all` and 3102, 2e3e8888 | Eleven long searches were unfinished three minutes after the last fault. All but one had searched 98% or more, and were waiting for the independent checker, which spent 10 to 15 s on each question before it gave up, without a checkpoint. I first took it for a livelock of questions that take turns, but turns double. 0a21eca is as slow; a test machine with four times as much work as cores made it show | 4e3f2875 gives up sooner. Seed 3101 then finished every job, on a somewhat less busy machine |
+| 15 | `--seed 3101 --deck all`, abd9bd53 | A node whose links to the replicas were broken answered 404 for an issue that had just been listed. It could not read the reports, and took that for no failures | 7e63de5d: 503; `ObjectStoreTest.aNodeThatCannotReadTheReportsDoesNotDenyAnIssue` |
+| 16 | `--seed 4101`, 5a800e3e | Two long searches ended 34 and 82 s after the audit's three minutes. One node worked through nine of them, one after another, and for the last two and a half minutes the other four had none. Why they took none from it was not found out | **Open.** It cost time, and no job or verdict |
+
+Reading the code of issues before it landed showed three more holes, which [were closed](issues.md).
+
+**Changes to fault tests** since 0a21eca were compared with the old ones. Whole classes moved to the profile `long`, which CI runs, and two tests
+moved to the modules that they test, with the same assertions. One call in `NightlyHabitsTest` now names its version, as the contract requires. No limit, wait or seed changed.
+Two additions to the audit were too weak, and were made stricter. The forged backup rebuilt the catalog before the record had been read back, which could have hidden a loss;
+and the node whose disk hung need not have had a job, while a 503 for a run counted as "no jobs".
+
+| cluster | commit, options of `audit run` | faults | runs acknowledged | checks kept |
+| --- | --- | --- | --- | --- |
+| 5 nodes | 2e3e8888, `--seed 3101 --deck all --faults 24 --pace 1.5`, before the new checks | 24 | 2,878 | 29 of 30: bug 14 |
+| 4 nodes, Ceph | 2e3e8888, `--seed 3102 --ceph --deck third --pace 2` | 4 | 999 | 33 of 35: bugs 13 and 14 |
+| 5 nodes | 3705091d, `--seed 3109 --deck third --recovery --pace 2` | 9 | 2,832 | 39 of 39 |
+| 4 nodes, Ceph | 3705091d, `--seed 3108`: a second cluster and a lost catalog | 2 | | none broken, but stopped for time before the last reads |
+| 4 nodes, Ceph | abd9bd53, `--seed 3110 --short --ceph --kinds bucket_taken` | 1 | 347 | 29 of 29 |
+| 5 nodes | abd9bd53, `--seed 3101 --deck all --faults 24 --pace 1.5` | 24 | 2,201 | 34 of 35: bug 15 |
+| 4 nodes, Ceph | 5a800e3e, `--seed 4102 --short --ceph`: the third deck with the second cluster, five faults of the store and its nodes, a pause, a partition and a power loss of all | 12 | 1,379 | 33 of 33 |
+| 5 nodes | 5a800e3e, `--seed 4101 --faults 24 --pace 1.5`: the third deck, kills, pauses, partitions, power losses, a lost machine, old, empty, slow and damaged disks, clock jumps, a crash point and a flood | 24 | 2,802 | **34 of 35: bug 16** |
+| 5 nodes | **7e63de5d, after the last fixes**, `--seed 4103 --short`: broken links, a power loss of all, a pause, a warm rolling restart and a lost catalog | 5 | 1,000 | 32 of 32 |
+
+In none of them was a run lost, or a verdict wrong or changed. With one machine down, an upload was acknowledged within 4.9 s. A graceful stop took 4.2 s at most.
+In seed 4101, three copies came back 105 s after a machine was lost, where the audit allows 120, and 17 to 43 s was usual. Repair now has only a share of
+a busy node, which may be why; that was not looked into.
+
+The test machine had two to five times as much work as cores throughout. Only the last row is of the last commit, and it has the short form's smaller runs
+and searches; two small changes, to issues and to an upload's memory, lie between it and the two rows before. Not tried at all: expiry, the overload limits,
+zones, frozen ZooKeeper majorities, quiet damage, most crash points, a restored catalog on Ceph, and separate machines.
