@@ -270,7 +270,7 @@ ran again, and deleted runs came back).
 | 13 | `--seed 3102 --ceph --deck third`, 2e3e8888 | Uploading a run again did not retry its `failed` question: the guard against late uploads knew only cancellations. Its own test found it in the same hour | 1f7fcd8a; `FailedQuestionTest` |
 | 14 | `--seed 3101 --deck all` and 3102, 2e3e8888 | Eleven long searches were unfinished three minutes after the last fault. All but one had searched 98% or more, and were waiting for the independent checker, which spent 10 to 15 s on each question before it gave up, without a checkpoint. I first took it for a livelock of questions that take turns, but turns double. 0a21eca is as slow; a test machine with four times as much work as cores made it show | 4e3f2875 gives up sooner. Seed 3101 then finished every job, on a somewhat less busy machine |
 | 15 | `--seed 3101 --deck all`, abd9bd53 | A node whose links to the replicas were broken answered 404 for an issue that had just been listed. It could not read the reports, and took that for no failures | 7e63de5d: 503; `ObjectStoreTest.aNodeThatCannotReadTheReportsDoesNotDenyAnIssue` |
-| 16 | `--seed 4101`, 5a800e3e | Two long searches ended 34 and 82 s after the audit's three minutes. One node worked through nine of them, one after another, and for the last two and a half minutes the other four had none. Why they took none from it was not found out | **Open.** It cost time, and no job or verdict |
+| 16 | `--seed 4101`, 5a800e3e | Two long searches ended 34 and 82 s after the audit's three minutes. One node worked through nine of them, one after another, and for the last two and a half minutes the other four had none. By the code, an idle node takes only jobs that their owner has not started, and a search that was put back in line counts as started | **Open.** It cost time, and no job or verdict |
 
 Reading the code of issues before it landed showed three more holes, which [were closed](issues.md).
 
