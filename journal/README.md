@@ -41,7 +41,6 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [bugs-in-the-checker](bugs-in-the-checker.md) | planting bugs in the checker, and claims that are only just false |
 | | [planted-truth](planted-truth.md) | knowing a generated run's verdicts without checking it |
 | | [wrong-verdicts](wrong-verdicts.md) | the wrong verdicts that deliberate attacks on the engine found, and what held up |
-| | [wrong-verdicts](wrong-verdicts.md) | what an adversary got out of the detectors, and what held up |
 | | [blind-questions](blind-questions.md) | 160 questions about three other systems, written from the contract alone; other spellings |
 | | [real-systems](real-systems.md) | what Apache Ratis and our own cluster showed, and what could not be asked |
 | the cluster | [zookeeper](zookeeper.md) | one ensemble for all agreement, and how far it goes |

@@ -103,6 +103,63 @@ What held up:
 - False alarms: leaving out `linear` or `slice` gives errors and wrong witnesses, since later rules assume that those have
   taken the regular conjuncts. The order of the rule table is part of its soundness.
 
+## A fourth hunt: the set-at-a-time joins, induction, peaks and suites as code
+
+Someone who had written none of them read the rewrites of both joins, the engine's induction, key holders and shared
+watermarks, `InboxCeiling`, `SparseNetwork`, the ranks and ticks of a skew, parts of the witness evaluator, the expander
+and the search for a peak. Reading found nothing. Fuzzing found no wrong verdict and no confirmed false claim, but one
+lost verdict.
+
+**A witness was shrunk by the wrong key.** The checker's evaluator reads whatever the run lacks as 0, so where a string
+that is declared `unset` meets a map, `UnsetKeys` first writes `""`. The code that shrinks a witness calls that evaluator
+directly, and left the step out. For `p.s in p.log` it looked up the key `"0"`, and shrank the witness to a cut that the
+checker then refused, so the question ended as `failed`. The diagnosis had the same omission. The older test of this
+case passed because its witness could not shrink wrongly. Commit 5a800e3e.
+
+The runs were narrow, with 2 to 24 processes and up to 200 events. They had self-messages, lost and duplicated messages,
+idle processes, maps with text and integer keys, and conservation laws that are kept or broken once. Queries came from a
+typed grammar with hidden and reused names, repeated and almost repeated aggregates, almost symmetric pairs, and six
+spellings of `any`. Brute force gave each expression's value at every cut, and thresholds were put on both sides of the
+exact edge. Many runs had a skew. Some batches had values, keys and timestamps near 2^62 and 2^63, or `unset` names.
+
+| compared | how many | differed |
+| --- | --- | --- |
+| certified verdicts on 2,985 runs, with brute force | 195,446, of which 12,333 were peaks | 0, and the 2 failures above |
+| the witness evaluator's values, with the reference's | 274,347 | 0 |
+| false claims, with a neighbour's proof, a bare `join`, `induction` or `invariant`, or a schedule | 251,746 | none was confirmed |
+| on 182 runs of up to 8,000 events and 140 processes: other spellings at the edge of a certified peak | 3,060, and 4,557 false claims | 0 |
+
+Of those verdicts, 27,377 that were not `held` rested on a join, and 11,762 on induction. More than half of the fuzzers
+ran a copy with about 35 thresholds lowered to a few rows, some of them with the join forced or left out. On the real
+thresholds, a coverage tool showed 99% of the lines of `detect.join.scan`, `verify.join`, `verify.batch` and both
+inductions reached. Its first report also showed that `abs` of a difference and stable predicates were never drawn, so
+the grammar got them. Parameters, definitions, includes and `sometimes` were tried by hand only, and held up.
+
+Wrong guesses: `max(…) - 5 > x` taken member by member can't wrap for a member that never wins, since such a query is
+`invalid`. The searches of one peak can't take each other's checkpoints, since those are filed under the program's
+fingerprint. And dozens of alarms were the reference evaluator's, which reads an unset string as the key `"0"`.
+
+Then the two outside oracles were run on 5a800e3e, on new seeds. To save time the JVM had only its quick compiler.
+
+| oracle | first seed | agreed | differed |
+| --- | --- | --- | --- |
+| `oracle.py fuzz`, 250 rounds | 8810000 | 500,000 | 0 |
+| `oracle.py fuzz --extended`, 250 rounds | 8820000 | 500,000 | 0 |
+| `midsize.py`, 500 runs | 8830000 | 148,906 | 4 |
+
+All four are faults of `midsize.py`, on two long runs whose balances grow to the end of 64 bits. On seed 8830099 its
+score, a balance less a constant, wraps, so it expects `never_held` and `avoidable` of a local condition that a plain scan
+of the log finds true in 452 states. On seed 8830246 it logs values beyond 64 bits, which `check` rightly rejects, twice.
+It skipped 2,482 verdicts that were `invalid` and 77 that were `incomplete`. One honest proof was confirmed only in part.
+
+What this hunt did not show:
+
+- Eight bugs were planted to test it, each for 80 s, which is about 2,800 verdicts. It caught the three in the checker and the one in
+  `InboxCeiling`. It missed those in `ReductionBounds`, `InductionBox`, `SharedWatermarks` and `SymmetryBreaking`. The whole hunt
+  was 70 times as long, but was not repeated with them. So it says more about the checker than about `--no-certify`.
+- Nothing was compared at the limits of memory or steps: caches that overflow, the last resort, or a peak that ends `incomplete`.
+- `SparseNetwork`'s flows were seldom reached, and nothing was tried on a cluster.
+
 ## Still open
 
 - The checker can still overflow on a binding that is no member, if it takes a third name to show that. With one huge
