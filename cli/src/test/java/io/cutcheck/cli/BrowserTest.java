@@ -15,11 +15,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 
 /** The page in real Chromium: from a node with tokens, from {@code view}, and from a file. */
+@Tag("long")
 class BrowserTest {
   private static final Path LEASES = Ran.REPOSITORY.resolve("examples/leases");
   private static final Path SUITE = LEASES.resolve("suite.toml");

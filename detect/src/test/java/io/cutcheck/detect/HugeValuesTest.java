@@ -15,11 +15,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Every query that fits is decided exactly, however near its values come to the ends of 64 bits.
  */
+@Tag("long")
 class HugeValuesTest {
   private static final long FIRST_SEED = Long.getLong("seed", 0);
   private static final long RUNS = Long.getLong("runs", 1500);
