@@ -16,6 +16,7 @@ delete marker, and removes nothing. Backups and rebuilds needed no change. The c
 uploaded with `?suite=suite`, and buggy runs passed on a stranger's query. Now `submit` stores a draft, which the bare name never means.
 A flag beside a numbered version would have had to reach every manifest and backup, and a rebuild that lost it would have brought the
 defect back. So a draft has a name of its own kind, made from its text. `PUT` of an unused `NAME@v9` was a second way to edit, and is refused.
+A free name still went to the first `submit`, even one with `--param` or `--only`, whose altered questions the night would then have been asked. Such a suite is now always a draft.
 A batch also records the version that a bare name first had there, so an edit at midnight does not split a night in two.
 
 **Deleting a batch** is a conditional change for each run, so one that is pinned or joins another batch meanwhile survives. A run remembers

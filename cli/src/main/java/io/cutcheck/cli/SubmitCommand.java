@@ -11,6 +11,7 @@ import io.cutcheck.cluster.client.UploadOptions;
 import io.cutcheck.cluster.client.UploadResult;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
+import io.cutcheck.cluster.jobs.SuiteVersion;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.RunResult;
@@ -76,7 +77,7 @@ final class SubmitCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description =
           "A TOML file of queries. It is stored under the file's name, as a draft if that name"
-              + " has other questions.")
+              + " has other questions or an option alters them.")
   private Path suiteFile;
 
   @Mixin private SuiteOverrideOptions suiteOptions;
@@ -126,13 +127,7 @@ final class SubmitCommand implements Callable<Integer> {
     ExecutorService readers = pool(REPORTS_AT_ONCE);
     try (ClusterClient client = servers.connect(servers.urls(), patience)) {
       cluster = client;
-      String stem = suiteFile.getFileName().toString().replaceFirst("\\.toml$", "");
-      boolean usable =
-          NameRule.isValid(stem)
-              && stem.length() <= LONGEST_SUITE_NAME
-              && !stem.contains("@v")
-              && !stem.contains("@draft-");
-      suite = cluster.draftSuite(usable ? stem : "suite", asked.toml());
+      suite = store(asked.toml());
       err.println("cutcheck: the suite is stored under the name \"" + suite + "\"");
       uploaders = pool(parallel > 0 ? parallel : usualParallel());
       return print(asked.suite(), runs.isEmpty() ? recheck(readers) : upload(uploaders, readers));
@@ -145,6 +140,30 @@ final class SubmitCommand implements Callable<Integer> {
       readers.shutdownNow();
       Optional.ofNullable(uploaders).ifPresent(ExecutorService::shutdownNow);
     }
+  }
+
+  /**
+   * Stores the questions, and returns the name of their version. The file as written may become the
+   * meaning of a free name. What the command line has altered is nobody else's idea of that file,
+   * so it is always a draft.
+   */
+  private String store(String toml) throws IOException, InterruptedException {
+    if (!suiteOptions.anyGiven()) {
+      return cluster.draftSuite(suiteName(), toml);
+    }
+    String draft = SuiteVersion.draft(suiteName(), toml).exactName();
+    cluster.putSuite(draft, toml);
+    return draft;
+  }
+
+  private String suiteName() {
+    String stem = suiteFile.getFileName().toString().replaceFirst("\\.toml$", "");
+    boolean usable =
+        NameRule.isValid(stem)
+            && stem.length() <= LONGEST_SUITE_NAME
+            && !stem.contains("@v")
+            && !stem.contains("@draft-");
+    return usable ? stem : "suite";
   }
 
   private Queue<Item> upload(ExecutorService uploaders, ExecutorService readers)

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * What a job that runs every night needs: recurring names, edited suites, tags, pins and tidying.
@@ -115,6 +117,29 @@ class NightlyHabitsTest {
     assertThat(status("shared-2/checks/shared")).isEqualTo("held");
     assertThat(b.get("/v1/batches/shared/checks/shared").json().get("unchecked"))
         .hasToString("[\"stranger\"]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tuned, --param=cap=9", "narrowed, --only=loose"})
+  void anAlteredSuiteNeverTakesAFreeName(String name, String alteration) throws Exception {
+    String text =
+        """
+        [params]
+        cap = 0
+        [strict]
+        query = 'possibly any(p.x > cap for p in procs)'
+        [loose]
+        query = 'possibly false'
+        """;
+    Path file = Files.writeString(folder.resolve(name + ".toml"), text);
+    String trial = run(name + "-trial", 1, "").toString();
+    assertThat(cutcheck("submit", trial, "--suite=" + file, alteration, "--wait").exit()).isZero();
+    assertThat(status(name + "-trial/checks/" + name)).isEqualTo("never_held");
+
+    b.get("/v1/suites/" + name).is(404);
+    b.put("/v1/suites/" + name, text).is(201);
+    b.put("/v1/runs/%s-trial/checks/%s".formatted(name, name), "").is(202);
+    assertThat(status(name + "-trial/checks/" + name)).isEqualTo("held");
   }
 
   @Test
