@@ -20,6 +20,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -186,6 +187,54 @@ class VerifyCommandTest {
     assertThat(verify(run, report, "--strict").exit()).isZero();
     assertThat(verify(run, report, "--suite=" + suite).out()).contains("REFUSED: it is for skew");
     assertThat(verify(run, report, "--strict", "--suite=" + suite, "--skew=3.0").exit()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "possibly true",
+        "possibly any(level(p) < cap for p in procs)",
+        "possibly any(level(p) > 0 for p in procs)",
+        "definitely any(level(p) > cap for p in procs)",
+        "possibly any(level(p) > cap for p in procs) or true",
+        "possibly any(level(p) > cap"
+      })
+  void aQueryThatWasEditedIsRefusedThoughItsExpansionIsIntact(String edited) throws IOException {
+    Path run = runOfOneEvent();
+    String written = "possibly any(level(p) > cap for p in procs)";
+    String names = "[params]\ncap = 5\n[define]\n'level(p)' = 'p.x'\n";
+    Path suite =
+        Files.writeString(run.resolve("suite.toml"), names + "[q]\nquery = '" + written + "'");
+    String report = report(run, "--proofs");
+    assertThat(verify(run, report, "--strict").exit()).isZero();
+    assertThat(verify(run, report.replace(written, edited)).out()).contains("REFUSED");
+    String renamed = report.replace("> cap", "> other");
+    assertThat(verify(run, renamed).out()).contains("give --suite");
+    assertThat(verify(run, renamed, "--suite=" + suite).out()).contains("REFUSED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "highest, at_least, 1, 0",
+    "highest, at_least, 2, 1",
+    "highest, at_most, 1, 0",
+    "highest, at_most, 0, 1",
+    "lowest, at_least, 0, 0",
+    "lowest, at_least, 1, 1",
+    "lowest, at_most, 0, 0",
+    "lowest, at_most, -1, 1",
+    "lowest, at_most, 0.5, 1"
+  })
+  void theBoundsOfAnIncompletePeakAreChecked(String peak, String key, String bound, int exit)
+      throws IOException {
+    Path run = runOfOneEvent();
+    String query = peak + " sum(p.x for p in procs)";
+    String measured = cutcheck("check", run, "--query", query, "--json").out();
+    assertThat(verify(run, measured).out()).doesNotContain("false at every cut");
+    String incomplete = "\"incomplete\",\"coverage\":\"\",\"%s\":%s".formatted(key, bound);
+    Ran verified = verify(run, measured.replaceFirst("\"measured\"", incomplete));
+    assertThat(verified.exit()).as(verified.out()).isEqualTo(exit);
+    assertThat(verified.out()).contains(key);
   }
 
   private Path runOfOneEvent() throws IOException {

@@ -62,6 +62,10 @@ final class Expander {
     }
   }
 
+  /** Stands in an outline for a parameter or a definition. No query can contain this keyword. */
+  private static final String HOLE = "pass";
+
+  /** Null while an outline is written. */
   private final Definitions definitions;
 
   /** Whether the bodies of definitions are written out, or only their arguments. */
@@ -96,6 +100,29 @@ final class Expander {
         ? new Expansion(query, new SourceMap(frame, definitions, List.of()))
         : new Expansion(
             expander.text.toString(), new SourceMap(frame, definitions, expander.origins));
+  }
+
+  /**
+   * Whether some parameters and definitions make one text of the other. Each use of one becomes a
+   * single token or a single bracket, and all else stays.
+   */
+  static boolean mayExpandTo(String query, String expanded) {
+    Expander expander = new Expander(null, false);
+    TokenCursor written = new TokenCursor(Lexer.split(query));
+    Frame frame = new Frame(query, new Span(0, query.length()), null, null, null);
+    expander.write(new Stretch(written, 0, written.end(), frame, null));
+    TokenCursor actual = new TokenCursor(Lexer.split(expanded));
+    int at = 0;
+    for (Token token : Lexer.split(expander.text.toString())) {
+      Token other = actual.at(at);
+      if (token.is(HOLE) && at < actual.end()) {
+        at = actual.closerAt(at);
+      } else if (token.kind() != other.kind() || !token.text().equals(other.text())) {
+        return false;
+      }
+      at++;
+    }
+    return true;
   }
 
   /** Checks the names in a definition's body. Errors point into that body. */
@@ -148,6 +175,9 @@ final class Expander {
       Span whole = given.place(given.from, given.to - 1).span();
       Frame frame = new Frame(given.frame.text(), whole, use, null, given.frame);
       writeInParentheses(new Stretch(given.tokens, given.from, given.to, frame, given.scope));
+    } else if (definitions == null) {
+      append(" " + HOLE + " ", use);
+      return called ? stretch.after(at + 1) : at + 1;
     } else if (definitions.parameters().containsKey(name)) {
       used.add(name);
       String literal = Definitions.literal(definitions.parameters().get(name));

@@ -48,6 +48,15 @@ public final class Queries {
     }
   }
 
+  /** Whether there are parameters and definitions with which a query expands to this text. */
+  public static boolean mayExpandTo(String written, String expanded) {
+    try {
+      return written.equals(expanded) || Expander.mayExpandTo(written, expanded);
+    } catch (QueryError _) {
+      return false;
+    }
+  }
+
   static Modality modality(TokenCursor tokens) {
     for (Modality modality : Modality.values()) {
       if (tokens.accept(modality.word())) {

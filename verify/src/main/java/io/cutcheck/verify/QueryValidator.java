@@ -29,7 +29,7 @@ final class QueryValidator {
 
   /** The best that can be said of the verdict whatever its evidence, if that is less than full. */
   Optional<Finding> objection(Verdict verdict) {
-    if (!verdict.status().isDecided()) {
+    if (!verdict.status().isDecided() && !PeakCheck.hasBounds(verdict)) {
       return Optional.empty();
     }
     Query query;
@@ -43,7 +43,11 @@ final class QueryValidator {
             .flatMap(it -> it.questions().stream())
             .filter(it -> it.name().equals(verdict.name()))
             .findFirst();
-    if (suite.isPresent() && asked.filter(it -> it.query().text().equals(query.text())).isEmpty()) {
+    if (suite.isPresent()
+        && asked
+            .map(Question::query)
+            .filter(it -> it.text().equals(query.text()) && it.written().equals(verdict.query()))
+            .isEmpty()) {
       return Optional.of(Finding.refused("the suite does not ask this question"));
     }
     if (asked.isPresent() && !asked.get().skew().equals(verdict.skew())) {

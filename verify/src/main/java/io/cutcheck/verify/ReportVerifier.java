@@ -95,6 +95,10 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
                 "a name that the run lacks is used as a key, and only its type says which key that"
                     + " is (give --suite)");
       }
+      if (suite.isEmpty() && !finding.isRefused() && !verdict.query().equals(verdict.expanded())) {
+        String note = " (as expanded; give --suite to check its parameters and definitions)";
+        finding = new Finding(finding.level(), finding.note() + note);
+      }
       findings.accept(
           verdict.name(),
           finding.level() == Finding.Level.IN_FULL ? objection.orElse(finding) : finding);

@@ -141,9 +141,12 @@ public final class Verifier {
 
   /** The same, knowing what the verdict's suite declares unset. */
   Finding verify(Verdict verdict, boolean withProofs, Map<String, UnsetType> unset) {
-    if (!verdict.status().isDecided()) {
+    if (!verdict.status().isDecided() && !PeakCheck.hasBounds(verdict)) {
       return Finding.unconfirmed(
           "it is " + verdict.status().word() + ", so there is nothing to confirm");
+    }
+    if (!Queries.mayExpandTo(verdict.query(), verdict.expanded())) {
+      return Finding.refused("no parameters and definitions make \"expanded\" of its query");
     }
     Query query;
     Optional<Proof> proof;
@@ -162,31 +165,17 @@ public final class Verifier {
         && proof.isEmpty()) {
       return Finding.refused("its schedule is missing");
     }
-    if (query.modality().isPeak() != (verdict.status() == Status.MEASURED)) {
+    boolean isOfPeak = verdict.status() == Status.MEASURED || !verdict.status().isDecided();
+    if (query.modality().isPeak() != isOfPeak) {
       return Finding.refused("\"highest\" and \"lowest\" are measured, and no other query is");
     }
     var question = Question.of(verdict.name(), query).withUnset(unset).withSkew(verdict.skew());
-    return verdict.outcome() instanceof Outcome.Measured peak
-        ? verifyPeak(question, peak, proof)
+    return isOfPeak
+        ? new PeakCheck(this, question).of(verdict, proof)
         : verify(question, verdict.outcome(), proof);
   }
 
-  /** A peak is two claims: its value is reached at the witness, and is passed at no cut. */
-  private Finding verifyPeak(Question question, Outcome.Measured peak, Optional<Proof> proof) {
-    Finding reached =
-        verify(
-            question.withQuery(question.query().reaching(peak.value())),
-            new Outcome.Held(peak.method(), peak.witness()),
-            Optional.empty());
-    Finding neverPassed =
-        verify(
-            question.withQuery(question.query().passing(peak.value())),
-            new Outcome.NeverHeld(peak.method(), ""),
-            proof);
-    return reached.level().compareTo(neverPassed.level()) > 0 ? reached : neverPassed;
-  }
-
-  private Finding verify(Question question, Outcome outcome, Optional<Proof> given) {
+  Finding verify(Question question, Outcome outcome, Optional<Proof> given) {
     Query query = question.query();
     ClockSkew skew = question.skew();
     Proof proof = given.orElse(Proof.UNAIDED);
