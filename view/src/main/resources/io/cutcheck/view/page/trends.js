@@ -85,10 +85,10 @@ export function drawTrends(element, counted, signal) {
     };
     const failing = names.filter((name) => batches.some((batch) => failures(name, batch)))
       .sort((a, b) => change(b) - change(a));
-    return [html('h2', `Runs that failed each query of ${suite}, from ${batches[0].batch} to ${batches.at(-1).batch}`),
-      html('div.trends', failing.map((name) => plotCard(name, FAILURES, batches, makers))),
+    const range = `of ${suite}, from ${batches[0].batch} to ${batches.at(-1).batch}`;
+    return [section(`Runs that failed each query ${range}`, FAILURES, failing),
       names.length > failing.length && html('p.quiet',
-        `No run failed these: ${names.filter((name) => !failing.includes(name)).join(', ')}.`),
+        `No run failed these queries ${range}: ${names.filter((name) => !failing.includes(name)).join(', ')}.`),
       section(`Peaks of ${suite}: the worst run, and the median`, PEAKS, namesOf(({ peak }) => peak)),
       section(`Runs that reached each state of ${suite}`, COVERAGE, namesOf(({ reached }) => reached != null))];
   }));
