@@ -165,11 +165,24 @@ class SuitesAsCodeTest {
     lookAtThePage();
   }
 
+  @Test
+  void aRejectedRunLeavesSometimesUndecidedInABatchAsInACheck() throws Exception {
+    Path torn = Files.createDirectory(folder.resolve("torn"));
+    Files.writeString(torn.resolve("a.jsonl"), "{\"recv\":[\"x\"]}");
+    assertThat(cutcheck("check", low, middle, torn, "--suite", suite).exit()).isEqualTo(2);
+    assertThat(submit("aborted", low, middle, torn).exit()).isEqualTo(2);
+    for (String view : List.of("", "/digest")) {
+      JsonNode batch = cluster.api(0).get("/v1/batches/aborted/checks/suite" + view).is(200).json();
+      assertThat(batch.at("/queries/2/unreached").toString()).as(view).isEqualTo("false");
+    }
+  }
+
   private static void lookAtThePage() throws Exception {
     try (Browser browser = new Browser()) {
       browser.open(cluster.url(0));
       browser.awaitText(".trend", "140, median 40, in busy");
       browser.awaitText(".results", "1 never reached");
+      assertThat(browser.texts("h2")).noneMatch(title -> title.startsWith("Runs that failed"));
       browser.open(cluster.url(0) + "/#/batches/calm");
       browser.awaitText(".card.failed", "held in none of the 2 runs");
       browser.assertAccessible();

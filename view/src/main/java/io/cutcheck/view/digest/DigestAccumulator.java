@@ -184,9 +184,9 @@ public final class DigestAccumulator {
     return counts.get(index).getOrDefault(Status.HELD, 0);
   }
 
-  /** A rejected upload is no run of a batch. The runs of one command must be several. */
+  /** A rejected run is undecided: it may have reached the state. A command needs several runs. */
   private boolean isUnreached(int index) {
-    int judged = isBatch ? runs - rejected : runs > 1 ? runs : 0;
+    int judged = isBatch || runs > 1 ? runs : 0;
     return questions.get(index).expect().isMissedOver(judged, decidedOf(index), heldOf(index));
   }
 

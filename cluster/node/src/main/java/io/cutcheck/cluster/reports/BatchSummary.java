@@ -92,11 +92,13 @@ public record BatchSummary(
         warned.add(run);
       }
     }
+    List<Rejected> rejected = catalog.batches().rejected(batch, runs);
+    // A rejected run is undecided: it may have reached what is expected sometimes.
+    int allRuns = runs.size() + rejected.size();
     var queries = new ArrayList<QuerySummary>();
     for (Question question : suite.suite().questions()) {
-      queries.add(summarize(question, queries.size(), checked, runs.size(), limit));
+      queries.add(summarize(question, queries.size(), checked, allRuns, limit));
     }
-    List<Rejected> rejected = catalog.batches().rejected(batch, runs);
     return new BatchSummary(
         batch,
         suite.displayName(),
