@@ -122,8 +122,7 @@ public final class Checker {
     Verdict verdict = publish(question, decision, warnings(fit, decision), budget, options);
     if (explained && verdict.status() == Status.HELD && decision instanceof Decision.Held held) {
       long start = System.nanoTime();
-      Query query = UnsetKeys.resolved(question, new TraceRun(trace)).query();
-      return explainer(query, question.skew(), held.tuple(), options.safePoint())
+      return explainer(question, held.tuple(), options.safePoint())
           .complete(verdict, question, certifier)
           .withStats(Map.of("reason_millis", millisSince(start)));
     }
@@ -180,13 +179,14 @@ public final class Checker {
     }
   }
 
-  /** Explains the cuts at which a query's predicate is true. */
-  public WitnessExplainer explainer(Query query, ClockSkew skew, SafePoint safePoint) {
-    return explainer(query, skew, List.of(), safePoint);
+  /** Explains the cuts at which a question's predicate is true. */
+  public WitnessExplainer explainer(Question question, SafePoint safePoint) {
+    return explainer(question, List.of(), safePoint);
   }
 
-  private WitnessExplainer explainer(
-      Query query, ClockSkew skew, List<Binding> hints, SafePoint safePoint) {
+  private WitnessExplainer explainer(Question question, List<Binding> hints, SafePoint safePoint) {
+    Query query = UnsetKeys.resolved(question, new TraceRun(trace)).query();
+    ClockSkew skew = question.skew();
     return new WitnessExplainer(trace, detector.traceUnder(skew), query, skew, hints, safePoint);
   }
 

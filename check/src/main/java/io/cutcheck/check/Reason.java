@@ -1,10 +1,9 @@
 package io.cutcheck.check;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.JsonReader;
-import io.cutcheck.query.Query;
+import io.cutcheck.query.Question;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
@@ -100,9 +99,9 @@ public record Reason(
     leadUp = List.copyOf(leadUp);
   }
 
-  /** The query must fit the run, and be true at the cut. */
-  public static Reason of(Trace trace, Query query, ClockSkew skew, int[] witness) {
-    return new Checker(trace).explainer(query, skew, SafePoint.ON_INTERRUPT).reasonAt(witness);
+  /** The question must fit the run, and its predicate be true at the cut. */
+  public static Reason of(Trace trace, Question question, int[] witness) {
+    return new Checker(trace).explainer(question, SafePoint.ON_INTERRUPT).reasonAt(witness);
   }
 
   /** The reason that a verdict carries, whether it was made here or read from JSON. */

@@ -123,10 +123,24 @@ class CheckerTest {
   void anUnsetStringIsTheEmptyKeyAndAnUnsetIntegerIsTheKeyZero(String condition, Status status)
       throws Exception {
     String log = "{\"set\":{\"both\":{\"\":1,\"0\":2},\"log\":{\"0\":1}}}";
-    Checker checker = new Checker(new RandomRun("two keys", Map.of("a.jsonl", log)).trace());
+    Trace trace = new RandomRun("two keys", Map.of("a.jsonl", log)).trace();
+    Checker checker = new Checker(trace);
     String table = "[q]\nunset = { s = '', n = 0 }\nquery = 'possibly any(%s for p in procs)'";
     Question question = Suite.parse(table.formatted(condition)).questions().getFirst();
     assertThat(checker.check(question, WITH_PROOFS).status()).isEqualTo(status);
+    assertThat(new BruteForce(trace, question).status(question.query())).isEqualTo(status);
+  }
+
+  @Test
+  void aReasonThatIsAskedForLaterReadsAnUnsetStringAsTheEmptyKey() throws Exception {
+    String log = "{\"set\":{\"both\":{\"\":1,\"0\":2}}}";
+    Trace trace = new RandomRun("two keys", Map.of("a.jsonl", log)).trace();
+    String table =
+        "[q]\nunset = { s = '' }\nquery = 'possibly proc(\"a\").both[proc(\"a\").s] > 0'";
+    Question question = Suite.parse(table).questions().getFirst();
+    assertThat(Reason.of(trace, question, new int[] {1}).values())
+        .extracting(Reason.Value::variable)
+        .containsExactly("both[\"\"]");
   }
 
   @Test
@@ -150,9 +164,7 @@ class CheckerTest {
       if (verdict.outcome() instanceof Outcome.Held held) {
         int[] cut = held.witness().cut();
         assertThat(truth.isWitness(question.query(), cut)).as(what).isTrue();
-        assertThat(Reason.of(trace, question.query(), question.skew(), cut).sentences())
-            .as(what)
-            .isNotEmpty();
+        assertThat(Reason.of(trace, question, cut).sentences()).as(what).isNotEmpty();
       }
       if (verdict.outcome() instanceof Outcome.Avoidable avoidable) {
         var schedule = avoidable.schedule().orElseThrow().turns();

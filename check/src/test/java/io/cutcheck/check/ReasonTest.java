@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.check.Reason.Message;
 import io.cutcheck.check.Reason.Place;
 import io.cutcheck.check.Reason.Value;
-import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.JsonReader;
-import io.cutcheck.query.Queries;
+import io.cutcheck.query.Question;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
@@ -43,8 +42,7 @@ class ReasonTest {
           .trace();
 
   private static Reason reason(String predicate) {
-    return Reason.of(
-        TRACE, Queries.parse("possibly " + predicate), ClockSkew.UNBOUNDED, new int[] {2, 1, 0});
+    return Reason.of(TRACE, Question.adHoc("possibly " + predicate), new int[] {2, 1, 0});
   }
 
   private static List<String> shown(String predicate) {
@@ -97,8 +95,7 @@ class ReasonTest {
   void aReasonStaysSmallWhenManyProcessesDecide() {
     Trace wide = RandomRuns.of(1, 300, 3_000).trace();
     String predicate = "possibly all(p.up >= 0 and p.x < 1000000 for p in procs)";
-    Reason reason =
-        Reason.of(wide, Queries.parse(predicate), ClockSkew.UNBOUNDED, wide.events().fullCut());
+    Reason reason = Reason.of(wide, Question.adHoc(predicate), wide.events().fullCut());
     assertThat(reason.toBytes()).hasSizeLessThan(2_000);
   }
 
@@ -128,11 +125,7 @@ class ReasonTest {
   }
 
   private static Reason atEnd(Trace trace, String predicate) {
-    return Reason.of(
-        trace,
-        Queries.parse("possibly " + predicate),
-        ClockSkew.UNBOUNDED,
-        trace.events().fullCut());
+    return Reason.of(trace, Question.adHoc("possibly " + predicate), trace.events().fullCut());
   }
 
   @Test

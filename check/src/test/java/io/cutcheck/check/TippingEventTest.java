@@ -68,7 +68,7 @@ class TippingEventTest {
         // The engine's witnesses are mostly minimal already, so start from the greatest one too.
         int[] greatest =
             truth.cuts().reversed().stream().filter(isWitness).findFirst().orElseThrow();
-        Trace ordered = checker.explainer(question.query(), question.skew(), () -> {}).ordered();
+        Trace ordered = checker.explainer(question, () -> {}).ordered();
         Predicate<int[]> probe =
             cut -> {
               assertThat(truth.isConsistent(cut)).isTrue();

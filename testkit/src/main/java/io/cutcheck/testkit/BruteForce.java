@@ -3,8 +3,10 @@ package io.cutcheck.testkit;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
+import io.cutcheck.query.Question;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.Status;
+import io.cutcheck.query.UnsetType;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
@@ -33,6 +35,7 @@ public final class BruteForce {
   private final Trace trace;
   private final Events events;
   private final ClockSkew skew;
+  private final Map<String, UnsetType> unset;
   private final Map<Integer, int[]> pasts = new ConcurrentHashMap<>();
   private List<int[]> cuts;
 
@@ -41,6 +44,16 @@ public final class BruteForce {
   }
 
   public BruteForce(Trace trace, ClockSkew skew) {
+    this(trace, skew, Map.of());
+  }
+
+  /** With the question's skew, and the types that it gives to names that the run lacks. */
+  public BruteForce(Trace trace, Question question) {
+    this(trace, question.skew(), question.unset());
+  }
+
+  private BruteForce(Trace trace, ClockSkew skew, Map<String, UnsetType> unset) {
+    this.unset = unset;
     this.trace = trace;
     this.events = trace.events();
     this.skew = skew;
@@ -124,7 +137,8 @@ public final class BruteForce {
   }
 
   private ReferenceEvaluator evaluatorAt(int[] cut) {
-    return new ReferenceEvaluator(trace, cut, event -> pasts.computeIfAbsent(event, this::pastOf));
+    return new ReferenceEvaluator(
+        trace, unset, cut, event -> pasts.computeIfAbsent(event, this::pastOf));
   }
 
   /** Whether the cut is consistent and the predicate is true at it. */

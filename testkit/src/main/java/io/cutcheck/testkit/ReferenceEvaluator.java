@@ -5,6 +5,7 @@ import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.MapRef;
 import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Glob;
+import io.cutcheck.query.UnsetType;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
@@ -24,7 +25,8 @@ import java.util.stream.Stream;
 
 /**
  * Evaluates an expression at one cut, straight from its syntax tree. A value is a {@link Long} or a
- * {@link String}. A name that the run lacks reads as {@code 0L}, which also equals {@code ""}.
+ * {@link String}. A name that the run lacks reads as the zero of its declared type, or else as
+ * {@code 0L}, which also equals {@code ""}.
  */
 final class ReferenceEvaluator {
   private record State(int process, int number) {}
@@ -41,12 +43,15 @@ final class ReferenceEvaluator {
   }
 
   private final Trace trace;
+  private final Map<String, UnsetType> unset;
   private final Events events;
   private final Messages messages;
   private final int[] cut;
   private final IntFunction<int[]> pastOfEvent;
 
-  ReferenceEvaluator(Trace trace, int[] cut, IntFunction<int[]> pastOfEvent) {
+  ReferenceEvaluator(
+      Trace trace, Map<String, UnsetType> unset, int[] cut, IntFunction<int[]> pastOfEvent) {
+    this.unset = unset;
     this.trace = trace;
     this.events = trace.events();
     this.messages = trace.messages();
@@ -83,7 +88,7 @@ final class ReferenceEvaluator {
       case Expr.KeyName e -> scope.find(e.name());
       case Expr.MapEntry e -> {
         MapVariable map = trace.maps().get(e.map().map());
-        Object zero = map == null ? 0L : stored(map.type(), 0);
+        Object zero = map == null ? absent(e.map().map()) : stored(map.type(), 0);
         yield entries(e.map(), scope).getOrDefault(value(e.key(), scope).toString(), zero);
       }
       case Expr.HasKey e ->
@@ -274,7 +279,7 @@ final class ReferenceEvaluator {
   private Object variable(String name, State state) {
     Variable variable = trace.variables().get(name);
     return variable == null
-        ? 0L
+        ? absent(name)
         : stored(variable.type(), variable.valueAt(state.process, state.number));
   }
 
@@ -288,7 +293,7 @@ final class ReferenceEvaluator {
 
   private Object field(String name, int message) {
     Field field = trace.fields().get(name);
-    return field == null ? 0L : stored(field.type(), field.valueOf(message));
+    return field == null ? absent(name) : stored(field.type(), field.valueOf(message));
   }
 
   private Object envelope(Expr.Envelope part, int message) {
@@ -298,6 +303,10 @@ final class ReferenceEvaluator {
       case LOST -> flag(messages.receiveEvent(message) == Messages.LOST);
       case DELIVERIES -> (long) messages.deliveries(message);
     };
+  }
+
+  private Object absent(String name) {
+    return unset.containsKey(name) ? stored(unset.get(name).value(), 0) : 0L;
   }
 
   private Object stored(ValueType type, long value) {

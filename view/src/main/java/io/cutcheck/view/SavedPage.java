@@ -173,6 +173,7 @@ public final class SavedPage {
                         () ->
                             SpaceTimeDiagram.of(
                                 trace,
+                                question,
                                 status == Status.AVOIDABLE
                                     ? checker.check(question, CheckOptions.DEFAULT.withProofs(true))
                                     : verdict));

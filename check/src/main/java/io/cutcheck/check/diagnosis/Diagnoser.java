@@ -247,7 +247,7 @@ public final class Diagnoser {
         part,
         Outcome.Witness.of(trace.processNames(), found.cut()),
         checker
-            .explainer(shortfall, question.skew(), options.safePoint())
+            .explainer(question.withQuery(shortfall), options.safePoint())
             .factsAt(found.cut(), slip));
   }
 

@@ -5,6 +5,7 @@ import io.cutcheck.check.diagnosis.Diagnosis;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
+import io.cutcheck.query.Question;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Limits;
@@ -44,8 +45,8 @@ public final class SpaceTimeDiagram {
     this.causes = CausalPaths.of(trace, cut, focus);
   }
 
-  /** The verdict must be one on this trace. */
-  public static SpaceTimeDiagram of(Trace trace, Verdict verdict) {
+  /** The verdict must be the question's, on this trace. */
+  public static SpaceTimeDiagram of(Trace trace, Question question, Verdict verdict) {
     Query query = Queries.parse(verdict.expanded());
     Outcome outcome = verdict.outcome();
     if (outcome instanceof Outcome.Measured(String method, long value, Outcome.Witness witness)) {
@@ -56,7 +57,9 @@ public final class SpaceTimeDiagram {
       int[] cut = held.witness().cut();
       Optional<Reason> stored = Reason.in(verdict);
       Reason reason =
-          stored.isPresent() ? stored.get() : Reason.of(trace, query, verdict.skew(), cut);
+          stored.isPresent()
+              ? stored.get()
+              : Reason.of(trace, question.withQuery(query).withSkew(verdict.skew()), cut);
       return new SpaceTimeDiagram(
           trace, "witness", cut, LogicalTimes.around(trace, cut), query, Optional.of(reason));
     }

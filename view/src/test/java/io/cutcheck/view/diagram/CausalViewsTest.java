@@ -294,7 +294,8 @@ class CausalViewsTest {
   }
 
   private static SpaceTimeDiagram diagram(Trace trace, String query) {
+    Question question = Question.adHoc(query);
     return SpaceTimeDiagram.of(
-        trace, new Checker(trace).check(Question.adHoc(query), CheckOptions.DEFAULT));
+        trace, question, new Checker(trace).check(question, CheckOptions.DEFAULT));
   }
 }

@@ -40,7 +40,7 @@ class SpaceTimeDiagramTest {
       Verdict verdict = new Checker(trace).check(question, CheckOptions.DEFAULT.withProofs(true));
       var all = DiagramRequest.everything(trace.processNames(), 0, DiagramWindow.MOST_COLUMNS);
       DiagramWindow window =
-          SpaceTimeDiagram.of(trace, verdict).window(all, run.source(), Limits.DEFAULT);
+          SpaceTimeDiagram.of(trace, question, verdict).window(all, run.source(), Limits.DEFAULT);
       String repeat = run + ", " + question.query().text();
       kinds.add(window.kind());
 
@@ -67,8 +67,7 @@ class SpaceTimeDiagramTest {
     for (int seed = 0; seed < 10; seed++) {
       RandomRun run = RandomRuns.of(seed, 12, 600);
       Trace trace = run.trace();
-      SpaceTimeDiagram diagram =
-          SpaceTimeDiagram.of(trace, verdict(trace, "possibly count(true for m in inflight) > 2"));
+      SpaceTimeDiagram diagram = diagram(trace, "possibly count(true for m in inflight) > 2");
       List<String> lanes = trace.processNames().subList(0, 3);
       DiagramWindow whole =
           diagram.window(DiagramRequest.everything(lanes, 0, 2), run.source(), Limits.DEFAULT);
@@ -117,7 +116,7 @@ class SpaceTimeDiagramTest {
     RunSource source = RunSource.ofLogs("crowd", logs);
     Trace trace = Traces.read(source);
     DiagramWindow window =
-        SpaceTimeDiagram.of(trace, verdict(trace, "possibly count(true for m in inflight) > 30000"))
+        diagram(trace, "possibly count(true for m in inflight) > 30000")
             .window(
                 DiagramRequest.everything(trace.processNames(), 0, 1 << 30),
                 source,
@@ -139,7 +138,7 @@ class SpaceTimeDiagramTest {
     RunSource source = RunSource.ofLogs("twins", Map.of("a.jsonl", sends, "b.jsonl", "{}\n"));
     Trace trace = Traces.read(source);
     DiagramWindow window =
-        SpaceTimeDiagram.of(trace, verdict(trace, "possibly any(m.n == 10 for m in inflight)"))
+        diagram(trace, "possibly any(m.n == 10 for m in inflight)")
             .window(DiagramRequest.OPENING, source, Limits.DEFAULT);
     assertThat(window.messages())
         .filteredOn(message -> message.deciding() != null)
@@ -147,8 +146,10 @@ class SpaceTimeDiagramTest {
         .containsExactly("n = 10");
   }
 
-  private static Verdict verdict(Trace trace, String query) {
-    return new Checker(trace).check(Question.adHoc(query), CheckOptions.DEFAULT);
+  private static SpaceTimeDiagram diagram(Trace trace, String query) {
+    Question question = Question.adHoc(query);
+    return SpaceTimeDiagram.of(
+        trace, question, new Checker(trace).check(question, CheckOptions.DEFAULT));
   }
 
   private static int[] cutBefore(int column, DiagramWindow window) {

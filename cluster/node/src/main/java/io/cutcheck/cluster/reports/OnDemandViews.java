@@ -92,11 +92,12 @@ public final class OnDemandViews {
    */
   private SpaceTimeDiagram draw(Trace trace, Question question, Verdict verdict) {
     if (verdict.status() != Status.AVOIDABLE) {
-      return SpaceTimeDiagram.of(trace, verdict);
+      return SpaceTimeDiagram.of(trace, question, verdict);
     }
     long budget = Math.min(question.budget().orElse(Long.MAX_VALUE), CheckOptions.DEFAULT_BUDGET);
     return SpaceTimeDiagram.of(
         trace,
+        question,
         new Checker(trace).check(question.withBudget(budget), work.options().withProofs(true)));
   }
 
