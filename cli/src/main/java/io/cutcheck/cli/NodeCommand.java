@@ -103,14 +103,6 @@ final class NodeCommand implements Callable<Integer> {
   private long reserveMib = -1;
 
   @Option(
-      names = "--column-cache",
-      paramLabel = "MIB",
-      description =
-          "Disk space for parsed runs, which makes new questions on stored runs faster (default: 0,"
-              + " none).")
-  private long columnCacheMib;
-
-  @Option(
       names = "--query-space",
       paramLabel = "MIB",
       description =
@@ -239,7 +231,6 @@ final class NodeCommand implements Callable<Integer> {
           new CheckingSettings(
               cores,
               memoryMib << 20,
-              columnCacheMib << 20,
               querySpaceMib << 20,
               maxBudget,
               limits.limits(),

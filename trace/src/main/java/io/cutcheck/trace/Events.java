@@ -1,6 +1,5 @@
 package io.cutcheck.trace;
 
-import java.io.IOException;
 import java.util.Arrays;
 
 /**
@@ -80,13 +79,5 @@ public final class Events {
     int[] cut = new int[processCount()];
     Arrays.setAll(cut, this::countOf);
     return cut;
-  }
-
-  void writeTo(ColumnOutput out) throws IOException {
-    out.ints(first);
-  }
-
-  static Events readFrom(ColumnInput in) {
-    return new Events(in.ints());
   }
 }

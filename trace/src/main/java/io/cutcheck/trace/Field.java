@@ -1,7 +1,5 @@
 package io.cutcheck.trace;
 
-import java.io.IOException;
-
 /** The messages that carry one field, in ascending order, each with its value. */
 public final class Field {
   private final String name;
@@ -52,16 +50,5 @@ public final class Field {
 
   long memoryBytes() {
     return messages.memoryBytes() + values.memoryBytes();
-  }
-
-  void writeTo(ColumnOutput out) throws IOException {
-    out.text(type.name());
-    messages.writeTo(out);
-    values.writeTo(out);
-  }
-
-  static Field readFrom(ColumnInput in, String name) {
-    return new Field(
-        name, ValueType.valueOf(in.text()), RankedSet.readFrom(in), PackedLongs.readFrom(in));
   }
 }

@@ -1,6 +1,5 @@
 package io.cutcheck.trace;
 
-import java.io.IOException;
 import java.util.BitSet;
 
 /** The label of every event, as a code in {@link Trace#strings}. No label reads as {@code ""}. */
@@ -37,14 +36,5 @@ public final class Labels {
 
   long memoryBytes() {
     return codes.memoryBytes() + occurring.length() / 8;
-  }
-
-  void writeTo(ColumnOutput out) throws IOException {
-    codes.writeTo(out);
-    out.longs(occurring.toLongArray());
-  }
-
-  static Labels readFrom(ColumnInput in, Events events) {
-    return new Labels(events, PackedLongs.readFrom(in), BitSet.valueOf(in.longs()));
   }
 }

@@ -1,6 +1,5 @@
 package io.cutcheck.trace;
 
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 
@@ -74,15 +73,5 @@ final class LineNumbers {
       jumps.add(lastEvent, lastLine);
       return jumps;
     }
-  }
-
-  void writeTo(ColumnOutput out) throws IOException {
-    out.texts(files);
-    out.ints(events);
-    out.longs(lines);
-  }
-
-  static LineNumbers readFrom(ColumnInput in) {
-    return new LineNumbers(in.texts(), in.ints(), in.longs());
   }
 }

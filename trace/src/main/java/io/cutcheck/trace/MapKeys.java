@@ -1,6 +1,5 @@
 package io.cutcheck.trace;
 
-import java.io.IOException;
 import java.util.BitSet;
 
 /**
@@ -50,13 +49,5 @@ final class MapKeys {
 
   int ofInteger(long integer) {
     return byInteger.positionOf(integer);
-  }
-
-  void writeTo(ColumnOutput out) throws IOException {
-    out.longs(codes);
-  }
-
-  static MapKeys readFrom(ColumnInput in, Strings strings) {
-    return new MapKeys(in.longs(), strings);
   }
 }

@@ -1,6 +1,5 @@
 package io.cutcheck.trace;
 
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -268,28 +267,5 @@ public final class MapVariable {
   /** With the index by key, whether or not that is built yet. */
   long memoryBytes() {
     return 4L * first.length + 12L * states.length + values.memoryBytes() + 44L * keyCount();
-  }
-
-  void writeTo(ColumnOutput out) throws IOException {
-    out.text(type.name());
-    keys.writeTo(out);
-    out.longs(owners.toLongArray());
-    out.ints(first);
-    out.ints(states);
-    out.ints(changedKeys);
-    values.writeTo(out);
-  }
-
-  static MapVariable readFrom(ColumnInput in, String name, Strings strings) {
-    return new MapVariable(
-        name,
-        ValueType.valueOf(in.text()),
-        MapKeys.readFrom(in, strings),
-        strings,
-        BitSet.valueOf(in.longs()),
-        in.ints(),
-        in.ints(),
-        in.ints(),
-        PackedLongs.readFrom(in));
   }
 }

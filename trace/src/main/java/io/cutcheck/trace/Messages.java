@@ -1,6 +1,5 @@
 package io.cutcheck.trace;
 
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -149,21 +148,5 @@ public final class Messages {
 
   long memoryBytes() {
     return 18L * count() + 8L * redeliveries.length;
-  }
-
-  void writeTo(ColumnOutput out) throws IOException {
-    out.ints(firstSent);
-    out.ints(sendEvents);
-    out.ints(receiveEvents);
-    out.chars(destinations);
-    out.ints(firstReceipt);
-    out.ints(receipts);
-    out.ints(sendsReceived);
-    out.longs(redeliveries);
-  }
-
-  static Messages readFrom(ColumnInput in) {
-    return new Messages(
-        in.ints(), in.ints(), in.ints(), in.chars(), in.ints(), in.ints(), in.ints(), in.longs());
   }
 }

@@ -1,7 +1,5 @@
 package io.cutcheck.trace;
 
-import java.io.IOException;
-
 /** An immutable array of longs, stored as offsets from the least in 1, 2, 4 or 8 bytes each. */
 final class PackedLongs {
   private final long base;
@@ -25,15 +23,6 @@ final class PackedLongs {
     chars = bits > 8 && bits <= 16 ? new char[size] : null;
     ints = bits > 16 && bits <= 32 ? new int[size] : null;
     longs = bits > 32 ? new long[size] : null;
-  }
-
-  private PackedLongs(ColumnInput in) {
-    base = in.number();
-    size = (int) in.number();
-    bytes = in.bytes();
-    chars = in.chars();
-    ints = in.ints();
-    longs = in.longs();
   }
 
   static PackedLongs of(long[] values) {
@@ -85,18 +74,5 @@ final class PackedLongs {
 
   long memoryBytes() {
     return (long) size * (bytes != null ? 1 : chars != null ? 2 : ints != null ? 4 : 8);
-  }
-
-  void writeTo(ColumnOutput out) throws IOException {
-    out.number(base);
-    out.number(size);
-    out.bytes(bytes);
-    out.chars(chars);
-    out.ints(ints);
-    out.longs(longs);
-  }
-
-  static PackedLongs readFrom(ColumnInput in) {
-    return new PackedLongs(in);
   }
 }

@@ -1,6 +1,5 @@
 package io.cutcheck.trace;
 
-import java.io.IOException;
 import java.util.Arrays;
 
 /**
@@ -26,12 +25,6 @@ final class RankedSet {
     boolean dense = size > bound / 16;
     words = dense ? new long[bound / 32 + 1] : null;
     members = dense ? null : new int[size];
-  }
-
-  private RankedSet(ColumnInput in) {
-    size = (int) in.number();
-    words = in.longs();
-    members = in.ints();
   }
 
   /** Adds the batch's positions plus the offset. They must be greater than all before. */
@@ -83,15 +76,5 @@ final class RankedSet {
   /** With the list of members, whether or not that is made yet. */
   long memoryBytes() {
     return 4L * size + (words == null ? 0 : 8L * words.length);
-  }
-
-  void writeTo(ColumnOutput out) throws IOException {
-    out.number(size);
-    out.longs(words);
-    out.ints(words == null ? members : null);
-  }
-
-  static RankedSet readFrom(ColumnInput in) {
-    return new RankedSet(in);
   }
 }

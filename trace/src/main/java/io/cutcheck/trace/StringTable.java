@@ -2,7 +2,6 @@ package io.cutcheck.trace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.IOException;
 import java.util.Arrays;
 
 /**
@@ -169,20 +168,5 @@ final class StringTable {
     for (int number = 0; number < size; number++) {
       place(number);
     }
-  }
-
-  void writeTo(ColumnOutput out) throws IOException {
-    out.ints(Arrays.copyOf(starts, size + 1));
-    out.bytes(Arrays.copyOf(texts, starts[size] + ByteWords.SLACK));
-  }
-
-  static StringTable readFrom(ColumnInput in) {
-    int[] starts = in.ints();
-    byte[] texts = in.bytes();
-    var table = new StringTable();
-    for (int number = 0; number + 1 < starts.length; number++) {
-      table.add(texts, starts[number], starts[number + 1] - starts[number]);
-    }
-    return table;
   }
 }

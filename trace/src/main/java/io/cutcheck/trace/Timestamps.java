@@ -1,10 +1,8 @@
 package io.cutcheck.trace;
 
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -166,32 +164,5 @@ public final class Timestamps {
         + (floors == null ? 0 : floors.memoryBytes())
         + (fractions == null ? 0 : 8L * fractions.length)
         + (long) MemoryAccount.OVERSIZED_TIMESTAMP * oversized.size();
-  }
-
-  void writeTo(ColumnOutput out) throws IOException {
-    out.longs(own.toLongArray());
-    if (any()) {
-      floors.writeTo(out);
-    }
-    out.longs(fractions);
-    out.number(oversized.size());
-    for (var entry : oversized.entrySet()) {
-      out.number(entry.getKey());
-      out.text(entry.getValue().toString());
-    }
-    out.ints(new int[] {oddities.beyond64Bits, oddities.fractional, oddities.incomparable});
-  }
-
-  static Timestamps readFrom(ColumnInput in, Events events) {
-    BitSet own = BitSet.valueOf(in.longs());
-    PackedLongs floors = own.isEmpty() ? null : PackedLongs.readFrom(in);
-    long[] fractions = in.longs();
-    var oversized = new HashMap<Integer, BigDecimal>();
-    for (long left = in.number(); left > 0; left--) {
-      oversized.put((int) in.number(), new BigDecimal(in.text()));
-    }
-    int[] first = in.ints();
-    var oddities = new Oddities(first[0], first[1], first[2]);
-    return new Timestamps(events, own, floors, fractions, oversized, oddities);
   }
 }

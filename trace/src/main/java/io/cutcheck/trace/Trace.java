@@ -1,13 +1,10 @@
 package io.cutcheck.trace;
 
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.Function;
 
 /** A valid run as an immutable, columnar partial order. Safe to share between threads. */
 public final class Trace {
@@ -193,60 +190,5 @@ public final class Trace {
     }
     bytes += labels.memoryBytes() + timestamps.memoryBytes();
     return bytes + strings.memoryBytes() + lineNumbers.memoryBytes();
-  }
-
-  void writeTo(ColumnOutput out) throws IOException {
-    if (ticked.isPresent()) {
-      throw new IllegalStateException("only a trace without a skew can be written");
-    }
-    out.texts(processNames);
-    events.writeTo(out);
-    strings.table.writeTo(out);
-    messages.writeTo(out);
-    out.ints(order.events());
-    out.ints(order.ranks());
-    out.texts(variables.keySet());
-    for (Variable variable : variables.values()) {
-      variable.writeTo(out);
-    }
-    out.texts(fields.keySet());
-    for (Field field : fields.values()) {
-      field.writeTo(out);
-    }
-    out.texts(maps.keySet());
-    for (MapVariable map : maps.values()) {
-      map.writeTo(out);
-    }
-    labels.writeTo(out);
-    timestamps.writeTo(out);
-    lineNumbers.writeTo(out);
-    out.number(sealed ? 1 : 0);
-    out.texts(warnings);
-  }
-
-  static Trace readFrom(ColumnInput in) {
-    List<String> processNames = in.texts();
-    Events events = Events.readFrom(in);
-    var strings = new Strings(StringTable.readFrom(in));
-    return new Trace(
-        processNames,
-        events,
-        Messages.readFrom(in),
-        new TopologicalSort.Sorted(in.ints(), in.ints()),
-        readByName(in, name -> Variable.readFrom(in, name)),
-        readByName(in, name -> Field.readFrom(in, name)),
-        readByName(in, name -> MapVariable.readFrom(in, name, strings)),
-        Labels.readFrom(in, events),
-        Timestamps.readFrom(in, events),
-        strings,
-        LineNumbers.readFrom(in),
-        in.number() != 0,
-        in.texts());
-  }
-
-  private static <T> SortedMap<String, T> readByName(ColumnInput in, Function<String, T> reader) {
-    var read = new TreeMap<String, T>();
-    in.texts().forEach(name -> read.put(name, reader.apply(name)));
-    return read;
   }
 }

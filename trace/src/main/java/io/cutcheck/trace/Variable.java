@@ -1,6 +1,5 @@
 package io.cutcheck.trace;
 
-import java.io.IOException;
 import java.util.Arrays;
 
 /**
@@ -54,17 +53,5 @@ public final class Variable {
 
   long memoryBytes() {
     return 4L * first.length + 4L * states.length + values.memoryBytes();
-  }
-
-  void writeTo(ColumnOutput out) throws IOException {
-    out.text(type.name());
-    out.ints(first);
-    out.ints(states);
-    values.writeTo(out);
-  }
-
-  static Variable readFrom(ColumnInput in, String name) {
-    return new Variable(
-        name, ValueType.valueOf(in.text()), in.ints(), in.ints(), PackedLongs.readFrom(in));
   }
 }

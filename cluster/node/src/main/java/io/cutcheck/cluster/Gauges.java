@@ -65,8 +65,6 @@ record Gauges(MeterRegistry metrics) {
           .description("the time for which each class of work has had a core")
           .register(metrics);
     }
-    add("column.cache.bytes", "parsed runs on this disk", jobs.columns()::bytes);
-    add("column.cache.hits", "runs loaded from them since the start", jobs.columns()::hits);
     add("store.runs", "runs with files on this disk", () -> store.status().runs());
     add("store.bytes", "the size of those files", () -> store.status().bytes());
     add("store.free.bytes", "room for new runs", store.scratch()::freeBytes);

@@ -69,8 +69,7 @@ public final class Neighbour implements AutoCloseable {
     store = new ReplicatedStore(data, settings, catalog, peers, new BackgroundTasks());
     var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     var work =
-        new CheckingSettings(
-            1, 1 << 20, 0, 0, Long.MAX_VALUE, Limits.DEFAULT, CheckOptions.DEFAULT);
+        new CheckingSettings(1, 1 << 20, 0, Long.MAX_VALUE, Limits.DEFAULT, CheckOptions.DEFAULT);
     var jobs =
         NodeServices.create(
             work,

@@ -235,7 +235,7 @@ public final class JobDispatcher {
             attempt,
             () -> {
               if (job.takeTrace(run.record()).orElse(null) instanceof Trace kept) {
-                return loader.uploaded(run, kept);
+                return kept;
               }
               Trace trace = loader.load(run, job.id().isAdHoc());
               beganAt.set(endStage(job, Stage.RELOADING, beganAt.get()));

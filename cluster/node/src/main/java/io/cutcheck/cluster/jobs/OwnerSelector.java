@@ -12,26 +12,9 @@ import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 
-/**
- * Chooses the node for a job, among those that the store names for the job's run.
- *
- * @param cachesColumns whether nodes have a {@link ColumnCache}; the first of a run's nodes is the
- *     likeliest to have the run in it
- */
+/** Chooses the node for a job, among those that the store names for the job's run. */
 public record OwnerSelector(
-    Peers peers,
-    Function<RunEntry, List<String>> nodesFor,
-    RandomGenerator random,
-    boolean cachesColumns) {
-  /** A job on cached columns is several times cheaper, so their node may take more jobs. */
-  private static final int CACHED_JOBS_PER_JOB = 4;
-
-  /** For nodes that cache no columns. */
-  public OwnerSelector(
-      Peers peers, Function<RunEntry, List<String>> nodesFor, RandomGenerator random) {
-    this(peers, nodesFor, random, false);
-  }
-
+    Peers peers, Function<RunEntry, List<String>> nodesFor, RandomGenerator random) {
   /** Always the same one while it lives, so that a second question finds the trace in memory. */
   String usual(RunEntry run) {
     return candidates(run).getFirst();
@@ -42,10 +25,6 @@ public record OwnerSelector(
     List<String> nodes = candidates(run);
     ToIntFunction<String> jobs = node -> counts.getOrDefault(node, 0);
     String owner = Collections.min(shuffled(nodes), Comparator.comparingInt(jobs));
-    if (cachesColumns
-        && jobs.applyAsInt(nodes.getFirst()) < CACHED_JOBS_PER_JOB * (jobs.applyAsInt(owner) + 1)) {
-      owner = nodes.getFirst();
-    }
     counts.merge(owner, 1, Integer::sum);
     return owner;
   }

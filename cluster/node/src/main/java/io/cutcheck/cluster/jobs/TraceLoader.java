@@ -37,12 +37,9 @@ public final class TraceLoader {
   }
 
   private final RunStore store;
-  private final ColumnCache columns;
   private final Cache<Blob, Trace> cache;
 
-  public TraceLoader(RunStore store, ColumnCache columns, long cacheBytes) {
-    this.columns = columns;
-
+  public TraceLoader(RunStore store, long cacheBytes) {
     this.store = store;
     this.cache =
         Caffeine.newBuilder()
@@ -84,21 +81,11 @@ public final class TraceLoader {
   public Trace load(RunEntry run, boolean keep) throws IOException {
     Trace trace = cache.getIfPresent(run.record().trace());
     if (trace == null) {
-      trace = columns.load(run).orElse(null);
-      if (trace == null) {
-        trace = read(run, source -> Traces.read(source, ADMITTED));
-        columns.addStored(run, trace);
-      }
+      trace = read(run, source -> Traces.read(source, ADMITTED));
       if (keep) {
         cache.put(run.record().trace(), trace);
       }
     }
-    return trace;
-  }
-
-  /** Returns the trace that an upload has just read, and keeps its columns for later questions. */
-  Trace uploaded(RunEntry run, Trace trace) {
-    columns.addNew(run, trace);
     return trace;
   }
 

@@ -7,7 +7,6 @@ import io.cutcheck.trace.Limits;
  * What a node may spend on checking, and how it checks.
  *
  * @param memoryBytes the heap that checks may use between them; a seventh of it caches traces
- * @param columnCacheBytes the disk space for parsed runs, or 0
  * @param querySpaceBytes how much of a ZooKeeper server's heap all ad-hoc queries may take
  * @param maxBudget the largest budget that a query may ask for
  * @param limits how large an uploaded run may be
@@ -15,7 +14,6 @@ import io.cutcheck.trace.Limits;
 public record CheckingSettings(
     int cores,
     long memoryBytes,
-    long columnCacheBytes,
     long querySpaceBytes,
     long maxBudget,
     Limits limits,

@@ -5,7 +5,6 @@ import io.cutcheck.check.DiskSpill;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
-import io.cutcheck.cluster.jobs.ColumnCache;
 import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.jobs.JobDispatcher;
 import io.cutcheck.cluster.jobs.JobExecutor;
@@ -43,7 +42,6 @@ import java.io.Closeable;
 public record NodeServices(
     Scheduler scheduler,
     StageTimes stages,
-    ColumnCache columns,
     SuiteCache suites,
     UploadRouter uploads,
     JobSubmitter submitter,
@@ -71,11 +69,10 @@ public record NodeServices(
     Clock clock = tasks.clock();
     var scheduler = new Scheduler(settings.cores(), settings.memoryBytes(), clock);
     var stages = new StageTimes(metrics, clock);
-    var columns = new ColumnCache(store.scratch(), settings.columnCacheBytes(), catalog);
     // Cached traces are softly held: they give way to checks, so they need no share of their own.
-    var loader = new TraceLoader(store, columns, settings.memoryBytes() / 7);
+    var loader = new TraceLoader(store, settings.memoryBytes() / 7);
     var suites = new SuiteCache(catalog);
-    var owners = new OwnerSelector(peers, store::nodesFor, tasks.random(), columns.isOn());
+    var owners = new OwnerSelector(peers, store::nodesFor, tasks.random());
     var publisher = new VerdictPublisher(catalog, store, metrics);
     // A node may have no temporary folder that it can write to.
     CheckOptions options =
@@ -109,7 +106,6 @@ public record NodeServices(
     return new NodeServices(
         scheduler,
         stages,
-        columns,
         suites,
         uploads,
         submitter,
@@ -135,7 +131,6 @@ public record NodeServices(
 
   /** Starts on this node's queue. Closing the result ends the watch on it. */
   public Closeable start(BackgroundTasks tasks) {
-    columns.start(tasks);
     takeover.start(tasks);
     stealer.start();
     return dispatcher.start();
