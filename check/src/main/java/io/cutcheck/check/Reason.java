@@ -2,8 +2,10 @@ package io.cutcheck.check;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.cutcheck.query.Json;
+import io.cutcheck.query.JsonForm.Inline;
 import io.cutcheck.query.JsonReader;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.RecordJson;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
@@ -69,7 +71,7 @@ public record Reason(
    * @param value in words; a key is spelled as in a query
    * @param place the event that leads to the state, or that sends the message. A key has none
    */
-  public record Binding(String name, String kind, String value, Optional<Place> place) {}
+  public record Binding(String name, String kind, String value, @Inline Optional<Place> place) {}
 
   /**
    * A value, spelled as in a query, and the event that gave it that value.
@@ -78,7 +80,7 @@ public record Reason(
    *     {@code ts}
    * @param state the number of the state that was read, if that is not the one at the cut
    */
-  public record Value(Place since, String variable, String value, OptionalInt state) {}
+  public record Value(@Inline Place since, String variable, String value, OptionalInt state) {}
 
   /**
    * A message, with the fields that the query reads, as in {@code credits = 40}.
@@ -86,10 +88,14 @@ public record Reason(
    * @param received its receive, if the cut has that
    */
   public record Message(
-      Place sent, String to, boolean lost, String fields, Optional<Place> received) {}
+      @Inline Place sent,
+      String to,
+      boolean lost,
+      String fields,
+      @Inline("received_") Optional<Place> received) {}
 
   /** An event, with its label and the kinds of message that it sends. */
-  public record DescribedEvent(Place place, String description) {}
+  public record DescribedEvent(@Inline Place place, String description) {}
 
   public Reason {
     sentences = List.copyOf(sentences);
@@ -111,10 +117,15 @@ public record Reason(
       return Optional.ofNullable((Reason) detail);
     }
     try {
-      return Optional.of(JsonReader.parse(detail.toBytes(), ReasonJson::read));
+      return Optional.of(parse(detail.toBytes()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Also reads the reasons of 1.0, which lack some of the lists. */
+  static Reason parse(byte[] json) throws IOException {
+    return JsonReader.parse(json, reader -> RecordJson.read(Reason.class, reader.tree()));
   }
 
   /** A stored value as a query would spell it, with a long string cut short. */
@@ -132,6 +143,6 @@ public record Reason(
 
   @Override
   public void write(JsonGenerator json) throws IOException {
-    ReasonJson.write(this, json);
+    RecordJson.write(this, json);
   }
 }

@@ -1,6 +1,5 @@
 package io.cutcheck.check;
 
-import com.fasterxml.jackson.core.JsonParser;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Modality;
@@ -167,9 +166,8 @@ final class NearMisses {
     List<MatchResult> numbers = SMALL_NUMBER.matcher(json).results().toList();
     String text =
         moved(json, numbers.get(random.nextInt(numbers.size())), random.nextBoolean() ? 1 : -1);
-    try (JsonParser parser = Json.FACTORY.createParser(text)) {
-      parser.nextToken();
-      return Proof.read(parser);
+    try {
+      return Proof.parse(new Json.Raw(text).toBytes());
     } catch (IOException _) {
       return proof;
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.check.Reason.Message;
 import io.cutcheck.check.Reason.Place;
 import io.cutcheck.check.Reason.Value;
-import io.cutcheck.query.JsonReader;
 import io.cutcheck.query.Question;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
@@ -144,7 +143,7 @@ class ReasonTest {
     assertThat(reason.key())
         .isEqualTo("\"apply\" changing txn on shard")
         .isEqualTo(atEnd(splitDecision("c9", 4012), atomicity).key());
-    assertThat(JsonReader.parse(reason.toBytes(), ReasonJson::read)).isEqualTo(reason);
+    assertThat(Reason.parse(reason.toBytes())).isEqualTo(reason);
   }
 
   @Test
@@ -161,6 +160,6 @@ class ReasonTest {
     assertThat(reason.values())
         .containsExactly(new Value(decided, "decision[17]", "\"commit\"", OptionalInt.of(1)));
     assertThat(reason.messages().getFirst().received()).contains(new Place("s2", 1, "s2.jsonl", 2));
-    assertThat(JsonReader.parse(reason.toBytes(), ReasonJson::read)).isEqualTo(reason);
+    assertThat(Reason.parse(reason.toBytes())).isEqualTo(reason);
   }
 }

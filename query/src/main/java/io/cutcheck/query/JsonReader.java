@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.ArrayList;
@@ -102,6 +103,36 @@ public final class JsonReader {
   /** The text of a string, number or boolean. */
   public String scalar() throws IOException {
     return parser.getText();
+  }
+
+  /**
+   * A map, a list, a string, a boolean or a long. A list of integers, or of nothing, is an array.
+   */
+  public Object tree() throws IOException {
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> map(JsonReader::tree);
+      case START_ARRAY -> arrayTree();
+      case VALUE_NUMBER_INT -> parser.getLongValue();
+      case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
+      case VALUE_STRING -> parser.getText();
+      case null, default -> throw error("unexpected " + parser.getText());
+    };
+  }
+
+  private Object arrayTree() throws IOException {
+    LongArrayList numbers = new LongArrayList();
+    List<Object> others = new ArrayList<>();
+    while (nextElement()) {
+      if (parser.currentToken() == JsonToken.VALUE_NUMBER_INT) {
+        numbers.add(parser.getLongValue());
+      } else {
+        others.add(tree());
+      }
+    }
+    if (!others.isEmpty() && !numbers.isEmpty()) {
+      throw error("a list mixes integers with other values");
+    }
+    return others.isEmpty() ? numbers.toLongArray() : others;
   }
 
   public Json.Raw raw() throws IOException {

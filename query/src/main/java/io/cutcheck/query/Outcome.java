@@ -1,5 +1,7 @@
 package io.cutcheck.query;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -60,7 +62,7 @@ public sealed interface Outcome {
   }
 
   /** A cut: for each of the processes, how many of its events are done. */
-  record Witness(List<String> processes, List<Integer> states) {
+  record Witness(List<String> processes, List<Integer> states) implements Json {
     public Witness {
       processes = List.copyOf(processes);
       states = List.copyOf(states);
@@ -76,6 +78,15 @@ public sealed interface Outcome {
     /** The states, in the order of {@link #processes}. */
     public int[] cut() {
       return states.stream().mapToInt(Integer::intValue).toArray();
+    }
+
+    @Override
+    public void write(JsonGenerator json) throws IOException {
+      json.writeStartObject();
+      for (int process = 0; process < processes.size(); process++) {
+        json.writeNumberField(processes.get(process), states.get(process));
+      }
+      json.writeEndObject();
     }
   }
 

@@ -1,6 +1,7 @@
 package io.cutcheck.query;
 
 /** A stretch of a query's text, as character offsets from 0, the end excluded. */
+@JsonForm.Tuple
 public record Span(int start, int end) {
   private static final int CONTEXT_CHARS = 100;
   private static final int LONGEST_EXCERPT = 80;

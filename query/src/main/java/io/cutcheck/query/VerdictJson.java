@@ -94,11 +94,8 @@ final class VerdictJson {
 
   private static void writeWitness(Witness witness, JsonGenerator json) throws IOException {
     json.writeObjectFieldStart("witness");
-    json.writeObjectFieldStart("cut");
-    for (int process = 0; process < witness.processes().size(); process++) {
-      json.writeNumberField(witness.processes().get(process), witness.states().get(process));
-    }
-    json.writeEndObject();
+    json.writeFieldName("cut");
+    witness.write(json);
     json.writeEndObject();
   }
 

@@ -1,6 +1,5 @@
 package io.cutcheck.verify;
 
-import com.fasterxml.jackson.core.JsonParser;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Modality;
@@ -217,12 +216,6 @@ public final class Verifier {
 
   private static Optional<Proof> proofOf(Verdict verdict) throws IOException {
     Json json = verdict.details().get(PROOF);
-    if (json == null) {
-      return Optional.empty();
-    }
-    try (JsonParser parser = Json.FACTORY.createParser(json.toBytes())) {
-      parser.nextToken();
-      return Optional.of(Proof.read(parser));
-    }
+    return json == null ? Optional.empty() : Optional.of(Proof.parse(json.toBytes()));
   }
 }

@@ -3,7 +3,9 @@ package io.cutcheck.check.diagnosis;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.cutcheck.check.Reason;
 import io.cutcheck.query.Json;
+import io.cutcheck.query.JsonForm.Key;
 import io.cutcheck.query.Outcome;
+import io.cutcheck.query.RecordJson;
 import io.cutcheck.query.Verdict;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -22,9 +24,9 @@ import java.util.Optional;
  */
 public record Diagnosis(
     List<String> sentences,
-    Optional<Boolean> happened,
+    @Key("in_timestamp_order") Optional<Boolean> happened,
     Optional<BigDecimal> margin,
-    Optional<NearMiss> nearest)
+    @Key("nearest_miss") Optional<NearMiss> nearest)
     implements Json {
   /** The key of a verdict's details under which its diagnosis lies. */
   public static final String DETAIL = "diagnosis";
@@ -35,7 +37,7 @@ public record Diagnosis(
    * @param part that part, as the query spells it
    * @param facts the values and messages that matter there
    */
-  public record NearMiss(String part, Outcome.Witness cut, Reason facts) {}
+  public record NearMiss(String part, Outcome.Witness cut, @Key("reason") Reason facts) {}
 
   public Diagnosis {
     sentences = List.copyOf(sentences);
@@ -54,33 +56,6 @@ public record Diagnosis(
 
   @Override
   public void write(JsonGenerator json) throws IOException {
-    json.writeStartObject();
-    json.writeFieldName("sentences");
-    json.writeArray(sentences.toArray(String[]::new), 0, sentences.size());
-    if (happened.isPresent()) {
-      json.writeBooleanField("in_timestamp_order", happened.get());
-    }
-    if (margin.isPresent()) {
-      json.writeFieldName("margin");
-      json.writeNumber(margin.get().toPlainString());
-    }
-    if (nearest.isPresent()) {
-      json.writeFieldName("nearest_miss");
-      write(nearest.get(), json);
-    }
-    json.writeEndObject();
-  }
-
-  private static void write(NearMiss miss, JsonGenerator json) throws IOException {
-    json.writeStartObject();
-    json.writeStringField("part", miss.part());
-    json.writeObjectFieldStart("cut");
-    for (int process = 0; process < miss.cut().processes().size(); process++) {
-      json.writeNumberField(miss.cut().processes().get(process), miss.cut().states().get(process));
-    }
-    json.writeEndObject();
-    json.writeFieldName("reason");
-    miss.facts().write(json);
-    json.writeEndObject();
+    RecordJson.write(this, json);
   }
 }

@@ -1,5 +1,8 @@
 package io.cutcheck.query.proof;
 
+import io.cutcheck.query.JsonForm.Inline;
+import io.cutcheck.query.JsonForm.Key;
+import io.cutcheck.query.JsonForm.Tagged;
 import java.util.List;
 
 /**
@@ -8,8 +11,10 @@ import java.util.List;
  *
  * <p>Most steps are <em>refutations</em>: they show that a predicate is false at every cut of a
  * set. Those under {@link Unavoidable} show that every schedule passes a true cut. Arrays are
- * shared with the engine and never changed; compare derivations by their JSON.
+ * shared with the engine and never changed; compare derivations by their JSON, in which a step has
+ * the name of its record.
  */
+@Tagged("step")
 public sealed interface Derivation {
   Derivation BOUNDS = new Bounds();
   Derivation ELIMINATION = new Elimination();
@@ -19,10 +24,10 @@ public sealed interface Derivation {
   Derivation JOIN_AS_WRITTEN = new Join(JoinPlan.AS_WRITTEN);
 
   /** The predicate is written as an {@code or}, and each operand has its refutation, in order. */
-  record Alternatives(List<Derivation> operands) implements Derivation {}
+  record Alternatives(@Key("children") List<Derivation> operands) implements Derivation {}
 
   /** An existential predicate has no satisfying tuple. The checker runs the plan to see that. */
-  record Join(JoinPlan plan) implements Derivation {}
+  record Join(@Inline JoinPlan plan) implements Derivation {}
 
   /** Interval arithmetic shows that the predicate is false. */
   record Bounds() implements Derivation {}
@@ -61,11 +66,12 @@ public sealed interface Derivation {
    * A split by the state of one process. The states from {@code starts[i]} up to the next start
    * belong to {@code cases.get(caseOfStretch[i])}, or with -1 are forbidden by a local conjunct.
    */
-  record StateSplit(int process, int[] starts, int[] caseOfStretch, List<Derivation> cases)
+  record StateSplit(
+      int process, int[] starts, int[] caseOfStretch, @Key("children") List<Derivation> cases)
       implements Derivation {}
 
   /** A split by time. Window {@code i} has the first {@code i} events of the chain, and no more. */
-  record TimeSplit(int[] chain, List<Derivation> windows) implements Derivation {}
+  record TimeSplit(int[] chain, @Key("children") List<Derivation> windows) implements Derivation {}
 
   /** A split by whether a sum, named by its {@link SumId}, weighs less than the threshold. */
   record SumSplit(long sum, long threshold, Derivation below, Derivation atLeast)

@@ -1,5 +1,7 @@
 package io.cutcheck.query.proof;
 
+import io.cutcheck.query.JsonForm.Inline;
+import io.cutcheck.query.JsonForm.Tuple;
 import java.util.List;
 
 /**
@@ -15,8 +17,9 @@ import java.util.List;
  */
 public record SumBound(List<Multiple> mix, long most, int[] chain, List<Window> windows) {
   /** The sum with this {@link SumId}, times a factor. */
+  @Tuple
   public record Multiple(long sum, long factor) {}
 
   /** The flow for the cuts from one tick to another, both included. */
-  public record Window(int firstTick, int lastTick, Flow flow) {}
+  public record Window(int firstTick, int lastTick, @Inline Flow flow) {}
 }

@@ -1,0 +1,222 @@
+package io.cutcheck.query;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.cutcheck.query.JsonForm.Inline;
+import io.cutcheck.query.JsonForm.Key;
+import io.cutcheck.query.JsonForm.Tagged;
+import io.cutcheck.query.JsonForm.Tuple;
+import java.io.IOException;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Writes a public record as a JSON object, and reads it back. The keys are the components' names in
+ * snake case. An empty optional has no key, a missing list is empty, and unknown keys are ignored.
+ * Jackson's data binding would do the same, but takes longer to start than a small check takes.
+ */
+public final class RecordJson {
+  private static final Pattern WORD_START = Pattern.compile("(?<=[a-z])(?=[A-Z])");
+
+  private RecordJson() {}
+
+  public static void write(Record record, JsonGenerator json) throws IOException {
+    json.writeStartObject();
+    writeKeys(record, "", json);
+    json.writeEndObject();
+  }
+
+  private static void writeKeys(Object record, String prefix, JsonGenerator json)
+      throws IOException {
+    for (RecordComponent component : record.getClass().getRecordComponents()) {
+      Object value = valueOf(component, record);
+      if (value != null && component.getAnnotation(Inline.class) instanceof Inline inline) {
+        writeKeys(value, inline.value(), json);
+      } else if (value != null) {
+        json.writeFieldName(prefix + keyOf(component));
+        writeValue(value, component.getGenericType(), json);
+      }
+    }
+  }
+
+  /** Null for an empty optional. */
+  private static Object valueOf(RecordComponent component, Object record) {
+    try {
+      return switch (component.getAccessor().invoke(record)) {
+        case Optional<?> optional -> optional.orElse(null);
+        case OptionalInt optional -> optional.isPresent() ? optional.getAsInt() : null;
+        case null -> null;
+        case Object value -> value;
+      };
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static void writeValue(Object value, Type type, JsonGenerator json) throws IOException {
+    switch (value) {
+      case String text -> json.writeString(text);
+      case Boolean truth -> json.writeBoolean(truth);
+      case BigDecimal number -> json.writeNumber(number.toPlainString());
+      case Number number -> json.writeNumber(number.longValue());
+      case Enum<?> constant -> json.writeString(constant.name().toLowerCase(Locale.ROOT));
+      case int[] numbers -> json.writeArray(numbers, 0, numbers.length);
+      case long[] numbers -> json.writeArray(numbers, 0, numbers.length);
+      case Json self -> self.write(json);
+      case List<?> items -> {
+        json.writeStartArray();
+        for (Object item : items) {
+          writeValue(item, elementOf(type), json);
+        }
+        json.writeEndArray();
+      }
+      case Record tuple when tuple.getClass().isAnnotationPresent(Tuple.class) -> {
+        json.writeStartArray();
+        for (RecordComponent component : tuple.getClass().getRecordComponents()) {
+          json.writeNumber(((Number) valueOf(component, tuple)).longValue());
+        }
+        json.writeEndArray();
+      }
+      default -> {
+        json.writeStartObject();
+        if (type instanceof Class<?> it && it.getAnnotation(Tagged.class) instanceof Tagged tag) {
+          json.writeStringField(tag.value(), snakeCase(value.getClass().getSimpleName()));
+        }
+        writeKeys(value, "", json);
+        json.writeEndObject();
+      }
+    }
+  }
+
+  /**
+   * Makes a value of this type from a {@link JsonReader#tree}.
+   *
+   * @throws IllegalArgumentException if the tree has another shape
+   * @throws ArithmeticException if a number is too large
+   */
+  public static <T> T read(Class<T> type, Object tree) {
+    return type.cast(read(type, tree, "the value"));
+  }
+
+  private static Object read(Type type, Object tree, String key) {
+    if (type instanceof ParameterizedType generic && generic.getRawType() == Optional.class) {
+      return Optional.ofNullable(tree).map(present -> read(elementOf(type), present, key));
+    } else if (type instanceof ParameterizedType) {
+      return tree == null || tree instanceof long[] none && none.length == 0
+          ? List.of()
+          : ((List<?>) as(List.class, tree, key))
+              .stream().map(item -> read(elementOf(type), item, key)).toList();
+    }
+    Class<?> wanted = (Class<?>) type;
+    if (wanted == OptionalInt.class) {
+      return tree == null ? OptionalInt.empty() : OptionalInt.of((int) read(int.class, tree, key));
+    } else if (wanted == int.class) {
+      return Math.toIntExact(as(Long.class, tree, key));
+    } else if (wanted == int[].class) {
+      return Arrays.stream(as(long[].class, tree, key)).mapToInt(Math::toIntExact).toArray();
+    } else if (wanted.isEnum()) {
+      return Arrays.stream(wanted.getEnumConstants())
+          .filter(it -> ((Enum<?>) it).name().equalsIgnoreCase(as(String.class, tree, key)))
+          .findFirst()
+          .orElseThrow(() -> new IllegalArgumentException("no " + key + " is called " + tree));
+    } else if (wanted.isAnnotationPresent(Tuple.class)) {
+      return readTuple(wanted, as(long[].class, tree, key), key);
+    } else if (wanted.isRecord() || wanted.isSealed()) {
+      Map<?, ?> keys = as(Map.class, tree, key);
+      return readKeys(wanted.isRecord() ? wanted : taggedIn(keys, wanted), keys, "");
+    }
+    return as(MethodType.methodType(wanted).wrap().returnType(), tree, key);
+  }
+
+  private static Object readTuple(Class<?> type, long[] numbers, String key) {
+    RecordComponent[] components = type.getRecordComponents();
+    if (numbers.length != components.length) {
+      throw new IllegalArgumentException("expected " + components.length + " integers for " + key);
+    }
+    Object[] values = new Object[numbers.length];
+    Arrays.setAll(values, at -> read(components[at].getType(), numbers[at], key));
+    return construct(type, values);
+  }
+
+  private static Object readKeys(Class<?> type, Map<?, ?> keys, String prefix) {
+    return construct(
+        type, Stream.of(type.getRecordComponents()).map(it -> read(it, keys, prefix)).toArray());
+  }
+
+  private static Object read(RecordComponent component, Map<?, ?> keys, String prefix) {
+    if (!(component.getAnnotation(Inline.class) instanceof Inline inline)) {
+      String key = prefix + keyOf(component);
+      return read(component.getGenericType(), keys.get(key), key);
+    } else if (component.getType() != Optional.class) {
+      return readKeys(component.getType(), keys, inline.value());
+    }
+    Class<?> type = (Class<?>) elementOf(component.getGenericType());
+    return Optional.ofNullable(keys.get(inline.value() + keyOf(type.getRecordComponents()[0])))
+        .map(_ -> readKeys(type, keys, inline.value()));
+  }
+
+  private static Class<?> taggedIn(Map<?, ?> keys, Class<?> sealed) {
+    String tag = sealed.getAnnotation(Tagged.class).value();
+    String name = as(String.class, keys.get(tag), tag);
+    return recordsOf(sealed)
+        .filter(record -> snakeCase(record.getSimpleName()).equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("no " + tag + " is called " + name));
+  }
+
+  private static Stream<Class<?>> recordsOf(Class<?> type) {
+    return type.isRecord()
+        ? Stream.of(type)
+        : Stream.of(type.getPermittedSubclasses()).flatMap(RecordJson::recordsOf);
+  }
+
+  private static Object construct(Class<?> record, Object[] values) {
+    Class<?>[] types =
+        Stream.of(record.getRecordComponents()).map(RecordComponent::getType).toArray(Class[]::new);
+    try {
+      return record.getConstructor(types).newInstance(values);
+    } catch (InvocationTargetException e) {
+      throw new IllegalArgumentException(e.getCause().getMessage(), e);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static <T> T as(Class<T> type, Object tree, String key) {
+    if (!type.isInstance(tree)) {
+      String expected =
+          switch (type.getSimpleName()) {
+            case "Map" -> "an object";
+            case "Long" -> "an integer";
+            case "long[]" -> "integers";
+            case String other -> "a " + other.toLowerCase(Locale.ROOT);
+          };
+      throw new IllegalArgumentException("expected " + expected + " for " + key);
+    }
+    return type.cast(tree);
+  }
+
+  private static Type elementOf(Type listOrOptional) {
+    return ((ParameterizedType) listOrOptional).getActualTypeArguments()[0];
+  }
+
+  private static String keyOf(RecordComponent component) {
+    Key key = component.getAnnotation(Key.class);
+    return key != null ? key.value() : snakeCase(component.getName());
+  }
+
+  private static String snakeCase(String name) {
+    return WORD_START.matcher(name).replaceAll("_").toLowerCase(Locale.ROOT);
+  }
+}
