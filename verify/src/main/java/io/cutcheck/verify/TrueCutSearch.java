@@ -10,11 +10,9 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.JoinPlan;
-import io.cutcheck.verify.join.CheckedPredicate;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.SearchTooLong;
-import io.cutcheck.verify.order.CutBox;
 import io.cutcheck.verify.rules.GroundChecker;
 import java.util.List;
 import java.util.Optional;
@@ -54,9 +52,8 @@ record TrueCutSearch(
       }
       default -> {
         JoinPlan plan = step instanceof Derivation.Join join ? join.plan() : JoinPlan.AS_WRITTEN;
-        CutBox whole = CutBox.whole(joins.clocks().run());
-        Attempt joining =
-            share -> joins.trueCut(new CheckedPredicate(predicate, skew), whole, plan, share);
+
+        Attempt joining = share -> joins.trueCut(predicate, joins.allCuts(skew), plan, share);
         Attempt grounding = share -> ground.trueCut(predicate, step, share);
         yield step instanceof Derivation.Join
                 || sweepsPairs(step)
@@ -93,8 +90,7 @@ record TrueCutSearch(
 
   /** Among the cuts of a schedule that is known to be one of this run. */
   Optional<int[]> on(Schedule schedule, Expr predicate) {
-    Attempt joining =
-        share -> joins.trueCutOn(new CheckedPredicate(predicate, skew), schedule, share);
+    Attempt joining = share -> joins.trueCutOn(predicate, skew, schedule, share);
     Attempt grounding = share -> ground.trueCutOn(predicate, schedule, share);
     return isRelational(predicate) || hasPairs(predicate)
         ? either(joining, grounding)

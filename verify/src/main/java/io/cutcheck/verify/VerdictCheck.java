@@ -1,5 +1,7 @@
 package io.cutcheck.verify;
 
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
@@ -9,11 +11,9 @@ import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.query.proof.Proof;
-import io.cutcheck.verify.join.CheckedPredicate;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.InvalidStep;
-import io.cutcheck.verify.order.CutBox;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.rules.GroundChecker;
 import io.cutcheck.verify.run.Run;
@@ -26,7 +26,8 @@ final class VerdictCheck {
   private final Run run;
   private final JoinChecker joins;
   private final GroundChecker ground;
-  private final CheckedPredicate predicate;
+  private final Expr predicate;
+  private final ClockSkew skew;
   private final boolean possibly;
   private final Optional<Derivation> derivation;
   private final Meter meter;
@@ -43,7 +44,8 @@ final class VerdictCheck {
     this.run = run;
     this.joins = joins;
     this.ground = ground;
-    this.predicate = CheckedPredicate.of(question);
+    this.predicate = question.query().predicate();
+    this.skew = question.skew();
     this.possibly = question.query().modality() == Modality.POSSIBLY;
     this.derivation = Optional.ofNullable(proof.derivation());
     this.meter = meter;
@@ -95,7 +97,7 @@ final class VerdictCheck {
     }
     Optional<String> fault;
     try {
-      fault = at(cut).witnessFault(predicate.expr());
+      fault = at(cut).witnessFault(predicate);
     } catch (ArithmeticException _) {
       fault = Optional.of("the predicate overflows at the witness");
     }
@@ -109,14 +111,14 @@ final class VerdictCheck {
 
   private Finding neverHeld() {
     return search
-        .anywhere(predicate.expr(), derivation)
+        .anywhere(predicate, derivation)
         .map(cut -> disproved("the verdict is false: the predicate is true at ", cut))
         .orElse(Finding.inFull("the predicate is false at every cut"));
   }
 
   /** Without a schedule, a derivation can only show that the predicate is never true. */
   private Finding avoidable() {
-    if (derivation.isPresent() && search.anywhere(predicate.expr(), derivation).isEmpty()) {
+    if (derivation.isPresent() && search.anywhere(predicate, derivation).isEmpty()) {
       return Finding.inFull("the predicate is false at every cut");
     }
     return isUnavoidable(Derivation.END_OF_RUN)
@@ -134,9 +136,8 @@ final class VerdictCheck {
     if (fault.isPresent()) {
       return Finding.refused(fault.get());
     }
-    boolean neverTrue =
-        derivation.isPresent() && search.anywhere(predicate.expr(), derivation).isEmpty();
-    return (neverTrue ? Optional.<int[]>empty() : search.on(schedule, predicate.expr()))
+    boolean neverTrue = derivation.isPresent() && search.anywhere(predicate, derivation).isEmpty();
+    return (neverTrue ? Optional.<int[]>empty() : search.on(schedule, predicate))
         .map(cut -> disproved("the schedule passes a true cut, ", cut))
         .orElse(Finding.inFull("its schedule avoids the predicate"));
   }
@@ -153,25 +154,25 @@ final class VerdictCheck {
   }
 
   private boolean isUnavoidable(Derivation steps) {
-    return at(new int[run.processes()]).isTrue(predicate.expr())
-        || at(run.fullCut()).isTrue(predicate.expr())
+    return at(new int[run.processes()]).isTrue(predicate)
+        || at(run.fullCut()).isTrue(predicate)
         || steps instanceof Derivation.Bottleneck it
             && it.inside() instanceof Derivation.Join join
             && isTrueThroughout(ground.inside(it, meter), join.plan())
-        || ground.isUnavoidable(predicate.expr(), steps, meter);
+        || ground.isUnavoidable(predicate, steps, meter);
   }
 
   private CutEvaluator at(int[] cut) {
-    return new CutEvaluator(run, cut, predicate.skew(), meter);
+    return new CutEvaluator(run, cut, skew, meter);
   }
 
   private boolean isTrueThroughout(CutInterval cuts, JoinPlan plan) {
-    return joins.trueCut(predicate.negated(), CutBox.of(cuts), plan, meter).isEmpty();
+    return joins.trueCut(new Expr.Not(predicate, predicate.span()), cuts, plan, meter).isEmpty();
   }
 
   /** No verdict is called false on the word of the rewriting alone. */
   private Finding disproved(String words, int[] cut) {
-    Optional<String> fault = at(cut).witnessFault(predicate.expr());
+    Optional<String> fault = at(cut).witnessFault(predicate);
     if (fault.isPresent()) {
       throw new IllegalStateException("the checker disagrees with itself: " + fault.get());
     }

@@ -18,9 +18,9 @@ import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
-import io.cutcheck.verify.join.CheckedPredicate;
 import io.cutcheck.verify.join.JoinChecker;
-import io.cutcheck.verify.order.CutBox;
+import io.cutcheck.verify.order.CutInterval;
+import io.cutcheck.verify.order.RunClocks;
 import io.cutcheck.verify.run.LogFiles;
 import io.cutcheck.verify.run.TraceRun;
 import java.nio.file.Path;
@@ -114,8 +114,8 @@ class PastFailuresTest {
     assertThat(
             new JoinChecker(run)
                 .trueCut(
-                    new CheckedPredicate(query.predicate(), ClockSkew.UNBOUNDED),
-                    CutBox.whole(run),
+                    query.predicate(),
+                    CutInterval.whole(new RunClocks(run).order(ClockSkew.UNBOUNDED)),
                     JoinPlan.AS_WRITTEN,
                     Meter.unlimited()))
         .isEmpty();

@@ -20,7 +20,6 @@ import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.trace.Timestamps;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.UnsetKeys;
-import io.cutcheck.verify.join.CheckedPredicate;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.run.TraceRun;
@@ -32,7 +31,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -143,7 +141,8 @@ public final class Diagnoser {
   /** Nothing, unless the answer is the same however equal timestamps are ordered. */
   private Optional<Boolean> happened(Question question, Meter meter, List<String> sentences) {
     Schedule schedule = timestampOrder.schedule();
-    Optional<int[]> cut = evaluator.trueCutOn(CheckedPredicate.of(question), schedule, meter);
+    Optional<int[]> cut =
+        evaluator.trueCutOn(question.query().predicate(), question.skew(), schedule, meter);
     boolean certain;
     if (cut.isPresent()) {
       int size = Arrays.stream(cut.get()).sum();
@@ -197,12 +196,12 @@ public final class Diagnoser {
   private Optional<Diagnosis.NearMiss> alongSchedule(
       Question question, Schedule schedule, List<String> sentences) {
     Meter meter = meter();
-    Function<Expr, CheckedPredicate> bounded =
-        predicate -> new CheckedPredicate(predicate, question.skew());
+
     return NearMissSearch.of(
             question.query().predicate(),
             predicate ->
-                withinLimits(() -> evaluator.trueCutOn(bounded.apply(predicate), schedule, meter)))
+                withinLimits(
+                    () -> evaluator.trueCutOn(predicate, question.skew(), schedule, meter)))
         .map(
             found -> {
               Expr loosened = found.loosening().by(found.slack());

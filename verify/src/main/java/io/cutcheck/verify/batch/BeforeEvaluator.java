@@ -1,9 +1,6 @@
 package io.cutcheck.verify.batch;
 
 import io.cutcheck.verify.formula.JoinFormula.Before;
-import io.cutcheck.verify.order.ChainLabels;
-import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * {@code before(a, b)}. It can only turn false as a gets later, and only true as b does, so two
@@ -17,9 +14,9 @@ final class BeforeEvaluator extends Evaluator {
 
   BeforeEvaluator(BlockContext context, Before before, EvaluatorCompiler compiler) {
     super(context);
-    List<Supplier<ChainLabels>> chains = context.events.sharedChains();
-    this.earlier = StateBounds.of(before.earlier(), chains, compiler);
-    this.later = StateBounds.of(before.later(), chains, compiler);
+
+    this.earlier = StateBounds.of(before.earlier(), context.events, compiler);
+    this.later = StateBounds.of(before.later(), context.events, compiler);
   }
 
   @Override

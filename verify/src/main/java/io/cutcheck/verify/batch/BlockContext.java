@@ -5,9 +5,8 @@ import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
-import io.cutcheck.verify.order.CutBox;
-import io.cutcheck.verify.order.CutOrder;
-import io.cutcheck.verify.order.EventPrecedence;
+import io.cutcheck.verify.order.CutInterval;
+import io.cutcheck.verify.order.Precedence;
 import io.cutcheck.verify.run.Run;
 import java.util.List;
 import java.util.function.IntSupplier;
@@ -20,16 +19,21 @@ public final class BlockContext {
 
   public final Run run;
   public final RunColumns columns;
-  public final EventPrecedence events;
-  public final CutOrder order;
+
+  /** The order that the language's {@code before} asks about. */
+  public final Precedence events;
+
+  /** The order that cuts keep to: the same, or that of a schedule. */
+  public final Precedence order;
+
   public final Meter meter;
   public final Sizes sizes;
 
   /** By process, its first event. */
   public final int[] first;
 
-  /** All cases lie in this box, whose ends are cuts under the order. */
-  public CutBox box;
+  /** All cases lie in this box. */
+  public CutInterval box;
 
   /** The names of the outermost block. */
   public List<Name> outerNames = List.of();
@@ -54,8 +58,8 @@ public final class BlockContext {
    */
   public BlockContext(
       RunColumns columns,
-      EventPrecedence events,
-      CutOrder order,
+      Precedence events,
+      Precedence order,
       Sizes sizes,
       IntSupplier numbers,
       Meter meter) {

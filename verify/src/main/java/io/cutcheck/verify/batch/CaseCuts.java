@@ -1,7 +1,10 @@
 package io.cutcheck.verify.batch;
 
 import io.cutcheck.verify.order.ChainLabels;
-import io.cutcheck.verify.order.CutOrder;
+import io.cutcheck.verify.order.EventLabels;
+import io.cutcheck.verify.order.GroupClocks;
+import io.cutcheck.verify.order.Precedence;
+import java.util.Arrays;
 
 /**
  * What the {@link RangeSlot}s of a batch's rows say of their cuts, by the order of events. Unless
@@ -14,8 +17,12 @@ public final class CaseCuts {
   private static final int STEPS_PER_RANGE = 3;
 
   private final BlockContext context;
-  private final CutOrder order;
+  private final Precedence order;
   private final int[] kept;
+
+  /** By row that is being narrowed, whether the chains may add to what the clocks say. */
+  private final boolean[] isLoose;
+
   private int[] lower;
   private int[] upper;
   private boolean ordered;
@@ -29,6 +36,7 @@ public final class CaseCuts {
     this.context = context;
     this.order = context.order;
     this.kept = new int[context.sizes.batch()];
+    this.isLoose = new boolean[kept.length];
   }
 
   /** The other methods are then about this batch. */
@@ -76,26 +84,24 @@ public final class CaseCuts {
   }
 
   private boolean needs(int process, int state, int other, int otherState) {
-    return process == other
-        ? state >= otherState
-        : ordered && order.surelyNeeds(process, state, other, otherState);
+    return (ordered || process == other) && order.surelyNeeds(process, state, other, otherState);
   }
 
   /** The last position of the chain that the ranges put in all of the row's cuts. */
   int floor(int row, ChainLabels chain) {
     int floor = 0;
     for (int range = 0; range < from.length; range++) {
-      floor = Math.max(floor, order.past(chain, processes[range][row], from[range][row]));
+      floor = Math.max(floor, chain.past().at(processes[range][row], from[range][row]));
     }
     return floor;
   }
 
   /** The first position that they put in none. */
   int ceiling(int row, ChainLabels chain) {
-    int ceiling = ChainLabels.NEVER;
+    int ceiling = EventLabels.NEVER;
     for (int range = 0; range < from.length; range++) {
       if (to[range] != null) {
-        ceiling = Math.min(ceiling, order.future(chain, processes[range][row], to[range][row] + 1));
+        ceiling = Math.min(ceiling, chain.future().at(processes[range][row], to[range][row] + 1));
       }
     }
     return ceiling;
@@ -108,7 +114,7 @@ public final class CaseCuts {
         if (other != one && caps(other, row)) {
           int process = processes[one][row];
           int capped = processes[other][row];
-          if (exactly && process != capped
+          if (exactly
               ? order.needs(process, from[one][row], capped, to[other][row] + 1)
               : needs(process, from[one][row], capped, to[other][row] + 1)) {
             return false;
@@ -138,9 +144,15 @@ public final class CaseCuts {
     int[] process = batch.members(slot);
     int[] least = batch.from(slot);
     int[] greatest = batch.to(slot);
+    Arrays.fill(isLoose, 0, batch.size, false);
+    for (int range = 0; range < from.length; range++) {
+      if (from[range] != least) {
+        narrowByClocks(range, batch.size, process, least, greatest);
+      }
+    }
     int count = 0;
     for (int row = 0; row < batch.size; row++) {
-      if (narrowByClocks(row, process[row], least, greatest) && least[row] <= greatest[row]) {
+      if (isLoose[row] && least[row] <= greatest[row]) {
         narrowByChains(row, process[row], least, greatest);
       }
       kept[count] = row;
@@ -149,31 +161,40 @@ public final class CaseCuts {
     batch.keep(kept, count);
   }
 
-  /** Returns whether the chains may add to it. */
-  private boolean narrowByClocks(int row, int process, int[] least, int[] greatest) {
-    boolean isLoose = false;
-    for (int range = 0; range < from.length && least[row] <= greatest[row]; range++) {
-      int other = processes[range][row];
-      if (other == process) {
-        least[row] = Math.max(least[row], from[range][row]);
-        greatest[row] = Math.min(greatest[row], to[range] == null ? greatest[row] : to[range][row]);
-      } else if (ordered && (raises(range, row) || caps(range, row))) {
-        isLoose |= !order.areGrouped(process, other);
-        least[row] = Math.max(least[row], order.leastBeside(other, from[range][row], process));
-        if (to[range] != null) {
-          greatest[row] =
-              Math.min(greatest[row], order.greatestBeside(other, to[range][row], process));
+  private void narrowByClocks(int range, int size, int[] process, int[] least, int[] greatest) {
+    GroupClocks groups = order.groups;
+    boolean hasTicks = order.order.hasTicks();
+    int[] others = processes[range];
+    int[] starts = from[range];
+    int[] ends = to[range];
+    for (int row = 0; row < size; row++) {
+      int own = process[row];
+      int other = others[row];
+      int floor = 0;
+      int ceiling = Integer.MAX_VALUE;
+      if (other == own) {
+        floor = starts[row];
+        ceiling = ends == null ? ceiling : ends[row];
+      } else if (ordered
+          && (starts[row] > lower[other] || ends != null && ends[row] < upper[other])) {
+        boolean areGrouped = groups.areGrouped(other, own);
+        isLoose[row] |= hasTicks || !areGrouped;
+        if (areGrouped) {
+          floor = groups.leastBeside(other, starts[row], own);
+          ceiling = ends == null ? ceiling : groups.greatestBeside(other, ends[row], own);
         }
       }
+      least[row] = Math.max(least[row], floor);
+      greatest[row] = Math.min(greatest[row], ceiling);
     }
-    return isLoose;
   }
 
   private void narrowByChains(int row, int process, int[] least, int[] greatest) {
     for (ChainLabels chain : order.chains()) {
-      least[row] = order.leastWith(chain, floor(row, chain), process, least[row], greatest[row]);
+      least[row] =
+          chain.future().lastBelow(floor(row, chain) + 1, process, least[row], greatest[row]);
       greatest[row] =
-          order.greatestWithout(chain, ceiling(row, chain), process, least[row], greatest[row]);
+          chain.past().lastBelow(ceiling(row, chain), process, least[row], greatest[row]);
     }
   }
 }

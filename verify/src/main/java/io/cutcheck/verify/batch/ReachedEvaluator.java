@@ -3,16 +3,15 @@ package io.cutcheck.verify.batch;
 import io.cutcheck.verify.formula.JoinFormula.Reached;
 import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.order.ChainLabels;
+import io.cutcheck.verify.order.EventLabels;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.Supplier;
 
 /** Whether the cuts of a case have got as far as a state. */
 final class ReachedEvaluator extends Evaluator {
   private final Name name;
   private final StateBounds states;
-  private final List<Supplier<ChainLabels>> chains;
+
   private final CaseCuts cuts;
 
   /** By chain, the last position that all cuts of the box have, and the first that none has. */
@@ -23,8 +22,8 @@ final class ReachedEvaluator extends Evaluator {
   ReachedEvaluator(BlockContext context, Reached reached, EvaluatorCompiler compiler) {
     super(context);
     this.name = reached.state().name();
-    this.chains = context.order.lastingChains();
-    this.states = StateBounds.of(reached.state(), chains, compiler);
+
+    this.states = StateBounds.of(reached.state(), context.order, compiler);
     this.cuts = new CaseCuts(context);
   }
 
@@ -33,7 +32,7 @@ final class ReachedEvaluator extends Evaluator {
     ChainLabels[] labels = null;
     if (states.locate(batch)) {
       states.date(batch);
-      labels = chains.stream().map(Supplier::get).toArray(ChainLabels[]::new);
+      labels = Arrays.copyOf(context.order.chains(), context.order.lastingChains());
       dateBox(labels);
     }
     cuts.load(batch);
@@ -80,11 +79,11 @@ final class ReachedEvaluator extends Evaluator {
     if (boxFloors == null) {
       boxFloors = new int[labels.length];
       boxCeilings = new int[labels.length];
-      Arrays.fill(boxCeilings, ChainLabels.NEVER);
+      Arrays.fill(boxCeilings, EventLabels.NEVER);
       for (int chain = 0; chain < labels.length; chain++) {
         for (int process = 0; process < context.run.processes(); process++) {
-          int past = context.order.past(labels[chain], process, context.box.lower()[process]);
-          int next = context.order.future(labels[chain], process, context.box.upper()[process] + 1);
+          int past = labels[chain].past().at(process, context.box.lower()[process]);
+          int next = labels[chain].future().at(process, context.box.upper()[process] + 1);
           boxFloors[chain] = Math.max(boxFloors[chain], past);
           boxCeilings[chain] = Math.min(boxCeilings[chain], next);
         }

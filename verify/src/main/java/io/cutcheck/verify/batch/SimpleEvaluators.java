@@ -57,10 +57,10 @@ final class SimpleEvaluators {
       @Override
       public void evaluate(RowBatch batch) {
         state.locate(batch);
-        ChainLabels chain = time.chain().get();
+        ChainLabels chain = time.order().chains()[time.chain()];
         for (int row = 0; row < batch.size; row++) {
-          low[row] = context.order.past(chain, state.processes[row], state.from[row]);
-          high[row] = context.order.future(chain, state.processes[row], state.to[row]);
+          low[row] = chain.past().at(state.processes[row], state.from[row]);
+          high[row] = chain.future().at(state.processes[row], state.to[row]);
         }
         context.charge(2L * batch.size);
       }

@@ -4,24 +4,25 @@ import io.cutcheck.verify.formula.JoinFormula.Axis;
 import io.cutcheck.verify.formula.JoinFormula.Position;
 import io.cutcheck.verify.formula.JoinFormula.Time;
 import io.cutcheck.verify.formula.StatePath;
-import io.cutcheck.verify.order.ChainLabels;
+import io.cutcheck.verify.order.Precedence;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Where the states that a term means lie in the order of events. For a bound name they are a range
  * on one process. For a zone of a table they may be on many, and then only their times are known.
  *
- * @param times for each of some chains, an evaluator of {@link JoinFormula.Time}
+ * @param times for each of the order's lasting chains, an evaluator of {@link JoinFormula.Time}
  */
 record StateBounds(Evaluator process, Evaluator state, List<Evaluator> times) {
-  static StateBounds of(
-      StatePath term, List<Supplier<ChainLabels>> chains, EvaluatorCompiler compiler) {
+  static StateBounds of(StatePath term, Precedence order, EvaluatorCompiler compiler) {
     return new StateBounds(
         compiler.compile(new Position(term, Axis.PROCESS)),
         compiler.compile(new Position(term, Axis.STATE)),
-        chains.stream().map(chain -> compiler.compile(new Time(term, chain))).toList());
+        IntStream.range(0, order.lastingChains())
+            .mapToObj(chain -> compiler.compile(new Time(term, order, chain)))
+            .toList());
   }
 
   /** Returns whether some row is on several processes, so that times will be needed. */

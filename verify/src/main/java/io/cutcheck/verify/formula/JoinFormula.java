@@ -1,14 +1,13 @@
 package io.cutcheck.verify.formula;
 
 import io.cutcheck.verify.column.StepTable;
-import io.cutcheck.verify.order.ChainLabels;
+import io.cutcheck.verify.order.Precedence;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -46,7 +45,7 @@ public sealed interface JoinFormula {
   record Position(StatePath state, Axis axis) implements JoinFormula {}
 
   /** Stands for all the positions of a chain from the state's past label to its future one. */
-  record Time(StatePath state, Supplier<ChainLabels> chain) implements JoinFormula {}
+  record Time(StatePath state, Precedence order, int chain) implements JoinFormula {}
 
   /** A function of a value. Its results lie between the two bounds. */
   record Apply(LongUnaryOperator function, JoinFormula operand, long least, long greatest)

@@ -22,9 +22,6 @@ final class EventBoxes {
   private final Run run;
   private final Meter meter;
 
-  /** By event, the last tick in its past; null without a bound on skew. */
-  private final int[] tickOf;
-
   private final int[] events;
   private final int[] frontier;
   private final PastCursor pastOfTick;
@@ -44,7 +41,7 @@ final class EventBoxes {
     this.run = order.run();
     this.meter = meter;
     meter.charge(4L * run.events());
-    tickOf = order.hasTicks() ? lastTicksInPast() : null;
+
     events = order.hasTicks() ? sortedByTick() : run.topologicalOrder();
     pastOfTick = order.hasTicks() ? new PastCursor(order, order.tickProcess(), meter) : null;
     frontier = new int[order.processes()];
@@ -52,33 +49,18 @@ final class EventBoxes {
     partialPast = new int[run.processes()][];
   }
 
-  private int[] lastTicksInPast() {
-    int[] firstReceipts = run.firstReceipts();
-    int[] sends = run.sendsReceived();
-    int[] ticks = new int[run.events()];
-    for (int event : run.topologicalOrder()) {
-      int tick =
-          Math.max(order.lastTickBefore(event), run.number(event) > 1 ? ticks[event - 1] : 0);
-      for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
-        tick = Math.max(tick, ticks[sends[slot]]);
-      }
-      ticks[event] = tick;
-    }
-    return ticks;
-  }
-
   /** The sort is stable, so the result keeps to the messages as well as to the clocks. */
   private int[] sortedByTick() {
     int[] next = new int[order.first(order.processes()) - run.events() + 2];
-    for (int tick : tickOf) {
-      next[tick + 1]++;
+    for (int event = 0; event < run.events(); event++) {
+      next[order.lastTickBefore(event) + 1]++;
     }
     for (int tick = 1; tick < next.length; tick++) {
       next[tick] += next[tick - 1];
     }
     int[] sorted = new int[run.events()];
     for (int event : run.topologicalOrder()) {
-      sorted[next[tickOf[event]]++] = event;
+      sorted[next[order.lastTickBefore(event)]++] = event;
     }
     return sorted;
   }
@@ -122,8 +104,8 @@ final class EventBoxes {
   CutInterval box() {
     int[] past = knowsWholePast() ? clocks.of(process) : directPast();
     int tickProcess = order.tickProcess();
-    if (tickOf != null) {
-      int tick = tickOf[event()];
+    if (order.hasTicks()) {
+      int tick = order.lastTickBefore(event());
       frontier[tickProcess] = tick;
       if (past[tickProcess] < tick) {
         meter.charge(past.length / 4);

@@ -11,11 +11,10 @@ import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Fold;
 import io.cutcheck.verify.formula.JoinFormula.Operator;
 import io.cutcheck.verify.formula.Name;
-import io.cutcheck.verify.order.CutBox;
+import io.cutcheck.verify.order.CutInterval;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Shrinks the box by the conjuncts that ask something of every process alone, as {@code ended}
@@ -40,7 +39,7 @@ final class BoxRestriction {
   }
 
   /** A box that has all of the context's cuts at which the block may be true, if there are any. */
-  static Optional<CutBox> of(BlockContext context, Block block) {
+  static Optional<CutInterval> of(BlockContext context, Block block) {
     int[] lower = context.box.lower().clone();
     int[] upper = context.box.upper().clone();
     for (JoinFormula conjunct : block.conjuncts()) {
@@ -58,13 +57,12 @@ final class BoxRestriction {
     if (IntStream.range(0, lower.length).anyMatch(process -> lower[process] > upper[process])) {
       return Optional.empty();
     }
-    boolean endsAreCuts =
-        Stream.of(lower, upper)
-            .allMatch(
-                it ->
-                    Arrays.equals(it, context.box.lower())
-                        || Arrays.equals(it, context.box.upper()));
-    return endsAreCuts ? Optional.of(new CutBox(lower, upper)) : context.order.close(lower, upper);
+    int[] full = context.box.upper();
+    if (Arrays.equals(lower, 0, context.run.processes(), full, 0, context.run.processes())) {
+      return Optional.of(new CutInterval(context.box.order(), full, full));
+    }
+    boolean isSame = Arrays.equals(lower, context.box.lower()) && Arrays.equals(upper, full);
+    return isSame ? Optional.of(context.box) : context.box.between(lower, upper, context.meter);
   }
 
   private void restrict(int[] lower, int[] upper) {

@@ -101,13 +101,12 @@ final class CandidateTable implements Sink {
       case Name.Keys _ -> 0;
       case Name.Messages it -> {
         boolean received = it.stage() == Expr.MessageStage.RECEIVED;
-        yield context
-            .order
-            .times()[received ? context.run.receive(member) : context.run.send(member)];
+        yield context.order.timeOf(
+            received ? context.run.receive(member) : context.run.send(member));
       }
       case Name.States _ -> {
         int state = columns.get(1).values.getInt(row);
-        yield state == 0 ? 0 : context.order.times()[context.first[member] + state - 1];
+        yield state == 0 ? 0 : context.order.timeOf(context.first[member] + state - 1);
       }
     };
   }

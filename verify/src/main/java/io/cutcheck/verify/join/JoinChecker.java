@@ -1,5 +1,7 @@
 package io.cutcheck.verify.join;
 
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.JoinPlan;
@@ -9,13 +11,12 @@ import io.cutcheck.verify.formula.Block;
 import io.cutcheck.verify.formula.BlockExpander;
 import io.cutcheck.verify.formula.FormulaBuilder;
 import io.cutcheck.verify.limits.InvalidStep;
-import io.cutcheck.verify.order.ChainLabels;
-import io.cutcheck.verify.order.CutBox;
-import io.cutcheck.verify.order.CutOrder;
-import io.cutcheck.verify.order.EventPrecedence;
+import io.cutcheck.verify.order.CutInterval;
+import io.cutcheck.verify.order.HappenedBefore;
+import io.cutcheck.verify.order.Precedence;
 import io.cutcheck.verify.order.RunClocks;
 import io.cutcheck.verify.run.Run;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,65 +32,48 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
   }
 
   /**
-   * A cut of the box at which the predicate is true, or nothing if there is none. The box's ends
-   * must be consistent cuts.
+   * A cut of the box at which the predicate is true, or nothing if there is none.
    *
    * @throws InvalidStep if the plan's groups are malformed
    */
-  public Optional<int[]> trueCut(
-      CheckedPredicate predicate, CutBox box, JoinPlan plan, Meter meter) {
-    return search(predicate, box, Optional.empty(), plan, meter);
+  public Optional<int[]> trueCut(Expr predicate, CutInterval box, JoinPlan plan, Meter meter) {
+    var order = new Precedence(box.order(), plan.groups(), meter);
+    return search(predicate, box, order, order, plan, meter);
   }
 
-  /** The same, among the cuts of a schedule that is known to be one of this run. */
-  public Optional<int[]> trueCutOn(CheckedPredicate predicate, Schedule schedule, Meter meter) {
-    Run run = clocks.run();
-    meter.charge(run.events());
-    Optional<ChainLabels> positions = Optional.of(ChainLabels.ofSchedule(run, schedule));
-    return search(predicate, CutBox.whole(run), positions, JoinPlan.AS_WRITTEN, meter);
+  /** All consistent cuts under a bound on skew, which the run must allow. */
+  public CutInterval allCuts(ClockSkew skew) {
+    return CutInterval.whole(clocks.order(skew));
+  }
+
+  /** A cut of a faultless schedule at which the predicate is true, or nothing if there is none. */
+  public Optional<int[]> trueCutOn(Expr predicate, ClockSkew skew, Schedule schedule, Meter meter) {
+    HappenedBefore order = clocks.order(skew);
+    meter.charge(order.run().events());
+    CutInterval cuts = CutInterval.whole(order.along(schedule));
+    var ofEvents = new Precedence(order, List.of(), meter);
+    var ofCuts = new Precedence(cuts.order(), List.of(), meter);
+    return search(predicate, cuts, ofEvents, ofCuts, JoinPlan.AS_WRITTEN, meter);
   }
 
   private Optional<int[]> search(
-      CheckedPredicate predicate,
-      CutBox box,
-      Optional<ChainLabels> schedule,
+      Expr predicate,
+      CutInterval box,
+      Precedence events,
+      Precedence cuts,
       JoinPlan plan,
       Meter meter) {
-    requireWellFormed(plan.groups());
-    var events =
-        new EventPrecedence(
-            clocks,
-            predicate.skew(),
-            plan.groups().isEmpty() ? clocks.clusters() : plan.groups(),
-            meter);
-    var order = new CutOrder(events, schedule, meter);
-    var formulas = new FormulaBuilder(clocks.run(), columns, meter);
-    for (Block block : new BlockExpander(meter).of(formulas.of(predicate.expr()))) {
-      var context = new BlockContext(columns, events, order, sizes, formulas::newNumber, meter);
+    var formulas = new FormulaBuilder(box.run(), columns, meter);
+    for (Block block : new BlockExpander(meter).of(formulas.of(predicate))) {
+      var context = new BlockContext(columns, events, cuts, sizes, formulas::newNumber, meter);
       context.box = box;
       context.box = BoxRestriction.of(context, block).orElse(null);
       Optional<int[]> cut =
           context.box == null ? Optional.empty() : OuterNest.trueCut(context, plan, block);
       if (cut.isPresent()) {
-        return cut;
+        return Optional.of(Arrays.copyOf(cut.get(), box.run().processes()));
       }
     }
     return Optional.empty();
-  }
-
-  private void requireWellFormed(List<int[]> groups) {
-    BitSet seen = new BitSet();
-    for (int[] group : groups) {
-      for (int member = 0; member < group.length; member++) {
-        int process = group[member];
-        if (process <= (member == 0 ? -1 : group[member - 1])
-            || process >= clocks.run().processes()
-            || seen.get(process)) {
-          throw new InvalidStep(
-              "the plan's groups are not disjoint, ascending sets of the run's processes");
-        }
-        seen.set(process);
-      }
-    }
   }
 }

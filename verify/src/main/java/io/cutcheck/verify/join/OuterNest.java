@@ -57,7 +57,11 @@ final class OuterNest extends LoopNest {
       return Optional.empty();
     } catch (Found found) {
       return Optional.of(
-          context.order.close(found.leastStates, context.box.upper()).orElseThrow().lower());
+          context
+              .box
+              .between(found.leastStates, context.box.upper(), context.meter)
+              .orElseThrow()
+              .lower());
     }
   }
 

@@ -10,7 +10,7 @@ import io.cutcheck.verify.formula.JoinFormula.Position;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.formula.StatePath;
-import io.cutcheck.verify.order.CutBox;
+import io.cutcheck.verify.order.CutInterval;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -106,7 +106,7 @@ record TableSpec(
           case Position it when it.axis() == Axis.STATE -> it.state();
           default -> null;
         };
-    CutBox box = nest.context.box;
+    CutInterval box = nest.context.box;
     return term != null
         && term.name() instanceof Name.States name
         && !nest.canSplit(name)

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.order;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.run.Run;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -11,6 +12,7 @@ import java.util.BitSet;
  */
 public final class CausalClosure {
   private final HappenedBefore order;
+  private final Run run;
   private final boolean up;
   private final int[] members;
   private final BitSet neverInFlight;
@@ -35,6 +37,7 @@ public final class CausalClosure {
    */
   CausalClosure(CutInterval cuts, boolean up, int[] members, BitSet neverInFlight, Meter meter) {
     this.order = cuts.order();
+    this.run = cuts.run();
     this.up = up;
     this.members = members;
     this.neverInFlight = neverInFlight;
@@ -54,7 +57,7 @@ public final class CausalClosure {
     moved.set(0, processes);
     meter.charge(20 + processes / 2);
     if (neverInFlight != null) {
-      meter.charge(order.run().messages() / 64);
+      meter.charge(run.messages() / 64);
       neverInFlight.stream().forEach(this::land);
     }
   }
@@ -128,7 +131,8 @@ public final class CausalClosure {
       followed[process] = now;
       moved.set(process);
       if (labels != null) {
-        label(labels.shift()[process] + Math.min(before, now), Math.abs(now - before));
+        int state = Math.min(before, now) - order.first(process) + 1;
+        label(labels.base[process] + state, Math.abs(now - before));
       }
       if (process == order.tickProcess()) {
         followTicks(now - order.first(process));
@@ -142,74 +146,63 @@ public final class CausalClosure {
   }
 
   private void label(int place, int count) {
-    int[] all = labels.labels();
+    int[] all = labels.labels;
     for (int end = place + count; place < end; place++) {
       all[place] = up ? Math.min(all[place], label) : label;
     }
   }
 
   private void followUp(int from, int to) {
-    HappenedBefore.Links links = order.receipts();
-    int[] events = links.events();
-    char[] processes = links.processes();
-    int start = links.first()[from];
-    int end = links.first()[to];
+    int[] sends = run.sendsReceived();
+    int start = run.firstReceipts()[from];
+    int end = run.firstReceipts()[to];
     for (int slot = end - 1; slot >= start; slot--) {
-      if (events[slot] >= frontier[processes[slot]]) {
-        advance(processes[slot], events[slot] + 1);
+      int sender = run.processOf(sends[slot]);
+      if (sends[slot] >= frontier[sender]) {
+        advance(sender, sends[slot] + 1);
       }
     }
     meter.charge(4 + end - start);
     if (neverInFlight != null) {
-      int[] firstSent = order.sends().first();
-      for (int message = firstSent[from]; message < firstSent[to]; message++) {
-        if (neverInFlight.get(message)) {
-          land(message);
-        }
+      for (int message = run.firstSent(from), stop = run.firstSent(to); message < stop; message++) {
+        land(message);
       }
     }
-    if (order.hasTicks()) {
-      moveTo(order.tickProcess(), order.lastTickBefore[to - 1]);
-    }
+    moveTo(order.tickProcess(), order.lastTickBefore(to - 1));
   }
 
   private void followDown(int from, int to) {
-    HappenedBefore.Links links = order.sends();
-    int[] events = links.events();
-    char[] processes = links.processes();
-    int start = links.first()[from];
-    int end = links.first()[to];
-    for (int slot = start; slot < end; slot++) {
-      if (events[slot] < frontier[processes[slot]]) {
-        advance(processes[slot], events[slot]);
+    int start = run.firstSent(from);
+    int end = run.firstSent(to);
+    for (int message = start; message < end; message++) {
+      int receive = run.receive(message);
+      if (receive < frontier[run.destination(message)] && receive != Run.LOST) {
+        advance(run.destination(message), receive);
       }
     }
     meter.charge(4 + end - start);
     if (neverInFlight != null) {
-      int[] firstReceipt = order.receipts().first();
-      int[] messages = order.receivedMessages();
-      for (int slot = firstReceipt[from]; slot < firstReceipt[to]; slot++) {
-        if (neverInFlight.get(messages[slot])) {
-          land(messages[slot]);
-        }
+      for (int slot = run.firstReceipts()[from], stop = run.firstReceipts()[to];
+          slot < stop;
+          slot++) {
+        land(run.received(slot));
       }
     }
-    if (order.hasTicks()) {
-      moveTo(order.tickProcess(), order.firstTickAfter[from] - 1);
-    }
+    moveTo(order.tickProcess(), order.firstTickAfter(from) - 1);
   }
 
-  /** Moves the cut, if need be, so that the message is not in flight. */
+  /** Moves the cut, if need be, so that a message that may not be in flight is not. */
   private void land(int message) {
-    HappenedBefore.Links sends = order.sends();
-    int send = order.run().send(message);
-    int receive = sends.events()[message];
-    int receiver = sends.processes()[message];
-    if (has(send) && receive >= frontier[receiver]) {
-      if (up) {
-        reach(receiver, receive + 1);
-      } else {
-        pass(send);
+    if (neverInFlight.get(message) && has(run.send(message))) {
+      int receiver = run.destination(message);
+      int receive =
+          run.receive(message) == Run.LOST ? order.first(receiver + 1) : run.receive(message);
+      if (receive >= frontier[receiver]) {
+        if (up) {
+          reach(receiver, receive + 1);
+        } else {
+          pass(run.send(message));
+        }
       }
     }
   }
@@ -222,10 +215,10 @@ public final class CausalClosure {
       if (process == order.tickProcess() || event < start || event > end) {
         continue;
       }
-      while (up && event < end && order.firstTickAfter[event] <= ticks) {
+      while (up && event < end && order.firstTickAfter(event) <= ticks) {
         event++;
       }
-      while (!up && event > start && order.lastTickBefore[event - 1] > ticks) {
+      while (!up && event > start && order.lastTickBefore(event - 1) > ticks) {
         event--;
       }
       reach(process, event);

@@ -52,14 +52,14 @@ final class CausalSweep {
   /**
    * Raises each past label to its predecessors', and lowers each future label to its successors'.
    */
-  ChainLabels spread(int[] past, int[] future, Meter meter) {
+  ChainLabels spread(ChainLabels chain, Meter meter) {
     for (int from = 0; from < entries.length; from += ENTRIES_BETWEEN_POLLS) {
       int to = Math.min(entries.length, from + ENTRIES_BETWEEN_POLLS);
-      forwards(past, from, to);
-      backwards(future, entries.length - to, entries.length - from);
+      forwards(chain.past().labels, from, to);
+      backwards(chain.future().labels, entries.length - to, entries.length - from);
       meter.poll(to - from);
     }
-    return new ChainLabels(past, future);
+    return chain;
   }
 
   private void forwards(int[] labels, int from, int to) {
@@ -80,14 +80,11 @@ final class CausalSweep {
 
   /** Labels against the given events, each of which happens before the next. */
   ChainLabels labels(int[] chain, Meter meter) {
-    int[] past = new int[run.events()];
-    int[] future = new int[past.length];
-    Arrays.fill(future, ChainLabels.NEVER);
+    ChainLabels labels = ChainLabels.blank(run);
     for (int position = 1; position <= chain.length; position++) {
-      past[chain[position - 1]] = position;
-      future[chain[position - 1]] = position;
+      labels.set(chain[position - 1], position, position);
     }
-    return spread(past, future, meter);
+    return spread(labels, meter);
   }
 
   /** By event, the most of the counted events on one path that ends with it. */

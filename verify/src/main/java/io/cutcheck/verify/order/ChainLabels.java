@@ -1,34 +1,26 @@
 package io.cutcheck.verify.order;
 
-import io.cutcheck.query.Schedule;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.run.Ticks;
+import java.util.Arrays;
 
 /**
  * Labels every event against one chain, whose positions are numbered from 1: with the last position
- * in its past, and the first in its future, itself included. If {@code future[e] <= past[f]}, every
- * cut that has f has e. Both labels rise along each process. (This is one column of a chain
- * decomposition: Jagadish 1990.)
+ * in its past, and the first in its future, itself included. If the future label of e is at most
+ * the past label of f, every cut that has f has e. (This is one column of a chain decomposition:
+ * Jagadish 1990.)
  */
-public record ChainLabels(int[] past, int[] future) {
-  /** The future label of an event that no position of the chain depends on. */
-  public static final int NEVER = Ticks.NONE;
-
-  /** The chain is all events, in the order of a faultless schedule. */
-  public static ChainLabels ofSchedule(Run run, Schedule schedule) {
-    int[] positions = new int[run.events()];
-    int[] done = new int[run.processes()];
-    for (int turn = 0, position = 0; turn < schedule.turns(); turn++) {
-      int process = schedule.process(turn);
-      for (int step = 0; step < schedule.length(turn); step++) {
-        positions[run.first(process) + done[process]++] = ++position;
-      }
-    }
-    return new ChainLabels(positions, positions);
+public record ChainLabels(EventLabels past, EventLabels future) {
+  /** Labels for the whole run that order nothing yet. */
+  static ChainLabels blank(Run run) {
+    int[] empty = new int[run.processes() + 1];
+    int[] full = Arrays.copyOf(run.fullCut(), empty.length);
+    return new ChainLabels(
+        new EventLabels(empty, full, 0), new EventLabels(empty, full, EventLabels.NEVER));
   }
 
-  /** Whether the chain shows that every cut with the later event has the earlier one. */
-  public boolean orders(int earlier, int later) {
-    return future[earlier] <= past[later];
+  /** For labels of the whole run. */
+  void set(int event, int last, int first) {
+    past.labels[event] = last;
+    future.labels[event] = first;
   }
 }

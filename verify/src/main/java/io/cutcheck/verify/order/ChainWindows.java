@@ -19,30 +19,56 @@ public final class ChainWindows implements Windows {
   private final HappenedBefore order;
   private final int[] chain;
   private final int[] members;
-  private final boolean[] isMember;
   private final EventLabels mayFrom;
   private final EventLabels mustFrom;
+  private final boolean labelsAllEvents;
+
+  /** The labels are for a chain with 2 to this power as many events. */
+  private final int thinning;
+
   private final BitSet empty = new BitSet();
 
   private ChainWindows(
-      CutInterval cuts, int[] chain, int[] members, EventLabels mayFrom, EventLabels mustFrom) {
+      CutInterval cuts, int[] chain, int[] members, ChainLabels labels, int thinning) {
     this.cuts = cuts;
     this.order = cuts.order();
     this.chain = chain;
     this.members = members;
-    this.mayFrom = mayFrom;
-    this.mustFrom = mustFrom;
-    isMember = new boolean[order.processes()];
-    IntStream.of(members).forEach(process -> isMember[process] = true);
+    this.mayFrom = labels.past();
+    this.mustFrom = labels.future();
+    this.labelsAllEvents = members.length == order.processes() && cuts.isWhole();
+    this.thinning = thinning;
   }
 
   /** Windows that say nothing yet: each may have every event, and none must. */
   private static ChainWindows unlabelled(
       CutInterval cuts, int[] chain, int[] members, Meter meter) {
-    EventLabels mayFrom = EventLabels.of(cuts, members, 0);
-    meter.charge(mayFrom.labels().length + 2L * chain.length);
-    return new ChainWindows(
-        cuts, chain, members, mayFrom, EventLabels.of(cuts, members, chain.length + 1));
+    int[] mayUpTo = cuts.upper().clone();
+    int[] mustUpTo = cuts.lower().clone();
+    for (int process : members) {
+      mayUpTo[process] = cuts.lower()[process];
+      mustUpTo[process] = cuts.upper()[process];
+    }
+    var may = new EventLabels(mayUpTo, cuts.upper(), 0);
+    var must = new EventLabels(cuts.lower(), mustUpTo, chain.length + 1);
+    meter.charge(may.labels.length + 2L * chain.length);
+    return new ChainWindows(cuts, chain, members, new ChainLabels(may, must), 0);
+  }
+
+  /**
+   * The windows of a longest chain, with so many taken as one that at most {@code most} are left.
+   */
+  static ChainWindows ofLongestChain(CutInterval whole, int most, Meter meter) {
+    RunClocks.LongestChain longest = whole.order().clocks.longestChain(meter);
+    int thinning = Integer.SIZE - Integer.numberOfLeadingZeros(longest.events().length / most);
+    int[] chain = thinning == 0 ? longest.events() : every(1 << thinning, longest.events());
+    return new ChainWindows(whole, chain, whole.allProcesses(), longest.labels(), thinning);
+  }
+
+  static int[] every(int stride, int[] chain) {
+    return IntStream.rangeClosed(1, chain.length / stride)
+        .map(i -> chain[i * stride - 1])
+        .toArray();
   }
 
   /** Nothing, if the events are no chain. Windows that lie beyond the interval are left off. */
@@ -64,7 +90,7 @@ public final class ChainWindows implements Windows {
     Run run = whole.run();
     meter.charge(6L * run.events());
     ChainLabels labels = whole.order().clocks.sweep().labels(chain, meter);
-    int[] past = labels.past();
+    int[] past = labels.past().labels;
     for (int i = 0; i < chain.length; i++) {
       int before = run.number(chain[i]) > 1 ? past[chain[i] - 1] : 0;
       for (int slot = run.firstReceipts()[chain[i]];
@@ -76,14 +102,7 @@ public final class ChainWindows implements Windows {
         return Optional.empty();
       }
     }
-    int[] unshifted = new int[whole.lower().length];
-    return Optional.of(
-        new ChainWindows(
-            whole,
-            chain,
-            whole.allProcesses(),
-            new EventLabels(past, unshifted),
-            new EventLabels(labels.future(), unshifted)));
+    return Optional.of(new ChainWindows(whole, chain, whole.allProcesses(), labels, 0));
   }
 
   /**
@@ -105,8 +124,8 @@ public final class ChainWindows implements Windows {
     ChainWindows narrowed = unlabelled(cuts, chain, members, meter);
     narrowed.sweep(true, constraint, meter);
     narrowed.sweep(false, constraint, meter);
-    int[] may = narrowed.mayFrom.labels();
-    int[] must = narrowed.mustFrom.labels();
+    int[] may = narrowed.mayFrom.labels;
+    int[] must = narrowed.mustFrom.labels;
     // A window is empty if its cuts must have an event that they may not have.
     int[] emptyUntil = new int[narrowed.size() + 1];
     for (int place = 0; place < may.length; place++) {
@@ -167,44 +186,43 @@ public final class ChainWindows implements Windows {
 
   @Override
   public int mayReach(int process, int state) {
-    return firstWindow(mayFrom, process, state, 0);
+    return firstThatMay(mayFrom.at(process, state));
   }
 
   @Override
   public int mustReach(int process, int state) {
-    return firstWindow(mustFrom, process, state, size());
+    return firstThatMust(mustFrom.at(process, state));
   }
 
-  private int firstWindow(EventLabels from, int process, int state, int ofOthers) {
-    if (state <= cuts.lower()[process] || state > cuts.upper()[process]) {
-      return state <= cuts.lower()[process] ? 0 : size();
+  @Override
+  public int firstWith(Run run, int event, boolean may) {
+    if (!labelsAllEvents) {
+      return Windows.super.firstWith(run, event, may);
     }
-    return isMember[process]
-        ? Math.min(size(), from.labels()[from.shift()[process] + order.first(process) + state - 1])
-        : ofOthers;
+    return may ? firstThatMay(mayFrom.labels[event]) : firstThatMust(mustFrom.labels[event]);
   }
 
-  /** The cuts of two occupied windows and of those between them. Not for projected windows. */
+  private int firstThatMay(int label) {
+    return label == EventLabels.NEVER ? size() : Math.min(size(), label >> thinning);
+  }
+
+  private int firstThatMust(int label) {
+    return Math.min(chain.length, label - 1 >> thinning) + 1;
+  }
+
+  /**
+   * The cuts of two occupied windows and of those between them. Not for projected windows, nor for
+   * those of a longest chain.
+   */
   public CutInterval span(int firstWindow, int lastWindow) {
     int[] least = new int[order.processes()];
     int[] greatest = new int[least.length];
     for (int process = 0; process < least.length; process++) {
-      least[process] = stateIn(firstWindow, mustFrom, process);
-      greatest[process] = stateIn(lastWindow, mayFrom, process);
+      int from = cuts.lower()[process];
+      int to = cuts.upper()[process];
+      least[process] = mustFrom.lastBelow(firstWindow + 1, process, from, to);
+      greatest[process] = mayFrom.lastBelow(lastWindow + 1, process, from, to);
     }
     return new CutInterval(order, least, greatest);
-  }
-
-  private int stateIn(int window, EventLabels from, int process) {
-    int low = cuts.lower()[process];
-    for (int high = cuts.upper()[process]; low < high; ) {
-      int middle = (low + high + 1) >>> 1;
-      if (firstWindow(from, process, middle, 0) <= window) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return low;
   }
 }

@@ -2,6 +2,7 @@ package io.cutcheck.verify.order;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -25,6 +26,21 @@ public record CutInterval(HappenedBefore order, int[] lower, int[] upper) {
   /** The cuts that have none of these events, if there are any. */
   public Optional<CutInterval> without(Meter meter, int... events) {
     return moved(false, CutConstraint.NONE, meter, events);
+  }
+
+  /** The cuts that have each process of the run between these two states, if there are any. */
+  public Optional<CutInterval> between(int[] least, int[] greatest, Meter meter) {
+    IntArrayList inside = new IntArrayList();
+    IntArrayList outside = new IntArrayList();
+    for (int process = 0; process < order.tickProcess(); process++) {
+      if (least[process] > lower[process]) {
+        inside.add(order.first(process) + least[process] - 1);
+      }
+      if (greatest[process] < upper[process]) {
+        outside.add(order.first(process) + greatest[process]);
+      }
+    }
+    return with(meter, inside.toIntArray()).flatMap(it -> it.without(meter, outside.toIntArray()));
   }
 
   /** An interval that still has all the cuts that meet the constraint; nothing if none does. */

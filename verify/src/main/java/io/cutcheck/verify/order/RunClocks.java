@@ -8,8 +8,6 @@ import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.Ticks;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
-import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The logical clocks of one run, which are built when first needed and shared by its questions. The
@@ -19,12 +17,17 @@ import java.util.stream.Stream;
 public final class RunClocks {
   private final Run run;
   private final MeteredCache<ClockSkew, HappenedBefore> orders = new MeteredCache<>(2);
-  private final MeteredCache<IntList, GroupVectorClocks> groups =
-      new MeteredCache<>(CheckerLimits.CLOCK_ENTRIES, GroupVectorClocks::entries);
-  private List<int[]> clusters;
+  private final MeteredCache<IntList, VectorClocks> groups =
+      new MeteredCache<>(CheckerLimits.CLOCK_ENTRIES, VectorClocks::entries);
   private CausalSweep sweep;
-  private int[] lamportTimes;
-  private ChainLabels longestChain;
+  private LongestChain longestChain;
+
+  /**
+   * A longest causal chain. Its labels order nearly all events that are far apart.
+   *
+   * @param lamportTimes by event, the length of the longest chain that ends in it
+   */
+  record LongestChain(int[] events, ChainLabels labels, int[] lamportTimes) {}
 
   public RunClocks(Run run) {
     this.run = run;
@@ -41,26 +44,15 @@ public final class RunClocks {
     return sweep;
   }
 
-  /** By event, the length of the longest causal chain that ends in it. */
-  synchronized int[] lamportTimes() {
-    if (lamportTimes == null) {
-      lamportTimes = sweep().depths(allEvents());
-    }
-    return lamportTimes;
-  }
-
-  /** Labels against a longest causal chain, which order nearly all events that are far apart. */
-  synchronized ChainLabels longestChain(Meter meter) {
+  synchronized LongestChain longestChain(Meter meter) {
     if (longestChain == null) {
-      longestChain = sweep().labels(sweep().longestChain(allEvents(), lamportTimes()), meter);
+      BitSet all = new BitSet();
+      all.set(0, run.events());
+      int[] times = sweep().depths(all);
+      int[] events = sweep.longestChain(all, times);
+      longestChain = new LongestChain(events, sweep.labels(events, meter), times);
     }
     return longestChain;
-  }
-
-  private BitSet allEvents() {
-    BitSet all = new BitSet();
-    all.set(0, run.events());
-    return all;
   }
 
   /** The order of the events under a bound on clock skew. */
@@ -68,19 +60,24 @@ public final class RunClocks {
     return orders.get(
         skew,
         Meter.unlimited(),
-        _ -> new HappenedBefore(this, skew.bound().map(bound -> Ticks.of(run, bound))));
+        meter ->
+            skew.bound()
+                .map(bound -> Ticks.of(run, bound))
+                .filter(ticks -> ticks.count() > 0)
+                .map(ticks -> new HappenedBefore(this, ticks.count(), labels(ticks, meter)))
+                .orElseGet(() -> new HappenedBefore(this, 0, null)));
   }
 
-  /** Groups of processes that talk much with each other, for a proof that names none. */
-  public synchronized List<int[]> clusters() {
-    if (clusters == null) {
-      clusters = Stream.of(TrafficClusters.of(run)).distinct().filter(it -> it.length > 1).toList();
+  private ChainLabels labels(Ticks ticks, Meter meter) {
+    ChainLabels labels = ChainLabels.blank(run);
+    for (int event = 0, events = run.events(); event < events; event++) {
+      labels.set(event, ticks.lastBefore(event), ticks.firstAfter(event));
     }
-    return clusters;
+    return sweep().spread(labels, meter);
   }
 
   /** The vector clocks of some processes, which ascend. */
-  GroupVectorClocks ofGroup(int[] group, Meter meter) {
-    return groups.get(IntList.of(group), meter, own -> new GroupVectorClocks(run, group, own));
+  VectorClocks ofGroup(int[] group, Meter meter) {
+    return groups.get(IntList.of(group), meter, own -> new VectorClocks(run, group, own));
   }
 }

@@ -4,7 +4,6 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.MeteredCache;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
 
@@ -34,18 +33,17 @@ public final class WindowCache {
   /** The same for the whole run, but a long chain is thinned evenly. */
   public Optional<ChainWindows> ofThinned(int[] chain, Meter meter) {
     int stride = 1 + chain.length / CheckerLimits.MOST_THINNED_WINDOWS;
-    int[] thinned = new int[chain.length / stride];
-    Arrays.setAll(thinned, i -> chain[i * stride + stride - 1]);
-    return of(whole, thinned, meter);
+    return of(whole, ChainWindows.every(stride, chain), meter);
   }
 
-  /** The windows of a longest chain through the run: all of them, or only a few thousand. */
+  /**
+   * The windows of a longest chain through the run: all of them, or only a few thousand. They suit
+   * no question in particular, but often settle it.
+   */
   public Windows ofLongestChain(boolean thinned, Meter meter) {
     meter.charge(9L * whole.run().events());
-    return new LongestChainWindows(
-        whole.run(),
-        clocks.longestChain(meter),
-        thinned ? CheckerLimits.MOST_THINNED_WINDOWS : Integer.MAX_VALUE);
+    int most = thinned ? CheckerLimits.MOST_THINNED_WINDOWS : Integer.MAX_VALUE;
+    return ChainWindows.ofLongestChain(whole, most, meter);
   }
 
   /** The windows of a long chain among these events. */

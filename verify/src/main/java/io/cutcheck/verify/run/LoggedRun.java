@@ -29,6 +29,7 @@ final class LoggedRun implements Run {
   private final int[] firstSent;
   private final int[] firstReceipts;
   private final int[] sendsReceived;
+  private final int[] received;
   private final int[] order;
   private final Map<String, LoggedMap> maps;
 
@@ -53,9 +54,11 @@ final class LoggedRun implements Run {
     firstSent = firstOfEach(sends);
     firstReceipts = firstOfEach(receives);
     sendsReceived = new int[firstReceipts[events()]];
+    received = new int[sendsReceived.length];
     int[] nextSlot = firstReceipts.clone();
     for (int message = 0; message < sends.length; message++) {
       if (receives[message] != LOST) {
+        received[nextSlot[receives[message]]] = message;
         sendsReceived[nextSlot[receives[message]]++] = sends[message];
       }
     }
@@ -152,6 +155,11 @@ final class LoggedRun implements Run {
   @Override
   public int[] firstReceipts() {
     return firstReceipts;
+  }
+
+  @Override
+  public int received(int slot) {
+    return received[slot];
   }
 
   @Override

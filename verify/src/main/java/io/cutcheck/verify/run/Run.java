@@ -50,6 +50,9 @@ public interface Run {
   /** By slot, the event that sent the message which is received there. Shared: only read it. */
   int[] sendsReceived();
 
+  /** The message that is received in a slot. */
+  int received(int slot);
+
   /** All events, each after all that it depends on. Shared: only read it. */
   int[] topologicalOrder();
 

@@ -85,6 +85,11 @@ public final class TraceRun implements Run {
   }
 
   @Override
+  public int received(int slot) {
+    return trace.messages().received(slot);
+  }
+
+  @Override
   public int[] sendsReceived() {
     return trace.messages().sendsReceived();
   }

@@ -15,7 +15,7 @@ import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.verify.order.CutBox;
+import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.run.LogFiles;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.TraceRun;
@@ -42,7 +42,7 @@ class JoinCheckerTest {
       JoinChecker checker,
       BruteForce truth,
       Query query,
-      CheckedPredicate predicate,
+      ClockSkew skew,
       RandomPlans plans,
       Random random) {
     boolean isTrue(int[] cut) {
@@ -51,7 +51,9 @@ class JoinCheckerTest {
 
     Optional<int[]> trueCut(int[] lower, int[] upper) {
       JoinPlan plan = plans.plan(query.predicate(), lower.length);
-      return checker.trueCut(predicate, new CutBox(lower, upper), plan, Meter.unlimited());
+      CutInterval box =
+          checker.allCuts(skew).between(lower, upper, Meter.unlimited()).orElseThrow();
+      return checker.trueCut(query.predicate(), box, plan, Meter.unlimited());
     }
 
     int[] anyCut() {
@@ -117,7 +119,9 @@ class JoinCheckerTest {
             }
           }
           trial.expect(
-              cuts, trial.checker.trueCutOn(trial.predicate, schedule.build(), Meter.unlimited()));
+              cuts,
+              trial.checker.trueCutOn(
+                  trial.query.predicate(), trial.skew, schedule.build(), Meter.unlimited()));
         });
   }
 
@@ -149,10 +153,9 @@ class JoinCheckerTest {
         if (fitter.fit(query, Map.of(), skew).error().isEmpty()) {
           var plans = new RandomPlans(random);
           JoinChecker checker = plans.checker(usual);
-          var predicate = new CheckedPredicate(query.predicate(), skew);
+
           try {
-            check.on(
-                new Trial(checker, new BruteForce(trace, skew), query, predicate, plans, random));
+            check.on(new Trial(checker, new BruteForce(trace, skew), query, skew, plans, random));
           } catch (AssertionError | RuntimeException e) {
             throw new AssertionError(
                 "%s, with skew %s, on %s".formatted(query.text(), skew, run), e);

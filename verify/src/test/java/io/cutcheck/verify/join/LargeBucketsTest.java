@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.meter.Meter;
@@ -14,7 +15,7 @@ import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.limits.InvalidStep;
-import io.cutcheck.verify.order.CutBox;
+import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.run.TraceRun;
 import java.util.List;
 import java.util.Map;
@@ -84,14 +85,12 @@ class LargeBucketsTest {
   }
 
   private static Optional<int[]> falseAtTheEnd(String text, Meter meter) {
-    var predicate =
-        new CheckedPredicate(Queries.parse("possibly " + text).predicate(), ClockSkew.UNBOUNDED);
-    return new JoinChecker(new TraceRun(LOST))
-        .trueCut(
-            predicate.negated(),
-            new CutBox(LOST.events().fullCut(), LOST.events().fullCut()),
-            JoinPlan.AS_WRITTEN,
-            meter);
+    Expr opposite = Queries.parse("possibly not (" + text + ")").predicate();
+    var checker = new JoinChecker(new TraceRun(LOST));
+    int[] full = LOST.events().fullCut();
+    CutInterval end =
+        checker.allCuts(ClockSkew.UNBOUNDED).between(full, full, Meter.unlimited()).orElseThrow();
+    return checker.trueCut(opposite, end, JoinPlan.AS_WRITTEN, meter);
   }
 
   /**
@@ -159,8 +158,8 @@ class LargeBucketsTest {
             plans
                 .checker(usual)
                 .trueCut(
-                    new CheckedPredicate(query.predicate(), skew),
-                    CutBox.whole(run),
+                    query.predicate(),
+                    usual.allCuts(skew),
                     plans.plan(query.predicate(), run.processes()),
                     Meter.unlimited());
         assertThat(cut.stream().allMatch(it -> truth.isWitness(query, it)))
@@ -184,10 +183,15 @@ class LargeBucketsTest {
     for (int product = 380; product < 420; product++) {
       Query query =
           Queries.parse("possibly any(p.x * q.x == " + product + " for p, q in pairs(procs))");
-      var predicate = new CheckedPredicate(query.predicate(), ClockSkew.UNBOUNDED);
+      Expr predicate = query.predicate();
+      var checker = new JoinChecker(run);
       assertThat(
-              new JoinChecker(run)
-                  .trueCut(predicate, CutBox.whole(run), JoinPlan.AS_WRITTEN, Meter.unlimited())
+              checker
+                  .trueCut(
+                      predicate,
+                      checker.allCuts(ClockSkew.UNBOUNDED),
+                      JoinPlan.AS_WRITTEN,
+                      Meter.unlimited())
                   .isPresent())
           .as(query.text())
           .isEqualTo(truth.cuts().stream().anyMatch(cut -> truth.isTrue(query, cut)));
@@ -202,12 +206,13 @@ class LargeBucketsTest {
             .map(group -> Stream.of(group.split(" ")).mapToInt(Integer::parseInt).toArray())
             .toList();
     var run = new TraceRun(tokenRun(0));
-    var predicate =
-        new CheckedPredicate(Queries.parse("possibly false").predicate(), ClockSkew.UNBOUNDED);
+    Expr predicate = Queries.parse("possibly false").predicate();
+    var checker = new JoinChecker(run);
     var plan = new JoinPlan(List.of(), groups);
     assertThatThrownBy(
             () ->
-                new JoinChecker(run).trueCut(predicate, CutBox.whole(run), plan, Meter.unlimited()))
+                checker.trueCut(
+                    predicate, checker.allCuts(ClockSkew.UNBOUNDED), plan, Meter.unlimited()))
         .isInstanceOf(InvalidStep.class);
   }
 

@@ -9,24 +9,26 @@ import java.util.stream.Stream;
  * Vector clocks of a few processes, over only the messages that they send each other. The order
  * that they show is real, but may not be all of it. Members are numbered from 0.
  */
-final class GroupVectorClocks {
-  private final int size;
-
+final class VectorClocks {
   /** By member, the clock of each of its states, one after the other. */
-  private final int[][] clocks;
+  final int[][] known;
 
   /** In the same layout, the last state of each member that knows no more of it than that state. */
-  private final int[][] latest;
+  final int[][] latest;
+
+  private final int size;
 
   /** The processes ascend. */
-  GroupVectorClocks(Run run, int[] processes, Meter meter) {
+  VectorClocks(Run run, int[] processes, Meter meter) {
     size = processes.length;
-    clocks = new int[size][];
-    Arrays.setAll(clocks, member -> new int[(run.length(processes[member]) + 1) * size]);
+    known = new int[size][];
+    latest = new int[size][];
     int[] memberOf = new int[run.processes()];
     Arrays.fill(memberOf, -1);
     for (int member = 0; member < size; member++) {
       memberOf[processes[member]] = member;
+      known[member] = new int[(run.length(processes[member]) + 1) * size];
+      latest[member] = new int[known[member].length];
     }
     int[] done = new int[size];
     for (boolean moved = true; moved; ) {
@@ -36,26 +38,13 @@ final class GroupVectorClocks {
       }
       meter.poll(16L * size);
     }
-    latest = new int[size][];
-    Arrays.setAll(latest, member -> new int[clocks[member].length]);
-    for (int pair = 0; pair < size * size; pair++) {
-      invert(pair / size, pair % size);
-    }
-  }
-
-  private void invert(int member, int other) {
-    int[] theirs = clocks[other];
-    int[] own = latest[member];
-    for (int state = 0, at = member; at < theirs.length; state++, at += size) {
-      own[theirs[at] * size + other] = state;
-    }
-    for (int at = size + other; at < own.length; at += size) {
-      own[at] = Math.max(own[at], own[at - size]);
+    for (int member = 0; member < size; member++) {
+      complete(latest[member], done);
     }
   }
 
   long entries() {
-    return Stream.of(clocks).mapToLong(own -> 2L * own.length).sum();
+    return Stream.of(known).mapToLong(own -> 2L * own.length).sum();
   }
 
   /** Plays the process until it waits for another member's message; false if it already does. */
@@ -63,12 +52,15 @@ final class GroupVectorClocks {
     int[] firstReceipts = run.firstReceipts();
     int[] sends = run.sendsReceived();
     int member = memberOf[process];
-    int[] own = clocks[member];
+    int[] own = known[member];
     int start = done[member];
     for (int event = run.first(process) + start, end = run.first(process + 1);
         event < end;
         event++) {
       int at = (done[member] + 1) * size;
+      for (int other = at; other < at + size; other++) {
+        own[other] = Math.max(own[other], own[other - size]);
+      }
       for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
         int source = run.processOf(sends[slot]);
         int sender = memberOf[source];
@@ -77,28 +69,36 @@ final class GroupVectorClocks {
           if (state > done[sender]) {
             return done[member] > start;
           }
-          merge(clocks[sender], state * size, own, at);
+          learn(member, done[member], known[sender], state * size);
         }
       }
-      merge(own, at - size, own, at);
       own[at + member] = ++done[member];
     }
     return done[member] > start;
   }
 
-  private void merge(int[] source, int from, int[] target, int to) {
-    for (int i = 0; i < size; i++) {
-      target[to + i] = Math.max(target[to + i], source[from + i]);
+  /**
+   * Merges a message's clock into that of the state after this one. Where that tells of a new state
+   * of another member, it notes in {@link #latest} that earlier ones go with no later state here.
+   */
+  private void learn(int member, int state, int[] clocks, int from) {
+    int[] own = known[member];
+    for (int other = 0, at = (state + 1) * size; other < size; other++, at++) {
+      int news = clocks[from + other];
+      if (news > own[at]) {
+        own[at] = news;
+        latest[other][(news - 1) * size + member] = state + 1;
+      }
     }
   }
 
-  /** How many events of the other member lie in the past of this member's state. */
-  int known(int member, int state, int other) {
-    return clocks[member][state * size + other];
-  }
-
-  /** The other member's last state whose past has no later state of this member. */
-  int latest(int member, int state, int other) {
-    return latest[member][state * size + other];
+  /** Turns those notes, each one more than a last state, into an entry for every state. */
+  private void complete(int[] entries, int[] lengths) {
+    for (int other = 0; other < size; other++) {
+      for (int at = entries.length - size + other, last = lengths[other]; at >= 0; at -= size) {
+        last = entries[at] == 0 ? last : entries[at] - 1;
+        entries[at] = last;
+      }
+    }
   }
 }

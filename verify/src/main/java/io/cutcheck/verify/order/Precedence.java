@@ -1,0 +1,174 @@
+package io.cutcheck.verify.order;
+
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.limits.CheckerLimits;
+import io.cutcheck.verify.run.Run;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Tells whether one state <em>needs</em> another: whether every cut that has got as far as the
+ * first has got as far as the second. The quick test uses clocks and labels, and may miss that. The
+ * exact one then walks back from the later event. A process whose events have cost too many walks
+ * gets labels of its own, which answer for it at once. For one question, on one thread.
+ */
+public final class Precedence {
+  private static final int STEPS_PER_EVENT = 4;
+
+  public final HappenedBefore order;
+  public final GroupClocks groups;
+
+  private final Run run;
+  private final Meter meter;
+  private final Map<Integer, ChainLabels> processLabels = new LinkedHashMap<>();
+  private final long[] walked;
+
+  /** By process, one more than the last event that the present walk has reached; or 0. */
+  private final int[] reached;
+
+  private final IntArrayList queue = new IntArrayList();
+  private RunClocks.LongestChain longest;
+  private ChainLabels[] chains;
+
+  public Precedence(HappenedBefore order, List<int[]> groups, Meter meter) {
+    this.order = order;
+    this.groups = new GroupClocks(order.clocks, groups, meter);
+    this.run = order.run();
+    this.meter = meter;
+    this.walked = new long[run.processes()];
+    this.reached = new int[run.processes()];
+  }
+
+  /** How many of the first {@link #chains} stay the same for the whole question. */
+  public int lastingChains() {
+    return order.hasTicks() ? 2 : 1;
+  }
+
+  /** The chain of the ticks if there are any, a longest one, and then those of single processes. */
+  public ChainLabels[] chains() {
+    if (chains == null) {
+      longest = order.clocks.longestChain(meter);
+      chains =
+          Stream.concat(Stream.of(order.ticks, longest.labels()), processLabels.values().stream())
+              .filter(Objects::nonNull)
+              .toArray(ChainLabels[]::new);
+    }
+    return chains;
+  }
+
+  /** A number that rises along the order. */
+  public int timeOf(int event) {
+    chains();
+    return longest.lamportTimes()[event] + order.lastTickBefore(event);
+  }
+
+  /** The quick test. The second state follows an event. */
+  public boolean surelyNeeds(int process, int state, int other, int otherState) {
+    if (process == other) {
+      return state >= otherState;
+    }
+    if (groups.areGrouped(process, other)) {
+      boolean needs = groups.leastBeside(process, state, other) >= otherState;
+      // To a group's clocks the chains have little to add, unless one is of ticks.
+      if (needs || !order.hasTicks()) {
+        return needs;
+      }
+    }
+    return chainsShow(process, state, other, otherState);
+  }
+
+  private boolean chainsShow(int process, int state, int other, int otherState) {
+    for (ChainLabels chain : chains()) {
+      if (chain.future().at(other, otherState) <= chain.past().at(process, state)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The exact test, for two states that both follow an event. */
+  public boolean needs(int process, int state, int other, int otherState) {
+    if (process == other) {
+      return state >= otherState;
+    }
+    return groups.areGrouped(process, other)
+            && groups.leastBeside(process, state, other) >= otherState
+        || chainsShow(process, state, other, otherState)
+        || walk(order.first(other) + otherState - 1, order.first(process) + state - 1);
+  }
+
+  /** The language's {@code before}, for a state of each of two processes. */
+  public boolean isBefore(int process, int state, int laterProcess, int laterState) {
+    return state == 0 || laterState == 0 || process == laterProcess
+        ? state < laterState
+        : needs(laterProcess, laterState, process, state);
+  }
+
+  /** Searches back from the later event, breadth first, through all that may follow the earlier. */
+  private boolean walk(int earlier, int later) {
+    int target = run.processOf(earlier);
+    if (!mayFollow(later, earlier)
+        || processLabels.containsKey(target)
+        || processLabels.containsKey(run.processOf(later))) {
+      return false;
+    }
+    int[] firstReceipts = run.firstReceipts();
+    int[] sends = run.sendsReceived();
+    int targetEnd = run.first(target + 1);
+    boolean found = false;
+    long events = 0;
+    queue.clear();
+    queue.add(later);
+    for (int next = 0; next < queue.size() && !found; next++) {
+      int event = queue.getInt(next);
+      int process = run.processOf(event);
+      int floor = Math.max(reached[process], run.first(process));
+      reached[process] = Math.max(reached[process], event + 1);
+      for (; event >= floor && !found && mayFollow(event, earlier); event--, events++) {
+        for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
+          found |= sends[slot] >= earlier && sends[slot] < targetEnd;
+          queue.add(sends[slot]);
+        }
+      }
+    }
+    for (int i = 0; i < queue.size(); i++) {
+      reached[run.processOf(queue.getInt(i))] = 0;
+    }
+    events += queue.size();
+    meter.charge(STEPS_PER_EVENT * events);
+    noteWalk(run.processOf(later), events);
+    noteWalk(target, events);
+    return found;
+  }
+
+  /** Along a path of messages, Lamport times rise and no label falls. */
+  private boolean mayFollow(int event, int earlier) {
+    int[] past = longest.labels().past().labels;
+    int[] future = longest.labels().future().labels;
+    return longest.lamportTimes()[event] > longest.lamportTimes()[earlier]
+        && past[event] >= past[earlier]
+        && future[event] >= future[earlier]
+        && order.lastTickBefore(event) >= order.lastTickBefore(earlier);
+  }
+
+  /** Labels the process once walks from or to it have cost as much as that does. */
+  private void noteWalk(int process, long events) {
+    walked[process] += events;
+    if (walked[process] > 2L * run.events()) {
+      meter.charge(2L * STEPS_PER_EVENT * run.events());
+      if (processLabels.size() == CheckerLimits.MOST_LABELLED_PROCESSES) {
+        processLabels.remove(processLabels.keySet().iterator().next());
+      }
+      int[] own = IntStream.range(run.first(process), run.first(process + 1)).toArray();
+      processLabels.put(process, order.clocks.sweep().labels(own, meter));
+      chains = null;
+      Arrays.fill(walked, 0);
+    }
+  }
+}
