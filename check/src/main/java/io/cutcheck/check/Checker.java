@@ -23,7 +23,7 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.UnsetKeys;
 import io.cutcheck.verify.Verifier;
 import io.cutcheck.verify.limits.CheckerLimitReached;
-import io.cutcheck.verify.run.TraceRun;
+import io.cutcheck.verify.run.Run;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -185,7 +185,7 @@ public final class Checker {
   }
 
   private WitnessExplainer explainer(Question question, List<Binding> hints, SafePoint safePoint) {
-    Query query = UnsetKeys.resolved(question, new TraceRun(trace)).query();
+    Query query = UnsetKeys.resolved(question, new Run(trace)).query();
     ClockSkew skew = question.skew();
     return new WitnessExplainer(trace, detector.traceUnder(skew), query, skew, hints, safePoint);
   }

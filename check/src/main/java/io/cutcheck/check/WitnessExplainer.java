@@ -14,7 +14,7 @@ import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.limits.CheckerLimitReached;
-import io.cutcheck.verify.run.TraceRun;
+import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.witness.CutEvaluator;
 import java.util.Arrays;
 import java.util.List;
@@ -103,7 +103,7 @@ public record WitnessExplainer(
   }
 
   private CutEvaluator evaluator(int[] cut, Meter meter) {
-    return new CutEvaluator(new TraceRun(trace), cut, skew, meter).trying(hints);
+    return new CutEvaluator(new Run(trace), cut, skew, meter).trying(hints);
   }
 
   private long steps() {

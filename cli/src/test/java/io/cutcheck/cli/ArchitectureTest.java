@@ -82,7 +82,7 @@ class ArchitectureTest {
         .resideInAPackage("io.cutcheck.verify.witness")
         .should()
         .dependOnClassesThat()
-        .haveNameMatching("io\\.cutcheck\\.verify\\.(?!witness\\.|run\\.(Run|MapChanges)\\b).*")
+        .haveNameMatching("io\\.cutcheck\\.verify\\.(?!witness\\.|run\\.Run\\b).*")
         .check(PRODUCT);
   }
 

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.query.Json;
 import io.cutcheck.trace.Problem;
-import io.cutcheck.verify.run.LogFiles;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Traces;
+import io.cutcheck.verify.run.LogAudit;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -44,14 +47,15 @@ class VerifyCommandTest {
   }
 
   @Test
-  void aSecondFrameThatIsCutOffIsRefused() throws IOException {
+  void aSecondFrameThatIsCutOffIsRefused() throws Exception {
     Path run = generate("run", "--zstd");
     String report = report(run, "--proofs");
+    Trace whole = Traces.read(RunSource.of(run));
     Path log = run.resolve("n0.jsonl.zst");
     Files.write(log, Arrays.copyOf(Files.readAllBytes(log), 7), StandardOpenOption.APPEND);
     Ran verified = verify(run, report);
     assertThat(verified.out()).contains("the logs are no run");
-    assertThatThrownBy(() -> LogFiles.read(run)).hasMessageContaining("cut off");
+    assertThatThrownBy(() -> LogAudit.confirm(whole, run)).hasMessageContaining("cut off");
     assertThat(verified.exit()).isOne();
   }
 

@@ -2,11 +2,11 @@ package io.cutcheck.verify;
 
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Query;
+import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.ValueType;
-import io.cutcheck.verify.run.MapChanges;
+import io.cutcheck.trace.Variable;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -54,7 +54,7 @@ final class ClaimDigest {
       write(run.names().get(process));
       out.writeInt(run.length(process));
       for (String variable : mentions.variables) {
-        write(run.variableType(variable), run.assignments(variable, process));
+        write(run.variable(variable).orElse(null), process);
       }
     }
     for (int message = 0; message < run.messages(); message++) {
@@ -70,7 +70,7 @@ final class ClaimDigest {
       }
     }
     for (String name : mentions.maps) {
-      Optional<MapChanges> map = run.map(name);
+      Optional<MapVariable> map = run.map(name);
       out.writeLong(map.isPresent() ? sumOfHashes(map.get()) : 0);
     }
     if (skew.isBounded() || mentions.readsEvents) {
@@ -85,35 +85,29 @@ final class ClaimDigest {
     }
   }
 
-  /**
-   * Two readers may list the changes of one event in different orders, so the order must not count.
-   */
-  private long sumOfHashes(MapChanges map) {
+  /** The order of the changes of one event does not count. */
+  private long sumOfHashes(MapVariable map) {
     long sum = 0;
     for (int process = 0; process < run.processes(); process++) {
-      Int2IntOpenHashMap latest = new Int2IntOpenHashMap();
       for (int change = map.first(process); change < map.first(process + 1); change++) {
         long value =
             map.type() == ValueType.STRING
                 ? run.text(map.value(change)).hashCode()
                 : map.value(change);
         int entry = map.isRemoval(change) ? 0 : Long.hashCode(value) | 1 << 31;
-        if (latest.put(map.key(change), entry) != entry) {
-          sum +=
-              HashCommon.murmurHash3(
-                  Objects.hash(
-                      process, map.state(change), run.text(map.keyCode(map.key(change))), entry));
-        }
+        String key = map.keyText(map.key(change));
+        sum += HashCommon.murmurHash3(Objects.hash(process, map.state(change), key, entry));
       }
     }
     return sum;
   }
 
-  private void write(Optional<ValueType> type, Run.Assignments assignments) throws IOException {
-    for (int i = 0; i < assignments.size(); i++) {
-      if (assignments.value(i) != (i == 0 ? 0 : assignments.value(i - 1))) {
-        out.writeInt(assignments.state(i));
-        write(type, assignments.value(i));
+  private void write(Variable variable, int process) throws IOException {
+    int first = variable == null ? 0 : variable.first(process);
+    for (int i = first; variable != null && i < variable.first(process + 1); i++) {
+      if (variable.value(i) != (i == first ? 0 : variable.value(i - 1))) {
+        out.writeInt(variable.state(i));
+        write(Optional.of(variable.type()), variable.value(i));
       }
     }
     out.writeInt(-1);

@@ -11,9 +11,10 @@ import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
-import io.cutcheck.verify.run.BadLogs;
-import io.cutcheck.verify.run.LogFiles;
+import io.cutcheck.verify.run.LogAudit;
+import io.cutcheck.verify.run.MisreadLogs;
 import io.cutcheck.verify.run.Run;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,15 +51,17 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
       return;
     }
     try {
+      Trace trace = Traces.read(RunSource.of(logs), HIGHEST_LIMITS);
+      LogAudit.confirm(trace, logs);
       if (result instanceof Report report) {
-        verify(report, findings);
+        verify(report, trace, findings);
       } else {
-        LogFiles.read(logs);
         findings.accept(
-            REPORT,
-            Finding.unconfirmed("the checker's more lenient reader finds no fault in the logs"));
+            REPORT, Finding.unconfirmed("with no limits on their size, the logs are a run"));
       }
-    } catch (BadLogs | RejectedRun bad) {
+    } catch (MisreadLogs misread) {
+      findings.accept(REPORT, Finding.refused(misread.getMessage()));
+    } catch (RejectedRun bad) {
       String why = bad.getMessage();
       findings.accept(
           REPORT,
@@ -69,10 +72,9 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
     }
   }
 
-  private void verify(Report report, BiConsumer<String, Finding> findings)
-      throws IOException, BadLogs, RejectedRun {
-    List<Optional<Finding>> objections = objections(report);
-    Run run = LogFiles.read(logs);
+  private void verify(Report report, Trace trace, BiConsumer<String, Finding> findings) {
+    var validator = new QueryValidator(trace, suite);
+    Run run = new Run(trace);
     if (report.processes() != run.processes() || report.events() != run.events()) {
       findings.accept(
           REPORT,
@@ -82,9 +84,8 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
       return;
     }
     Verifier verifier = new Verifier(run, Math.max(Verifier.STEPS, budget));
-    for (int index = 0; index < objections.size(); index++) {
-      Verdict verdict = report.verdicts().get(index);
-      Optional<Finding> objection = objections.get(index);
+    for (Verdict verdict : report.verdicts()) {
+      Optional<Finding> objection = validator.objection(verdict);
       Finding finding =
           objection
               .filter(Finding::isRefused)
@@ -127,11 +128,5 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
         .findFirst()
         .map(Question::unset)
         .orElse(Map.of());
-  }
-
-  /** The trace is dropped before the checker's own reader starts, so only one is in memory. */
-  private List<Optional<Finding>> objections(Report report) throws IOException, RejectedRun {
-    var validator = new QueryValidator(Traces.read(RunSource.of(logs), HIGHEST_LIMITS), suite);
-    return report.verdicts().stream().map(validator::objection).toList();
   }
 }

@@ -24,7 +24,6 @@ import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.rules.GroundChecker;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.run.TraceRun;
 import io.cutcheck.verify.witness.CutEvaluator;
 import java.io.IOException;
 import java.util.List;
@@ -42,9 +41,7 @@ public final class Verifier {
   /** The steps that verifying one published verdict may take, beyond the free ones. */
   public static final long STEPS = CheckerLimits.STEPS;
 
-  /**
-   * A proof without a gap gets this much more later, as the two readers code strings differently.
-   */
+  /** A proof without a gap gets this much more later, when the checker may be a newer one. */
   private static final int MARGIN = 2;
 
   /** A verdict without a proof gets this much less, since more rarely helps. */
@@ -61,7 +58,7 @@ public final class Verifier {
   public record Certificate(Finding finding, Proof proof) {}
 
   public Verifier(Trace trace) {
-    this(new TraceRun(trace), STEPS);
+    this(new Run(trace), STEPS);
   }
 
   Verifier(Run run, long steps) {

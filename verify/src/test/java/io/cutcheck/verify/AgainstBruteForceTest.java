@@ -16,14 +16,11 @@ import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.verify.run.LogFiles;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** On small runs the checker confirms in full whatever is true, and refuses whatever is false. */
 class AgainstBruteForceTest {
@@ -40,8 +37,6 @@ class AgainstBruteForceTest {
           "count(p.a for p in procs)",
           "sum(p.x for p in procs)",
           "count(true for m in inflight)");
-
-  @TempDir Path scratch;
 
   private interface Check {
     void on(Subject subject, Query query, Random random);
@@ -131,11 +126,7 @@ class AgainstBruteForceTest {
     for (int seed = 0; seed < RUNS; seed++) {
       RandomRun run = seed % 25 == 0 ? RandomRuns.small(seed) : RandomRuns.tiny(seed);
       Trace trace = run.trace();
-      Verifier verifier =
-          seed % 2 == 0
-              ? new Verifier(trace)
-              : new Verifier(
-                  LogFiles.read(run.writeTo(scratch.resolve("run" + seed))), Verifier.STEPS);
+      Verifier verifier = new Verifier(trace);
       Subject subject = new Subject(run, trace, new BruteForce(trace), verifier);
       RandomQueries queries = new RandomQueries(seed);
       Random random = new Random(seed);

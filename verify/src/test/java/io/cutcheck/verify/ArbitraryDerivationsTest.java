@@ -12,7 +12,7 @@ import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.verify.run.TraceRun;
+import io.cutcheck.verify.run.Run;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -52,7 +52,7 @@ class ArbitraryDerivationsTest {
       Verifier verifier = new Verifier(trace);
       Random random = new Random(seed);
       for (Query query : queries(truth, seed)) {
-        var derivations = new RandomDerivations(new TraceRun(trace), query, random);
+        var derivations = new RandomDerivations(new Run(trace), query, random);
         Finding.Level expected =
             truth.status(query) == Status.HELD ? Finding.Level.REFUSED : Finding.Level.IN_FULL;
         for (int attempt = 0; attempt < 20; attempt++) {

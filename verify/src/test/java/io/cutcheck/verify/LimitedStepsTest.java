@@ -21,9 +21,7 @@ import io.cutcheck.query.proof.Proof;
 import io.cutcheck.query.proof.SumBound;
 import io.cutcheck.query.proof.SumId;
 import io.cutcheck.testkit.RandomRun;
-import io.cutcheck.verify.run.LogFiles;
-import io.cutcheck.verify.run.TraceRun;
-import java.nio.file.Path;
+import io.cutcheck.verify.run.Run;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +31,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What happens where the checker can't find the answer by itself, as on a large run. */
 class LimitedStepsTest {
@@ -47,7 +44,7 @@ class LimitedStepsTest {
   private static final Query OVER_39 = Queries.parse("possibly sum(p.x for p in procs) > 39");
   private static final Query ODD = Queries.parse("possibly sum(2 * p.x for p in procs) % 2 == 1");
 
-  private final Verifier verifier = new Verifier(new TraceRun(HANDOVERS.trace()), STEPS);
+  private final Verifier verifier = new Verifier(new Run(HANDOVERS.trace()), STEPS);
 
   private static RandomRun handovers(int lastTakes) {
     Map<String, String> logs = new TreeMap<>();
@@ -132,7 +129,7 @@ class LimitedStepsTest {
   }
 
   @Test
-  void aGapExcusesItsOwnClaimAndNoOther(@TempDir Path folder) throws Exception {
+  void aGapExcusesItsOwnClaimAndNoOther() throws Exception {
     Query query = Queries.parse(ODD.text() + " and proc(\"a10\").s != \"z\"");
     Proof admitted =
         verifier
@@ -144,10 +141,10 @@ class LimitedStepsTest {
             .proof();
     Verdict published = Verdict.parse(Verdicts.of(query, Verdicts.NEVER_HELD, admitted).toBytes());
 
-    Verifier fromLogs = new Verifier(LogFiles.read(HANDOVERS.writeTo(folder)), STEPS);
-    assertThat(fromLogs.verify(published, true).level()).isEqualTo(IN_PART);
+    Verifier later = new Verifier(new Run(HANDOVERS.trace()), STEPS);
+    assertThat(later.verify(published, true).level()).isEqualTo(IN_PART);
     assertThat(neverHeld(OVER_40, admitted)).isEqualTo(REFUSED);
-    Verifier neighbour = new Verifier(new TraceRun(handovers(2).trace()), STEPS);
+    Verifier neighbour = new Verifier(new Run(handovers(2).trace()), STEPS);
     assertThat(neighbour.verify(published, true).level()).isEqualTo(REFUSED);
   }
 

@@ -21,8 +21,8 @@ import io.cutcheck.trace.Traces;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.RunClocks;
-import io.cutcheck.verify.run.LogFiles;
-import io.cutcheck.verify.run.TraceRun;
+import io.cutcheck.verify.run.LogAudit;
+import io.cutcheck.verify.run.Run;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
@@ -110,7 +110,7 @@ class PastFailuresTest {
     assertThat(certify(trace, "query = 'possibly not " + some + "'", held, Proof.UNAIDED))
         .isEqualTo(IN_FULL);
     Query query = Queries.parse("possibly " + some);
-    var run = new TraceRun(trace);
+    var run = new Run(trace);
     assertThat(
             new JoinChecker(run)
                 .trueCut(
@@ -125,7 +125,8 @@ class PastFailuresTest {
   void aKeyMayHaveALoneSurrogate() throws Exception {
     RandomRun run =
         run("{'set':{'m':{'\\ud83d':1,'\\ud83e':2,'\\\\ud83d':3},'\\ud83d':'\\ud83d'}}");
-    var verifier = new Verifier(LogFiles.read(run.writeTo(folder)), Verifier.STEPS);
+    LogAudit.confirm(run.trace(), run.writeTo(folder));
+    var verifier = new Verifier(run.trace());
     Query query = Queries.parse("possibly any(len(p.m) not in [0, 3] for p in procs)");
     assertThat(verifier.verify(Verdicts.of(query, Verdicts.NEVER_HELD), false).level())
         .isEqualTo(IN_FULL);
@@ -135,7 +136,7 @@ class PastFailuresTest {
   void aLargerBudgetGivesTheCheckerMoreSteps() {
     String[] logs = new String[10];
     Arrays.fill(logs, "{'set':{'x':1}}\n{'set':{'x':2}}");
-    var verifier = new Verifier(new TraceRun(run(logs).trace()), 1_000);
+    var verifier = new Verifier(new Run(run(logs).trace()), 1_000);
     Query query = Queries.parse("possibly sum(2 * p.x for p in procs) % 2 == 1");
     var certificate =
         verifier.certify(

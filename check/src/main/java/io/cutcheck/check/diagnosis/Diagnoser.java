@@ -22,7 +22,7 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.UnsetKeys;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
-import io.cutcheck.verify.run.TraceRun;
+import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.witness.CutEvaluator;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -67,7 +67,7 @@ public final class Diagnoser {
                 throw new PatienceExhausted();
               }
             });
-    this.evaluator = new JoinChecker(new TraceRun(trace));
+    this.evaluator = new JoinChecker(new Run(trace));
   }
 
   /** The report, with a diagnosis in each verdict that failed. The suite must be the report's. */
@@ -89,7 +89,7 @@ public final class Diagnoser {
     startNanos = System.nanoTime();
     patient = withMargin;
     try {
-      return findOut(UnsetKeys.resolved(question, new TraceRun(trace)), status, withMargin);
+      return findOut(UnsetKeys.resolved(question, new Run(trace)), status, withMargin);
     } catch (PatienceExhausted _) {
       return Diagnosis.saying(List.of("Finding out more about it would take too long."));
     }
@@ -146,7 +146,7 @@ public final class Diagnoser {
     boolean certain;
     if (cut.isPresent()) {
       int size = Arrays.stream(cut.get()).sum();
-      var at = new CutEvaluator(new TraceRun(trace), cut.get(), question.skew(), meter);
+      var at = new CutEvaluator(new Run(trace), cut.get(), question.skew(), meter);
       certain =
           IntStream.of(
                   timestampOrder.certain().nextSetBit(size),
@@ -205,8 +205,7 @@ public final class Diagnoser {
         .map(
             found -> {
               Expr loosened = found.loosening().by(found.slack());
-              var atMiss =
-                  new CutEvaluator(new TraceRun(trace), found.cut(), question.skew(), meter);
+              var atMiss = new CutEvaluator(new Run(trace), found.cut(), question.skew(), meter);
               Optional<Integer> slip =
                   withinLimits(
                       () ->

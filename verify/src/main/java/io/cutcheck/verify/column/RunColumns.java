@@ -2,15 +2,15 @@ package io.cutcheck.verify.column;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.trace.MapVariable;
+import io.cutcheck.trace.Variable;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.MeteredCache;
-import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
@@ -36,13 +36,13 @@ public final class RunColumns {
 
   public StepTable variable(String name, Meter meter) {
     return tables.get(
-        "variable " + name, meter, own -> assigned(p -> run.assignments(name, p), own));
+        "variable " + name, meter, own -> assigned(run.variable(name).orElse(null), own));
   }
 
   /** The number of keys in a map that the run has. */
   public StepTable size(String map, Meter meter) {
     return tables.get(
-        "size " + map, meter, own -> assigned(run.map(map).orElseThrow()::sizes, own));
+        "size " + map, meter, own -> assigned(run.map(map).orElseThrow().sizes(), own));
   }
 
   public StepTable property(Expr.Property property, Meter meter) {
@@ -104,21 +104,18 @@ public final class RunColumns {
     };
   }
 
-  private StepTable assigned(IntFunction<Run.Assignments> source, Meter meter) {
-    int total = IntStream.range(0, run.processes()).map(p -> source.apply(p).size() + 1).sum();
+  /** A variable that the run lacks is null. */
+  private StepTable assigned(Variable variable, Meter meter) {
+    int total = run.processes() + (variable == null ? 0 : variable.first(run.processes()));
     meter.charge(total);
     var builder = StepTableBuilder.ofVariable(run, total);
-    for (int process = 0; process < run.processes(); process++) {
+    for (int process = 0, next = 0; process < run.processes(); process++) {
       builder.start(0, process);
-      copy(source.apply(process), builder);
+      for (int end = variable == null ? 0 : variable.first(process + 1); next < end; next++) {
+        builder.set(variable.state(next), variable.value(next));
+      }
     }
     return builder.build();
-  }
-
-  private static void copy(Run.Assignments assignments, StepTableBuilder builder) {
-    for (int i = 0, size = assignments.size(); i < size; i++) {
-      builder.set(assignments.state(i), assignments.value(i));
-    }
   }
 
   private StepTable ofEvents(Expr.Property property, Meter meter) {
@@ -142,7 +139,7 @@ public final class RunColumns {
   }
 
   /** A counting sort of the map's changes, which come by process and state. */
-  private StepTable byKey(MapChanges map, boolean presence, Meter meter) {
+  private StepTable byKey(MapVariable map, boolean presence, Meter meter) {
     int count = map.first(run.processes());
     meter.charge((long) STEPS_PER_CHANGE * count);
     int[] next = new int[map.keyCount() + 1];

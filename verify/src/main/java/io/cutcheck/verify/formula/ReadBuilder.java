@@ -3,6 +3,7 @@ package io.cutcheck.verify.formula;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.trace.MapVariable;
 import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.column.StepTable;
 import io.cutcheck.verify.formula.JoinFormula.Apply;
@@ -11,7 +12,6 @@ import io.cutcheck.verify.formula.JoinFormula.Axis;
 import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Position;
 import io.cutcheck.verify.formula.JoinFormula.Read;
-import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
@@ -30,7 +30,7 @@ final class ReadBuilder {
   private final Run run;
   private final RunColumns columns;
   private final Meter meter;
-  private final Map<String, Optional<MapChanges>> maps = new HashMap<>();
+  private final Map<String, Optional<MapVariable>> maps = new HashMap<>();
   private final Map<List<Object>, StepTable> tables = new HashMap<>();
   private final Map<List<Object>, IntToLongFunction> attributes = new HashMap<>();
   private final Map<List<Object>, LongUnaryOperator> functions = new HashMap<>();
@@ -74,7 +74,7 @@ final class ReadBuilder {
   }
 
   /** Null if the run lacks it. */
-  MapChanges map(String name) {
+  MapVariable map(String name) {
     return maps.computeIfAbsent(name, run::map).orElse(null);
   }
 
@@ -130,18 +130,18 @@ final class ReadBuilder {
 
   /** The number that the map has for a key, which is an integer or the code of a text. */
   JoinFormula keyNumber(String name, JoinFormula key, boolean isText) {
-    MapChanges map = map(name);
+    MapVariable map = map(name);
     if (map == null) {
       return Constant.FALSE;
     }
     LongUnaryOperator lookup =
         functions.computeIfAbsent(
             List.of(name, isText), _ -> isText ? map::keyOfCode : map::keyOfInteger);
-    return new Apply(lookup, key, MapChanges.NO_KEY, map.keyCount());
+    return new Apply(lookup, key, MapVariable.ABSENT, map.keyCount());
   }
 
   JoinFormula key(Name.Keys name, boolean asText) {
-    MapChanges map = name.map();
+    MapVariable map = name.map();
     return map == null
         ? Constant.FALSE
         : attribute(name, List.of(map, asText), () -> asText ? map::keyCode : map::keyInteger);

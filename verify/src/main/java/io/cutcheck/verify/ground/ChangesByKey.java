@@ -1,7 +1,7 @@
 package io.cutcheck.verify.ground;
 
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.verify.run.MapChanges;
+import io.cutcheck.trace.MapVariable;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.StepFunctions;
@@ -11,7 +11,7 @@ import java.util.BitSet;
 
 /** The changes of one map, sorted by key, so that the work on a key follows its changes. */
 final class ChangesByKey {
-  private final MapChanges changes;
+  private final MapVariable changes;
   private final int[] firstOfKey;
 
   /** The changes by key, and then in their own order: by process and by state. */
@@ -22,7 +22,7 @@ final class ChangesByKey {
   /** The changes that are their process's first of their key. */
   private final BitSet firstOnProcess = new BitSet();
 
-  ChangesByKey(MapChanges changes, int processCount, Meter meter) {
+  ChangesByKey(MapVariable changes, int processCount, Meter meter) {
     this.changes = changes;
     int count = changes.first(processCount);
     meter.charge(4L * count);
@@ -49,13 +49,13 @@ final class ChangesByKey {
     }
   }
 
-  MapChanges changes() {
+  MapVariable changes() {
     return changes;
   }
 
   /** The key's value on the process, or whether it is present, as a function of the state. */
   GroundTerm entry(int process, int key, boolean presence, StepFunctions pieces) {
-    if (key == MapChanges.NO_KEY) {
+    if (key == MapVariable.ABSENT) {
       return Constant.ZERO;
     }
     for (int at = firstPlace(process, key);

@@ -4,12 +4,12 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.MapRef;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.trace.MapVariable;
 import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.ground.Bindings.Key;
 import io.cutcheck.verify.ground.Bindings.State;
 import io.cutcheck.verify.ground.LoopPlan.Condition;
 import io.cutcheck.verify.order.HappenedBefore;
-import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.TextTypes;
 import io.cutcheck.verify.term.GroundTerm;
@@ -252,7 +252,7 @@ public final class Grounding {
 
   private GroundTerm key(Expr.KeyName name, boolean asText, Bindings bindings) {
     Key key = (Key) bindings.get(name.name());
-    MapChanges changes = key.map().changes();
+    MapVariable changes = key.map().changes();
     return new Constant(asText ? changes.keyCode(key.number()) : changes.keyInteger(key.number()));
   }
 
@@ -278,7 +278,7 @@ public final class Grounding {
     if (!(ground(key, bindings) instanceof Constant(long value))) {
       return OptionalInt.empty();
     }
-    MapChanges changes = map.changes();
+    MapVariable changes = map.changes();
     return OptionalInt.of(
         isString(key, bindings) ? changes.keyOfCode(value) : changes.keyOfInteger(value));
   }

@@ -3,11 +3,11 @@ package io.cutcheck.verify.ground;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.trace.MapVariable;
 import io.cutcheck.verify.column.StepTable;
 import io.cutcheck.verify.ground.Bindings.State;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.PastCursor;
-import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
@@ -153,7 +153,7 @@ final class StateReader {
   /** The same for a key that may depend on the cut: an integer, or else the code of a string. */
   GroundTerm entry(
       ChangesByKey map, State state, GroundTerm key, boolean isInteger, boolean presence) {
-    MapChanges changes = map.changes();
+    MapVariable changes = map.changes();
     LongFunction<GroundTerm> entryAt =
         value ->
             entry(

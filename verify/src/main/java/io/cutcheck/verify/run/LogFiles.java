@@ -1,7 +1,5 @@
 package io.cutcheck.verify.run;
 
-import static io.cutcheck.verify.run.BadLogs.require;
-
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -17,24 +15,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
-import org.apache.commons.compress.archivers.tar.TarFile;
+import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.compress.compressors.zstandard.ZstdUtils;
 
-/**
- * The checker's own reader of a folder or a tar, which shares no code with the one that makes
- * traces. It refuses whatever would change the meaning of a run, but is not a full validator.
- */
-public final class LogFiles {
-  private static final Pattern LOG = Pattern.compile("(.*/)?([^/]*)\\.jsonl(|\\.zst|\\.gz)");
-  private static final String MANIFEST = "manifest.json";
+/** Reads the lines of a folder or a tar with libraries that the reader of traces does not use. */
+final class LogFiles {
+  private static final Pattern LOG = Pattern.compile("(.*/)?([^/]*)\\.jsonl(|\\.zst|\\.gz)\\z");
   private static final ObjectMapper JSON =
       new ObjectMapper(
           JsonFactory.builder()
@@ -47,112 +37,82 @@ public final class LogFiles {
                       .build())
               .build());
 
-  private final ValueCodes values = new ValueCodes();
-  private final SortedMap<String, ParsedLog> logs = new TreeMap<>();
-  private final SortedMap<String, LoggedMap> maps = new TreeMap<>();
+  /** Is shown each log, in no order. */
+  interface LogReader {
+    void startLog(String process) throws MisreadLogs;
 
-  private interface FileContent {
-    InputStream open() throws IOException;
+    /** A {@code ts} comes as the text of its number, which loses no digit. */
+    void addLine(JsonNode line) throws MisreadLogs;
+
+    void endLog() throws MisreadLogs;
+  }
+
+  /** A log in a tar ends before the tar does. */
+  private static final class UnclosedStream extends BufferedInputStream {
+    UnclosedStream(InputStream content) {
+      super(content);
+    }
+
+    @Override
+    public void close() {
+      // Whoever opened the file closes it.
+    }
   }
 
   private LogFiles() {}
 
-  public static Run read(Path folderOrTar) throws IOException, BadLogs {
-    Map<String, FileContent> files = new HashMap<>();
+  static void read(Path folderOrTar, LogReader reader) throws IOException, MisreadLogs {
     if (Files.isDirectory(folderOrTar)) {
       try (Stream<Path> paths = Files.list(folderOrTar)) {
-        paths
-            .filter(Files::isRegularFile)
-            .forEach(
-                path -> files.put(path.getFileName().toString(), () -> Files.newInputStream(path)));
+        for (Path path : paths.filter(Files::isRegularFile).toList()) {
+          if (LOG.matcher(path.getFileName().toString()).matches()) {
+            try (InputStream content = Files.newInputStream(path)) {
+              readLog(path.getFileName().toString(), content, reader);
+            }
+          }
+        }
       }
-      return new LogFiles().read(files);
+      return;
     }
-    try (TarFile tar = openTar(folderOrTar)) {
-      for (TarArchiveEntry entry : tar.getEntries()) {
-        String name = entry.getName().replaceAll("^(\\.?/)+", "");
-        FileContent earlier =
-            entry.isFile() ? files.put(name, () -> tar.getInputStream(entry)) : null;
-        require(earlier == null || !LOG.matcher(name).matches(), name, "is in the tar twice");
-      }
-      return new LogFiles().read(files);
-    }
-  }
-
-  private static TarFile openTar(Path path) throws IOException, BadLogs {
-    // A file that we can't open is our failure; one that we can't parse is the run's.
-    Files.newInputStream(path).close();
-    try {
-      return new TarFile(path);
-    } catch (IOException e) {
-      throw new BadLogs("not a whole tar: " + e.getMessage());
-    }
-  }
-
-  private Run read(Map<String, FileContent> files) throws IOException, BadLogs {
-    String folder = "";
-    SortedMap<String, String> paths = new TreeMap<>();
-    for (String path : new TreeMap<>(files).keySet()) {
-      Matcher name = LOG.matcher(path);
-      if (name.matches()) {
-        folder = name.group(1) == null ? "" : name.group(1);
-        require(paths.put(name.group(2), path) == null, path, "is a second log of its process");
+    try (InputStream raw = new BufferedInputStream(Files.newInputStream(folderOrTar));
+        var tar = new TarArchiveInputStream(isZstd(raw) ? new ZstdInputStream(raw) : raw)) {
+      for (TarArchiveEntry entry = tar.getNextEntry(); entry != null; entry = tar.getNextEntry()) {
+        if (entry.isFile() && LOG.matcher(entry.getName()).matches()) {
+          readLog(entry.getName(), tar, reader);
+        }
       }
     }
-    for (Map.Entry<String, String> path : paths.entrySet()) {
-      ParsedLog log = new ParsedLog(path.getValue(), logs.size(), values, maps);
-      logs.put(path.getKey(), log);
-      readLines(files.get(log.file), log.file, log::add);
-    }
-    for (Map.Entry<String, LoggedMap> map : maps.entrySet()) {
-      String name = map.getKey();
-      require(map.getValue().isSeenAsObject(), name, "is set to null, and is nowhere a map");
-      require(!values.variableTypes.containsKey(name), name, "is both a map and a plain variable");
-    }
-    require(!logs.isEmpty(), "the run", "has no logs");
-    if (files.containsKey(folder + MANIFEST)) {
-      readLines(files.get(folder + MANIFEST), MANIFEST, this::checkManifest);
-    } else {
-      long ended = logs.values().stream().filter(log -> log.ended).count();
-      require(
-          ended == 0 || ended == logs.size(), "the run", "some logs have an end and some lack it");
-    }
-    return new LoggedRun(logs, values, maps);
   }
 
-  private interface LineReader {
-    void add(JsonNode line) throws BadLogs;
+  private static boolean isZstd(InputStream file) throws IOException {
+    file.mark(Integer.BYTES);
+    byte[] start = file.readNBytes(Integer.BYTES);
+    file.reset();
+    return ZstdUtils.matches(start, start.length);
   }
 
-  private static void readLines(FileContent content, String file, LineReader reader)
-      throws IOException, BadLogs {
-    InputStream raw = new BufferedInputStream(content.open());
-    try (raw;
-        InputStream in = decompressed(raw, file);
+  private static void readLog(String file, InputStream content, LogReader reader)
+      throws MisreadLogs {
+    try (InputStream in = decompressed(new UnclosedStream(content), file);
         JsonParser parser = JSON.createParser(new SurrogateUnescaper(in))) {
+      reader.startLog(LOG.matcher(file).replaceFirst("$2"));
       while (parser.nextToken() != null) {
-        reader.add(readLine(parser, file));
+        ObjectNode line = JSON.createObjectNode();
+        for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+          parser.nextToken();
+          if (key.equals("ts")) {
+            line.put(key, parser.getText());
+          } else {
+            line.set(key, JSON.readValue(parser, JsonNode.class));
+          }
+        }
+        reader.addLine(line);
       }
+      reader.endLog();
     } catch (IOException e) {
-      throw new BadLogs(
+      throw new MisreadLogs(
           file + ": " + String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
     }
-  }
-
-  /** Reads one JSON value, but keeps an event's {@code ts} as text, which loses no digit. */
-  private static JsonNode readLine(JsonParser parser, String file) throws IOException, BadLogs {
-    require(parser.isExpectedStartObjectToken(), file, "a line is no object");
-    ObjectNode line = JSON.createObjectNode();
-    for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-      boolean number = parser.nextToken().isNumeric();
-      if (key.equals("ts") && !file.equals(MANIFEST)) {
-        require(number, file, "ts is no number");
-        line.put(key, parser.getText());
-      } else {
-        line.set(key, JSON.readValue(parser, JsonNode.class));
-      }
-    }
-    return line;
   }
 
   private static InputStream decompressed(InputStream raw, String file) throws IOException {
@@ -175,16 +135,5 @@ public final class LogFiles {
       throw new IOException("the compressed data is damaged or cut off", e);
     }
     return new ByteArrayInputStream(zstd);
-  }
-
-  private void checkManifest(JsonNode manifest) throws BadLogs {
-    JsonNode counts = manifest.path("processes");
-    require(counts.size() == logs.size(), MANIFEST, "does not name the processes that have logs");
-    for (Map.Entry<String, ParsedLog> log : logs.entrySet()) {
-      require(
-          ParsedLog.is(counts.path(log.getKey()), log.getValue().events),
-          MANIFEST,
-          "disagrees with " + log.getValue().file);
-    }
   }
 }

@@ -1,155 +1,231 @@
 package io.cutcheck.verify.run;
 
 import io.cutcheck.query.Glob;
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Field;
+import io.cutcheck.trace.MapVariable;
+import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.Strings;
+import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
+import io.cutcheck.trace.Variable;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The events, messages and values of one run. Processes are numbered in order of name, events from
- * 0 process by process, and messages in the order of their sends. A process's <em>state</em> is how
- * many of its events are done. Every value is a {@code long}: a boolean is 0 or 1, a string is its
- * code, and whatever is unset is 0.
+ * All that the checker reads of a {@link Trace}: its events, messages and values, and nothing that
+ * the engine has worked out. {@link LogAudit} holds the same against the raw logs.
+ *
+ * <p>Processes are numbered in order of name, events from 0 process by process, and messages in the
+ * order of their sends. A process's <em>state</em> is how many of its events are done. Every value
+ * is a {@code long}: a boolean is 0 or 1, a string is its code, and whatever is unset is 0. Arrays
+ * are shared: only read them.
  */
-public interface Run {
+public final class Run {
   /** The receive event of a message that is never received. */
-  int LOST = -1;
+  public static final int LOST = Messages.LOST;
 
-  List<String> names();
+  private final Trace trace;
+  private final Events events;
+  private final Messages messages;
+  private final Map<String, Long> foreignCodes = new HashMap<>();
+  private final List<String> foreignTexts = new ArrayList<>();
+
+  public Run(Trace trace) {
+    this.trace = trace;
+    this.events = trace.events();
+    this.messages = trace.messages();
+  }
+
+  public List<String> names() {
+    return trace.processNames();
+  }
 
   /** The process's first event; the process count gives the total. */
-  int first(int process);
+  public int first(int process) {
+    return events.first(process);
+  }
 
-  int processOf(int event);
+  public int processOf(int event) {
+    return events.processOf(event);
+  }
 
-  int messages();
+  public int messages() {
+    return messages.count();
+  }
 
-  int send(int message);
+  public int send(int message) {
+    return messages.sendEvent(message);
+  }
 
-  int receive(int message);
+  public int receive(int message) {
+    return messages.receiveEvent(message);
+  }
 
-  int destination(int message);
+  public int destination(int message) {
+    return messages.destination(message);
+  }
 
   /** How often the run delivers the message, duplicates included. */
-  int deliveries(int message);
+  public int deliveries(int message) {
+    return messages.deliveries(message);
+  }
 
   /** The event's first message; the event count gives the total. */
-  int firstSent(int event);
+  public int firstSent(int event) {
+    return messages.firstSent(event);
+  }
 
-  /**
-   * For each event, its first slot in {@link #sendsReceived}, and at the end the total. Shared:
-   * only read it.
-   */
-  int[] firstReceipts();
+  /** For each event, its first slot in {@link #sendsReceived}, and at the end the total. */
+  public int[] firstReceipts() {
+    return messages.firstReceipts();
+  }
 
-  /** By slot, the event that sent the message which is received there. Shared: only read it. */
-  int[] sendsReceived();
+  /** By slot, the event that sent the message which is received there. */
+  public int[] sendsReceived() {
+    return messages.sendsReceived();
+  }
 
   /** The message that is received in a slot. */
-  int received(int slot);
+  public int received(int slot) {
+    return messages.received(slot);
+  }
 
-  /** All events, each after all that it depends on. Shared: only read it. */
-  int[] topologicalOrder();
+  /** All events, each after all that it depends on. */
+  public int[] topologicalOrder() {
+    return trace.order();
+  }
 
   /** The code of the event's label. */
-  long label(int event);
+  public long label(int event) {
+    return trace.labels().codeOf(event);
+  }
 
   /** Whether the event has a {@code ts} of its own. */
-  boolean hasTimestamp(int event);
+  public boolean hasTimestamp(int event) {
+    return trace.timestamps().has(event);
+  }
 
   /** The exact {@code ts} of an event that has one. */
-  BigDecimal timestamp(int event);
+  public BigDecimal timestamp(int event) {
+    return trace.timestamps().exact(event);
+  }
 
   /** The {@code ts} of an event that has one, rounded down. It must fit 64 bits. */
-  long timestampFloor(int event);
+  public long timestampFloor(int event) {
+    return trace.timestamps().floorOf(event);
+  }
+
+  /** The process's last {@code ts} up to this state, rounded down; or 0. */
+  public long timestampAt(int process, int state) {
+    return trace.timestamps().floorAt(process, state);
+  }
 
   /** True only if {@link #timestampFloor} is exact for every event. */
-  boolean hasIntegerTimestamps();
-
-  /** Nothing, if no process ever has a key in a map of this name. */
-  Optional<MapChanges> map(String name);
-
-  /** What the process assigns to the variable. */
-  Assignments assignments(String variable, int process);
-
-  /** The field's value in each message. */
-  IntToLongFunction field(String name);
-
-  /** Equal strings, and only they, have equal codes. The empty string has 0. */
-  long code(String text);
-
-  /** The string with this code. */
-  String text(long code);
+  public boolean hasIntegerTimestamps() {
+    return trace.timestamps().allIntegers();
+  }
 
   /** Nothing, if no process has the variable. */
-  Optional<ValueType> variableType(String name);
+  public Optional<Variable> variable(String name) {
+    return Optional.ofNullable(trace.variables().get(name));
+  }
+
+  /** Nothing, if no process ever has a key in a map of this name. */
+  public Optional<MapVariable> map(String name) {
+    return Optional.ofNullable(trace.maps().get(name));
+  }
+
+  /** The field's value in each message. */
+  public IntToLongFunction field(String name) {
+    Field field = trace.fields().get(name);
+    return field == null ? _ -> 0 : field::valueOf;
+  }
+
+  /** Nothing, if no process has the variable. */
+  public Optional<ValueType> variableType(String name) {
+    return variable(name).map(Variable::type);
+  }
 
   /** Nothing, if no message has the field. */
-  Optional<ValueType> fieldType(String name);
-
-  /** The assignments to one variable in one process, in order; {@code init} is at state 0. */
-  interface Assignments {
-    int size();
-
-    int state(int index);
-
-    long value(int index);
+  public Optional<ValueType> fieldType(String name) {
+    return Optional.ofNullable(trace.fields().get(name)).map(Field::type);
   }
 
-  default int processes() {
-    return names().size();
+  /** Equal strings, and only they, have equal codes. The empty string has 0. */
+  public synchronized long code(String text) {
+    int code = trace.strings().codeOf(text);
+    return code != Strings.ABSENT ? code : foreignCodes.computeIfAbsent(text, this::newForeignCode);
   }
 
-  default int events() {
-    return first(processes());
+  /** A string that the run does not have gets a negative code. */
+  private long newForeignCode(String text) {
+    foreignTexts.add(text);
+    return -foreignTexts.size();
   }
 
-  default int length(int process) {
+  /** The string with this code. */
+  public synchronized String text(long code) {
+    return code >= 0 ? trace.strings().get(code) : foreignTexts.get((int) (-1 - code));
+  }
+
+  public int processes() {
+    return events.processCount();
+  }
+
+  public int events() {
+    return events.count();
+  }
+
+  public int length(int process) {
     return first(process + 1) - first(process);
   }
 
   /** The state that the event leads to, which is its number in its log. */
-  default int number(int event) {
+  public int number(int event) {
     return event - first(processOf(event)) + 1;
   }
 
-  default boolean isIn(int event, int[] cut) {
+  public boolean isIn(int event, int[] cut) {
     int process = processOf(event);
     return event < first(process) + cut[process];
   }
 
   /** Whether the cut has the message's receive. */
-  default boolean isReceived(int message, int[] cut) {
+  public boolean isReceived(int message, int[] cut) {
     int receive = receive(message);
     int process = destination(message);
     return receive != LOST && receive < first(process) + cut[process];
   }
 
-  default int[] fullCut() {
+  public int[] fullCut() {
     return IntStream.range(0, processes()).map(this::length).toArray();
   }
 
-  default int[] matching(Glob glob) {
+  public int[] matching(Glob glob) {
     return IntStream.range(0, processes()).filter(p -> glob.matches(names().get(p))).toArray();
   }
 
   /** The process of this name, or a negative number. */
-  default int named(String name) {
+  public int named(String name) {
     return Collections.binarySearch(names(), name);
   }
 
   /** An event as people know it: its process and its number there. */
-  default String describe(int event) {
+  public String describe(int event) {
     return names().get(processOf(event)) + " #" + number(event);
   }
 
   /** A cut as in a report, cut short if it is long. */
-  default String describe(int[] cut) {
+  public String describe(int[] cut) {
     int shown = Math.min(cut.length, 8);
     return IntStream.range(0, shown)
         .mapToObj(process -> names().get(process) + ": " + cut[process])

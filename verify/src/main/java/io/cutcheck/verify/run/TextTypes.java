@@ -1,8 +1,10 @@
 package io.cutcheck.verify.run;
 
 import io.cutcheck.query.Expr;
+import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.ValueType;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
 /** Tells which expressions are strings, which matters only where a value meets a map's key. */
@@ -15,21 +17,31 @@ public final class TextTypes {
    *
    * @param mapOfKey gives the map that a name's keys come from, or null if the run lacks it
    */
-  public static boolean isText(Expr expr, Run run, Function<String, MapChanges> mapOfKey) {
+  public static boolean isText(Expr expr, Run run, Function<String, MapVariable> mapOfKey) {
     return switch (expr) {
       case Expr.StringLiteral _, Expr.NameOf _ -> true;
       case Expr.StateProperty it -> it.property() == Expr.Property.LABEL;
       case Expr.EnvelopeOf it -> it.part() == Expr.Envelope.SRC || it.part() == Expr.Envelope.DST;
       case Expr.VariableOf it -> isText(run.variableType(it.variable()));
       case Expr.FieldOf it -> isText(run.fieldType(it.field()));
-      case Expr.MapEntry it -> isText(run.map(it.map().map()).map(MapChanges::type));
+      case Expr.MapEntry it -> isText(run.map(it.map().map()).map(MapVariable::type));
       case Expr.KeyName it -> {
-        MapChanges map = mapOfKey.apply(it.name());
+        MapVariable map = mapOfKey.apply(it.name());
         yield map == null || !map.hasIntegerKeys();
       }
       case Expr.Conditional it -> isText(it.then(), run, mapOfKey);
       default -> false;
     };
+  }
+
+  /** The integer whose plain decimal text this is, if there is one. */
+  public static OptionalLong integerOf(String text) {
+    try {
+      long value = Long.parseLong(text);
+      return Long.toString(value).equals(text) ? OptionalLong.of(value) : OptionalLong.empty();
+    } catch (NumberFormatException _) {
+      return OptionalLong.empty();
+    }
   }
 
   private static boolean isText(Optional<ValueType> type) {

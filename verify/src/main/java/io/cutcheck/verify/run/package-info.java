@@ -1,2 +1,2 @@
-/** A run as the checker sees it: from a trace, or from the raw logs by a reader of its own. */
+/** What the checker reads of a run, and the audit of that against the raw logs. */
 package io.cutcheck.verify.run;

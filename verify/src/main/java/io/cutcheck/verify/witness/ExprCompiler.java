@@ -9,8 +9,8 @@ import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.proof.Binding;
+import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.ValueType;
-import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -47,7 +47,7 @@ record ExprCompiler(
       case Expr.StringLiteral it -> constant(run.code(it.value())).asText(true);
       case Expr.VariableOf it ->
           state(it.state())
-              .attribute(values.lastAssigned(process -> run.assignments(it.variable(), process)))
+              .attribute(RunAttributes.lastAssigned(run.variable(it.variable())))
               .asText(isString(run.variableType(it.variable())));
       case Expr.NameOf it -> state(it.state()).attribute(values::name).asText(true);
       case Expr.StateProperty it ->
@@ -67,9 +67,8 @@ record ExprCompiler(
       case Expr.MapEntry it -> entry(it.map(), it.key(), false);
       case Expr.HasKey it -> entry(it.map(), it.key(), true).negatedIf(it.negated());
       case Expr.MapSize(Expr.MapRef map, _) ->
-          run.map(map.map())
-              .map(it -> state(map.state()).attribute(values.lastAssigned(it::sizes)))
-              .orElse(constant(0));
+          state(map.state())
+              .attribute(RunAttributes.lastAssigned(run.map(map.map()).map(MapVariable::sizes)));
       case Expr.KeyName it -> key(it.name(), false);
       case Expr.Before it ->
           binary((a, b) -> flag(values.isBefore(a, b)), state(it.earlier()), state(it.later()));
@@ -142,7 +141,7 @@ record ExprCompiler(
         scope.get(name).domain instanceof Domain.PresentKeys present
             ? present.map().map()
             : ((Domain.AllKeys) scope.get(name).domain).map();
-    MapChanges map = values.run.map(mapName).orElse(null);
+    MapVariable map = values.run.map(mapName).orElse(null);
     if (map == null) {
       return constant(0); // never evaluated, since the name has no members
     }
@@ -157,7 +156,7 @@ record ExprCompiler(
     if (map == null) {
       return constant(0);
     }
-    MapChanges changes = map.changes;
+    MapVariable changes = map.changes;
     CompiledExpr key = compile(keyExpr);
     CompiledExpr number =
         key.isText()

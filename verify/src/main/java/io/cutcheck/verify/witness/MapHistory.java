@@ -1,7 +1,7 @@
 package io.cutcheck.verify.witness;
 
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.verify.run.MapChanges;
+import io.cutcheck.trace.MapVariable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntPredicate;
@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
 final class MapHistory {
   static final int ABSENT = -1;
 
-  final MapChanges changes;
+  final MapVariable changes;
   private final int processes;
 
   /** The changes, sorted by key, then by process, then by state. */
@@ -18,7 +18,7 @@ final class MapHistory {
 
   private final int[] firstOfKey;
 
-  MapHistory(MapChanges changes, int processes, Meter meter) {
+  MapHistory(MapVariable changes, int processes, Meter meter) {
     this.changes = changes;
     this.processes = processes;
     byKey = new int[changes.first(processes)];
@@ -38,7 +38,7 @@ final class MapHistory {
 
   /** The change that gave the key its value in this state, or {@link #ABSENT}. */
   int entry(long state, int key) {
-    if (key == MapChanges.NO_KEY) {
+    if (key == MapVariable.ABSENT) {
       return ABSENT;
     }
     int first = changes.first(PackedState.process(state));
@@ -69,7 +69,7 @@ final class MapHistory {
   /** The processes that ever have the key, in order. */
   IntList holders(int key) {
     IntList holders = new IntArrayList();
-    if (key != MapChanges.NO_KEY) {
+    if (key != MapVariable.ABSENT) {
       for (int at = firstOfKey[key]; at < firstOfKey[key + 1]; ) {
         int change = byKey[at];
         int process = firstWhere(it -> changes.first(it + 1) > change, 0, processes);

@@ -3,11 +3,11 @@ package io.cutcheck.verify.witness;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.trace.Variable;
 import io.cutcheck.verify.run.Run;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
 
 /** What a query can read of a state or a message. None of it depends on the cut. */
@@ -38,18 +38,10 @@ final class RunAttributes {
   }
 
   /** In a state: the last value that its process has assigned, or 0. */
-  LongUnaryOperator lastAssigned(IntFunction<Run.Assignments> ofProcess) {
-    Run.Assignments[] known = new Run.Assignments[run.processes()];
-    return state -> {
-      int process = PackedState.process(state);
-      if (known[process] == null) {
-        known[process] = ofProcess.apply(process);
-      }
-      Run.Assignments all = known[process];
-      int done =
-          MapHistory.firstWhere(i -> all.state(i) > PackedState.number(state), 0, all.size());
-      return done == 0 ? 0 : all.value(done - 1);
-    };
+  static LongUnaryOperator lastAssigned(Optional<Variable> variable) {
+    Variable known = variable.orElse(null);
+    return state ->
+        known == null ? 0 : known.valueAt(PackedState.process(state), PackedState.number(state));
   }
 
   long name(long state) {

@@ -16,10 +16,7 @@ import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.order.CutInterval;
-import io.cutcheck.verify.run.LogFiles;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.run.TraceRun;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,15 +25,12 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The join rule agrees with brute force, on every form of the language. */
 class JoinCheckerTest {
   private static final int SEED = Integer.getInteger("seed", 0);
   private static final int RUNS = Integer.getInteger("runs", 150);
   private static final int QUERIES = 30;
-
-  @TempDir Path scratch;
 
   private record Trial(
       JoinChecker checker,
@@ -135,10 +129,7 @@ class JoinCheckerTest {
       RandomRun run =
           seed % 15 == 0 ? RandomRuns.withHistory(seed, 2, 50) : RandomRuns.withHistory(seed);
       Trace trace = run.trace();
-      Run view =
-          seed % 2 == 0
-              ? new TraceRun(trace)
-              : LogFiles.read(run.writeTo(scratch.resolve("run" + seed)));
+      Run view = new Run(trace);
       var usual = new JoinChecker(view);
       var fitter = new Fitter(trace);
       var queries = new RandomHistoryQueries(seed);

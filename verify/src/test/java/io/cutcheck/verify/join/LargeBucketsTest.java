@@ -16,7 +16,7 @@ import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.limits.InvalidStep;
 import io.cutcheck.verify.order.CutInterval;
-import io.cutcheck.verify.run.TraceRun;
+import io.cutcheck.verify.run.Run;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -86,7 +86,7 @@ class LargeBucketsTest {
 
   private static Optional<int[]> falseAtTheEnd(String text, Meter meter) {
     Expr opposite = Queries.parse("possibly not (" + text + ")").predicate();
-    var checker = new JoinChecker(new TraceRun(LOST));
+    var checker = new JoinChecker(new Run(LOST));
     int[] full = LOST.events().fullCut();
     CutInterval end =
         checker.allCuts(ClockSkew.UNBOUNDED).between(full, full, Meter.unlimited()).orElseThrow();
@@ -145,7 +145,7 @@ class LargeBucketsTest {
     for (int seed = 0; seed < SEEDS; seed++) {
       Trace trace = tokenRun(seed);
       ClockSkew skew = ClockSkew.parse(seed % 3 == 2 ? "12" : "inf");
-      var run = new TraceRun(trace);
+      var run = new Run(trace);
       var usual = new JoinChecker(run);
       var plans = new RandomPlans(new Random(seed));
       var truth = new BruteForce(trace, skew);
@@ -178,7 +178,7 @@ class LargeBucketsTest {
   @Test
   void anEquationIsTriedOnAllValuesOfItsVariables() {
     Trace trace = tokenRun(0);
-    var run = new TraceRun(trace);
+    var run = new Run(trace);
     var truth = new BruteForce(trace);
     for (int product = 380; product < 420; product++) {
       Query query =
@@ -205,7 +205,7 @@ class LargeBucketsTest {
         Stream.of(text.split(","))
             .map(group -> Stream.of(group.split(" ")).mapToInt(Integer::parseInt).toArray())
             .toList();
-    var run = new TraceRun(tokenRun(0));
+    var run = new Run(tokenRun(0));
     Expr predicate = Queries.parse("possibly false").predicate();
     var checker = new JoinChecker(run);
     var plan = new JoinPlan(List.of(), groups);

@@ -7,7 +7,7 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.verify.run.TraceRun;
+import io.cutcheck.verify.run.Run;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +20,7 @@ class ChainWindowsTest {
   /** The window between the two would have no cuts, and a forged flow in it crashed the checker. */
   @Test
   void anEventDoesNotFollowItself() {
-    var clocks = new RunClocks(new TraceRun(RandomRuns.withHistory(1036, 5, 24).trace()));
+    var clocks = new RunClocks(new Run(RandomRuns.withHistory(1036, 5, 24).trace()));
     for (String skew : List.of("inf", "7")) {
       CutInterval whole = CutInterval.whole(clocks.order(ClockSkew.parse(skew)));
       assertThat(ChainWindows.of(whole, new int[] {5, 5}, Meter.unlimited())).isEmpty();
@@ -34,7 +34,7 @@ class ChainWindowsTest {
     for (int seed = 0; seed < 2000; seed++) {
       Random random = new Random(seed);
       Trace trace = RandomRuns.tiny(seed).trace();
-      var order = new RunClocks(new TraceRun(trace)).order(ClockSkew.UNBOUNDED);
+      var order = new RunClocks(new Run(trace)).order(ClockSkew.UNBOUNDED);
       int events = order.run().events();
       List<int[]> all =
           new BruteForce(trace)

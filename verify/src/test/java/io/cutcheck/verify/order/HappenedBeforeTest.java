@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.testkit.RandomRuns;
-import io.cutcheck.verify.run.TraceRun;
+import io.cutcheck.verify.run.Run;
 import org.junit.jupiter.api.Test;
 
 /** A flow may use any arc that the order vouches for, so one arc too many proves false bounds. */
@@ -14,7 +14,7 @@ class HappenedBeforeTest {
   void whatAnEventOrTickDirectlyNeedsIsInItsPast() {
     int arcsOfTicks = 0;
     for (int seed = 0; seed < 40; seed++) {
-      var run = new TraceRun(RandomRuns.withHistory(seed, 3, 24).trace());
+      var run = new Run(RandomRuns.withHistory(seed, 3, 24).trace());
       HappenedBefore order = new RunClocks(run).order(ClockSkew.parse("7"));
       for (int event = 0; order.isEvent(event); event++) {
         int[] past = CutInterval.whole(order).with(Meter.unlimited(), event).orElseThrow().lower();

@@ -24,7 +24,6 @@ import io.cutcheck.verify.induction.ConservationCheck;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.RunClocks;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.run.TraceRun;
 import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
@@ -182,7 +181,7 @@ class GroundCheckerTest {
             default -> RandomRuns.withHistory(seed);
           };
       Trace trace = logs.trace();
-      Run run = new TraceRun(trace);
+      Run run = new Run(trace);
       Fitter fitter = new Fitter(trace);
       RandomHistoryQueries queries = new RandomHistoryQueries(seed);
       Random random = new Random(seed);

@@ -18,10 +18,7 @@ import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.verify.run.LogFiles;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.run.TraceRun;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +26,6 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,15 +37,12 @@ class CutEvaluatorTest {
   private static final Trace LARGE = ring(0, 200, MESSAGES, MESSAGES);
 
   @Test
-  void acceptsExactlyTheWitnessesOfRandomQueries(@TempDir Path scratch) throws Exception {
+  void acceptsExactlyTheWitnessesOfRandomQueries() throws Exception {
     for (int seed = SEED; seed < SEED + RUNS; seed++) {
       RandomRun logs =
           seed % 15 == 0 ? RandomRuns.withHistory(seed, 2, 50) : RandomRuns.withHistory(seed);
       Trace trace = logs.trace();
-      Run run =
-          seed % 2 == 0
-              ? new TraceRun(trace)
-              : LogFiles.read(logs.writeTo(scratch.resolve("run" + seed)));
+      Run run = new Run(trace);
       var queries = new RandomHistoryQueries(seed);
       var older = new RandomQueries(seed);
       var random = new Random(seed);
@@ -107,7 +100,7 @@ class CutEvaluatorTest {
       ClockSkew skew = ClockSkew.parse(seed % 2 == 0 ? "inf" : "12");
       int[] cut = trace.events().fullCut();
       long value =
-          new CutEvaluator(new TraceRun(trace), cut, skew, Meter.unlimited())
+          new CutEvaluator(new Run(trace), cut, skew, Meter.unlimited())
               .value(predicate(sum + " == 0").children().getFirst(), List.of());
       assertThat(
               new BruteForce(trace, skew)
@@ -143,7 +136,7 @@ class CutEvaluatorTest {
   void hintsLeadStraightToTheTuple() {
     Expr any =
         predicate("any(m.id + n.id == %d for m in sent for n in sent)".formatted(2 * MESSAGES - 2));
-    var run = new TraceRun(LARGE);
+    var run = new Run(LARGE);
     int last = 0;
     while (run.field("id").applyAsLong(last) != MESSAGES - 1) {
       last++;
@@ -175,8 +168,7 @@ class CutEvaluatorTest {
   }
 
   private static CutEvaluator atTheEnd(Meter meter) {
-    return new CutEvaluator(
-        new TraceRun(LARGE), LARGE.events().fullCut(), ClockSkew.UNBOUNDED, meter);
+    return new CutEvaluator(new Run(LARGE), LARGE.events().fullCut(), ClockSkew.UNBOUNDED, meter);
   }
 
   private static Expr predicate(String text) {
