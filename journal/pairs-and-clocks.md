@@ -36,3 +36,26 @@ tested. For any other relation it keeps the latest interval for each set of valu
   of the cost, but the pass itself, with its scattered reads of 2 million events, stayed at about 130 ms a query. The gain had to
   come from not making the pass.
 - Testing a new interval before remembering it looked harmless. It gave a wrong `never_held`; see [wrong-verdicts.md](wrong-verdicts.md).
+
+## Later: the sweep went, and the join took its questions
+
+The sweep was a second join, of 1,400 lines with its rules, and the checker had never had one: it confirmed every sweep by joining. So whatever the sweep
+proved in full, a join could prove too. Switched off, it was missed by eight of the guard's questions. Three rewritings brought those to the join:
+
+- A spread, `max(…) - min(…) > 5`, asks for a pair. So does an equality of two extremes, as two inequalities.
+- A total beside a pair, such as a sum over the run, is first left out. If the rest has no match, that is the proof; if it has one, the total is tested there.
+- A count that must be at least 2 needs some member.
+
+To look for losses I wrote 38 more questions about pairs on a yardstick run. The first try lost two verdicts, which led to the equality and to leaving totals out.
+Milliseconds of deciding, one try each on a busy machine:
+
+| | sweep | join |
+| --- | --- | --- |
+| `lag_spelled_out`, a spread | 262 | 96 |
+| `periods_diverge`, a spread under a skew | 64 | 53 |
+| `two_named_processes_agree` | 5 | 54 |
+| `longest_queue_by_far`, now by a pivot | 13 | 132 |
+| `queue_product_of_two`: `p.queue * q.queue == 397` | 1,364 | 4,766 |
+
+The last is the price. Intervals can't see that 397 is prime, and the sweep tried each two values once. The weakening "some addend is above its least value"
+went too: it made a case for each pair, which only the sweep could afford, and without it took all the steps of `holder_behind_majority`.

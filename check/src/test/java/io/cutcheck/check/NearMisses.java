@@ -205,16 +205,13 @@ final class NearMisses {
 
   /** Steps that need no evidence can be offered for any claim. */
   private Proof anyShortProof(int processes) {
-    Derivation.Weakening[] weakenings = Derivation.Weakening.values();
     return Proof.of(
         switch (random.nextInt(8)) {
           case 0 -> Derivation.INVARIANT;
           case 1 -> Derivation.JOIN_AS_WRITTEN;
           case 2 -> Derivation.BOUNDS;
           case 3 -> new Derivation.Factoring(Derivation.BOUNDS);
-          case 4 ->
-              new Derivation.CountWeakening(
-                  weakenings[random.nextInt(weakenings.length)], Derivation.BOUNDS);
+          case 4 -> new Derivation.CountWeakening(Derivation.BOUNDS);
           default -> new Derivation.DirectMessages(random.nextInt(processes));
         });
   }

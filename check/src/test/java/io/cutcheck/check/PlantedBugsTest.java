@@ -102,7 +102,6 @@ class PlantedBugsTest {
             "induction",
             "rules",
             "linear",
-            "pair",
             "closure",
             "interval",
             "order",

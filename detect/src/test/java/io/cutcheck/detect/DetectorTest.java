@@ -43,11 +43,11 @@ class DetectorTest {
     "CONJUNCTIVE, linear held; linear never_held",
     "LINEAR, linear held; linear never_held",
     "DISJUNCTIVE, linear held; linear never_held",
-    "TWO_INTERVALS, chain held; chain never_held; pair held",
-    "PAIR, pair held; pair never_held",
+    "TWO_INTERVALS, chain held; chain never_held",
+    "PAIR, join held; join never_held",
     "SUM, sum held; sum never_held",
     "SUM_EQUALS, sum held; sum never_held",
-    "SLICED, slice held; slice never_held; sum held; sum never_held; pair held; pair never_held",
+    "SLICED, slice held; slice never_held; sum held; sum never_held",
     "DEFINITELY_CONJUNCTIVE, interval held; interval avoidable",
     "DEFINITELY_DISJUNCTIVE, interval held; ends held",
     "DEFINITELY_STABLE, ends held; bounds avoidable",
@@ -60,7 +60,9 @@ class DetectorTest {
   })
   void eachClassIsDecidedRightlyByItsMethod(QueryClass kind, String answers) {
     Map<String, Integer> counts =
-        compareWithBruteForce(Detectors::withoutJoins, queries -> queries.next(kind));
+        compareWithBruteForce(
+            answers.startsWith("join") ? Detector::new : Detectors::withoutJoins,
+            queries -> queries.next(kind));
     if (Boolean.getBoolean("counts")) {
       System.out.println(kind + " " + counts);
     }

@@ -35,11 +35,16 @@ class ThresholdsTest {
           gate held | definitely count(not lost(m) for m in inflight) > # and any(p.a for p in procs)
           first held | definitely sum(p.up for p in procs) >= # and sum(p.up + p.x for p in procs) < # + 6
           few held | definitely any(p.x > q.x + # for p, q in pairs(procs))
-          pair held; pair never_held | possibly any(p.up * q.term == # or p.x % 3 * q.up == # + 5 for p, q in pairs(procs))
-          pair held; pair never_held | possibly any(abs(p.x - q.up) == # for p, q in pairs(procs))
+          join held; join never_held | possibly any(p.up * q.term == # or p.x % 3 * q.up == # + 5 for p, q in pairs(procs))
+          join held; join never_held | possibly any(abs(p.x - q.up) == # for p, q in pairs(procs))
           pivot held; pivot never_held | possibly all(abs(p.x - q.x) < # for p, q in pairs(procs)) and proc("n0").up > 1
-          pair never_held | possibly any(p.lease and q.lease and count(r.up > p.up + # for r in procs) > 1 for p, q in pairs(procs))
-          pair never_held; pair held | possibly any(m.credits > # and any(n.credits != m.credits and n.credits > # for n in inflight) for m in inflight)
+          join never_held | possibly any(p.lease and q.lease and count(r.up > p.up + # for r in procs) > 1 for p, q in pairs(procs))
+          join never_held; join held | possibly any(m.credits > # and any(n.credits != m.credits and n.credits > # for n in inflight) for m in inflight)
+          join held; join never_held | possibly max(p.x for p in procs if p.a) - min(p.up for p in procs if p.b) > # - 3
+          join held; join never_held | possibly max(p.up for p in procs) == min(p.x for p in procs if p.a) + #
+          join held; join never_held | possibly min(p.x for p in procs if p.b) + 4 >= # - max(-p.up for p in procs if p.a)
+          join held; join never_held | possibly sum(p.x for p in procs) > 3 and any(p.up > q.x + # for p, q in pairs(procs))
+          join held; join never_held | possibly count(p.up > q.x + 1 for p, q in pairs(procs)) >= # - 2
           local held | possibly any(m.credits > # and any(n.credits >= m.credits for n in inflight) for m in inflight) or proc("n0").x == #
           sum held | possibly any(sum(q.x for q in procs if q.role == p.role) > # for p in procs)
           blend never_held | possibly count(p.lease for p in procs) * sum(m.credits for m in inflight) > 2 * #
@@ -66,8 +71,9 @@ class ThresholdsTest {
               for (int threshold = 0; threshold < THRESHOLDS; threshold++) {
                 Query query = Queries.parse(template.replace("#", Integer.toString(threshold)));
                 try {
-                  DetectorTest.count(DetectorTest.compare(detector, truth, query), counts);
-                  DetectorTest.compare(withJoins, truth, query);
+                  String written = DetectorTest.compare(detector, truth, query);
+                  String joined = DetectorTest.compare(withJoins, truth, query);
+                  DetectorTest.count(answers.startsWith("join") ? joined : written, counts);
                 } catch (RuntimeException | AssertionError failure) {
                   throw new AssertionError(run + ": " + query.text() + ": " + failure, failure);
                 }

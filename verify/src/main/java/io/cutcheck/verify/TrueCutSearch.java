@@ -55,18 +55,11 @@ record TrueCutSearch(
 
         Attempt joining = share -> joins.trueCut(predicate, joins.allCuts(skew), plan, share);
         Attempt grounding = share -> ground.trueCut(predicate, step, share);
-        yield step instanceof Derivation.Join
-                || sweepsPairs(step)
-                || isPlain(step) && hasPairs(predicate)
+        yield step instanceof Derivation.Join || isPlain(step) && hasPairs(predicate)
             ? either(joining, grounding)
             : either(grounding, joining);
       }
     };
-  }
-
-  /** Whether the engine compared pairs of intervals, for which the checker has only the join. */
-  private static boolean sweepsPairs(Derivation step) {
-    return step instanceof Derivation.PairSweep || parts(step).anyMatch(TrueCutSearch::sweepsPairs);
   }
 
   /** Whether the step tells grounding nothing that it could use. */

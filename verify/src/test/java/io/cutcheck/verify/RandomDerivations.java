@@ -71,9 +71,7 @@ final class RandomDerivations {
           new Derivation.SumSplit(sumId(), random.nextInt(-4, 8), next(depth - 1), next(depth - 1));
       case 6, 7, 8 -> new Derivation.SumBounds(several(2, this::sumBound), next(depth - 1));
       case 9 -> new Derivation.Staircases(several(12, this::staircase), next(depth - 1));
-      case 10 ->
-          new Derivation.CountWeakening(
-              any(List.of(Derivation.Weakening.values())), next(depth - 1));
+      case 10 -> new Derivation.CountWeakening(next(depth - 1));
       case 11 -> {
         int[] starts = random.ints(3, 0, run.length(process) + 1).sorted().distinct().toArray();
         int[] cases = random.ints(starts.length, -1, 2).toArray();

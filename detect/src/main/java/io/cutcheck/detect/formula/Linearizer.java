@@ -76,11 +76,6 @@ public final class Linearizer {
                 || sum.addends().stream().anyMatch(it -> it.term() instanceof InFlightSum));
   }
 
-  /** How many processes send or receive these messages. */
-  public int endpointsOf(InFlightSum flight) {
-    return flight.endpoints(trace).cardinality();
-  }
-
   public Optional<LinearConstraint> of(Formula formula) {
     if (!(formula instanceof Formula.Compare(Relation relation, Term left, Term right))
         || relation == Relation.NOT_EQUAL

@@ -29,20 +29,6 @@ public final class Subformulas {
     };
   }
 
-  /** All that tells this formula or term from another of its class with the same parts. */
-  public static Object numbersOf(Object whole) {
-    return switch (whole) {
-      case Formula.Compare compare -> compare.relation();
-      case Term.Sum sum ->
-          List.of(sum.constant(), sum.addends().stream().map(Term.Addend::factor).toList());
-      case Term.Quotient quotient -> quotient.divisor();
-      case Term.Remainder remainder -> remainder.divisor();
-      case Term.Extreme extreme -> extreme.greatest();
-      case Formula.Local _, Formula.All _, Formula.Any _, Term.Product _, Term.Choice _ -> 0;
-      default -> whole;
-    };
-  }
-
   /** The whole and everything in it, each once, in an order that depends only on their shape. */
   public static List<Object> within(Object whole) {
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());

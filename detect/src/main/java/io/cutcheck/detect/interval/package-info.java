@@ -1,2 +1,2 @@
-/** Must a conjunction of local conditions hold? By overlapping intervals. */
+/** The intervals in which local conditions hold: can two overlap, and must some? */
 package io.cutcheck.detect.interval;

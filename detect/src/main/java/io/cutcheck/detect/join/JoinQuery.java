@@ -58,12 +58,51 @@ public final class JoinQuery {
     return alternatives.stream().anyMatch(this::suitsJoin);
   }
 
-  /** Whether it looks for two or more processes, and has no aggregate inside. */
-  public boolean onlyComparesProcesses() {
-    return alternatives.stream()
+  /** A weaker query, if this has totals over the whole run beside other conditions. */
+  public Optional<JoinQuery> withoutTotals() {
+    return Optional.of(alternatives.stream().flatMap(it -> it.withoutTotals().stream()).toList())
+        .filter(weaker -> !weaker.equals(alternatives))
+        .map(weaker -> new JoinQuery(trace, codes, weaker));
+  }
+
+  /** Whether it relates two processes that it looks for, or reads a few and local conditions. */
+  public boolean isAboutPairs() {
+    return alternatives.stream().anyMatch(JoinQuery::isAboutPairs);
+  }
+
+  private static boolean isAboutPairs(ConjunctiveQuery query) {
+    return query.conditions().stream()
             .anyMatch(
-                it -> it.names().size() + it.namedProcesses().size() > 1 && !it.names().isEmpty())
-        && alternatives.stream().allMatch(it -> Scalars.ignoresCut(Scalars.and(it.conditions())));
+                it -> Scalars.freeNames(it).stream().filter(query.names()::contains).count() > 1)
+        || (query.names().size() > 1 || query.names().size() + query.namedProcesses().size() == 2)
+            && query.conditions().stream().allMatch(it -> Scalars.ignoresCut(it) || isOfAll(it));
+  }
+
+  /** Whether it is a condition that each of some processes must meet alone. */
+  private static boolean isOfAll(Scalar condition) {
+    return Scalars.not(condition) instanceof Scalar.Reduce exception
+        && exception.names().size() == 1
+        && exception.names().getFirst().sort() == BoundName.Sort.CURRENT_STATE
+        && exception.conditions().stream()
+            .allMatch(it -> Scalars.readsOnly(it, exception.names().getFirst()));
+  }
+
+  /** Whether it looks for a process, and compares that with others but with nothing else. */
+  public boolean onlyComparesProcesses() {
+    return alternatives.stream().anyMatch(JoinQuery::comparesWithOthers)
+        && alternatives.stream()
+            .flatMap(ConjunctiveQuery::parts)
+            .flatMap(
+                it -> it instanceof Scalar.Reduce reduce ? reduce.names().stream() : Stream.of())
+            .allMatch(name -> name.sort() == BoundName.Sort.CURRENT_STATE);
+  }
+
+  private static boolean comparesWithOthers(ConjunctiveQuery query) {
+    return !query.names().isEmpty()
+        && (!query.namedProcesses().isEmpty()
+            || query
+                .parts()
+                .anyMatch(it -> it instanceof Scalar.Reduce && !Scalars.freeNames(it).isEmpty()));
   }
 
   /** Whether it has {@code before}, whose meaning would change on any order but the run's. */

@@ -32,11 +32,7 @@ public final class EngineLimits {
   // Each rule's share of those steps, in passes over the run.
 
   public static final int JOIN_PASSES = 1_000;
-  public static final int PAIR_JOIN_PASSES = 10;
-
-  /** The ticks of a skew keep a join's ranges short, while they make the sweep's clocks dear. */
-  public static final int PAIR_JOIN_PASSES_WITH_SKEW = 300;
-
+  public static final int SHORT_JOIN_PASSES = 10;
   public static final int BALANCE_PASSES = 600;
   public static final int LAW_PASSES = 500;
   public static final int INVARIANT_PASSES = 400;
@@ -73,7 +69,6 @@ public final class EngineLimits {
 
   public static final int ALTERNATIVES = 16;
   public static final int DISTRIBUTED_CASES = 4096;
-  public static final long MULTIPLIED_PAIRS = 600_000;
   public static final int PIVOT_CASES = 1024;
   public static final int CONJUNCTS_TRIED_ALONE = 8;
   public static final int STAIRCASE_PROCESSES = 32;

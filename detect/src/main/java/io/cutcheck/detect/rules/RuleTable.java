@@ -22,6 +22,7 @@ import io.cutcheck.detect.rules.join.JoinGoal;
 import io.cutcheck.detect.rules.join.JoinRule;
 import io.cutcheck.detect.rules.join.JoinScheduleRule;
 import io.cutcheck.detect.rules.join.RelationalFormRule;
+import io.cutcheck.detect.rules.join.WeakerJoinRule;
 import io.cutcheck.detect.rules.laws.InvariantRule;
 import io.cutcheck.detect.rules.laws.LawRule;
 import io.cutcheck.detect.rules.laws.WrittenGoal;
@@ -38,8 +39,6 @@ import io.cutcheck.detect.rules.possibly.ExactSumRule;
 import io.cutcheck.detect.rules.possibly.ExclusiveAddendsRule;
 import io.cutcheck.detect.rules.possibly.FactoringRule;
 import io.cutcheck.detect.rules.possibly.FewerConjunctsRule;
-import io.cutcheck.detect.rules.possibly.PairGoal;
-import io.cutcheck.detect.rules.possibly.PairSweepRule;
 import io.cutcheck.detect.rules.possibly.PivotRule;
 import io.cutcheck.detect.rules.possibly.PossiblyGoal;
 import io.cutcheck.detect.rules.possibly.RemainderGoal;
@@ -47,7 +46,6 @@ import io.cutcheck.detect.rules.possibly.SliceRule;
 import io.cutcheck.detect.rules.possibly.StaircaseRule;
 import io.cutcheck.detect.rules.possibly.SumRangeRule;
 import io.cutcheck.detect.rules.possibly.SumRule;
-import io.cutcheck.detect.rules.possibly.TwoSidedRule;
 import io.cutcheck.detect.rules.possibly.WeakeningRule;
 import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
 import io.cutcheck.detect.rules.possibly.WholeFormulaRule;
@@ -69,7 +67,6 @@ public final class RuleTable {
   private static final Class<WholeFormulaGoal> WHOLE = WholeFormulaGoal.class;
   private static final Class<PossiblyGoal> POSSIBLY = PossiblyGoal.class;
   private static final Class<AnyIntervalGoal> INTERVALS = AnyIntervalGoal.class;
-  private static final Class<PairGoal> PAIRS = PairGoal.class;
   private static final Class<ConjunctionGoal> CONJUNCTION = ConjunctionGoal.class;
   private static final Class<RemainderGoal> REMAINDER = RemainderGoal.class;
   private static final Class<DefinitelyGoal> DEFINITELY = DefinitelyGoal.class;
@@ -87,6 +84,7 @@ public final class RuleTable {
               "balance",
               new BalanceRule(),
               "writes it out, in case it is a conservation law"),
+          step(TEXT, "relational", new WeakerJoinRule(), "restates a part of it as a join"),
           step(TEXT, "relational", RelationalFormRule.FIRST, "restates it as a join"),
           step(TEXT, "write out", new WriteOutRule(), "writes the aggregates out for this run"),
           step(TEXT, "relational", RelationalFormRule.OTHERWISE, "restates it as a join"),
@@ -141,11 +139,6 @@ public final class RuleTable {
               new AnyIntervalRule(),
               "looks at each state of each process, and at each message, alone"),
           method(
-              PAIRS,
-              "pair",
-              new PairSweepRule(),
-              "compares every two intervals that can hold at once"),
-          method(
               CONJUNCTION,
               "direct",
               new DirectMessagesRule(),
@@ -155,11 +148,6 @@ public final class RuleTable {
               "linear",
               new EliminationRule(),
               "moves each process past the states that can't be part of a true cut"),
-          step(
-              CONJUNCTION,
-              "two sides",
-              new TwoSidedRule(),
-              "finds that it asks for two intervals at once"),
           step(
               CONJUNCTION,
               "conjuncts",

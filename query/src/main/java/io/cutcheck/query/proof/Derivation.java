@@ -18,7 +18,6 @@ import java.util.List;
 public sealed interface Derivation {
   Derivation BOUNDS = new Bounds();
   Derivation ELIMINATION = new Elimination();
-  Derivation PAIR_SWEEP = new PairSweep();
   Derivation INVARIANT = new Invariant();
   Derivation END_OF_RUN = new EndOfRun();
   Derivation JOIN_AS_WRITTEN = new Join(JoinPlan.AS_WRITTEN);
@@ -46,9 +45,6 @@ public sealed interface Derivation {
    * These are the events that start them, in order.
    */
   record MutualExclusion(int[] starts) implements Derivation {}
-
-  /** Each disjunct needs two intervals at once, and no two that overlap satisfy it. */
-  record PairSweep() implements Derivation {}
 
   /** The engine searched the cuts, in so many steps. The checker searches them again. */
   record Searched(long steps) implements Derivation {}
@@ -83,8 +79,8 @@ public sealed interface Derivation {
   /** Some non-linear parts of sums are replaced by linear ones that are never smaller. */
   record Staircases(List<Staircase> staircases, Derivation rest) implements Derivation {}
 
-  /** Each inequality that counts conditions on several processes is replaced by a weaker one. */
-  record CountWeakening(Weakening weakening, Derivation rest) implements Derivation {}
+  /** Each counted conjunction is replaced by one conjunct about one process or about messages. */
+  record CountWeakening(Derivation rest) implements Derivation {}
 
   /**
    * Each sum of products of two local conditions is written as products of counts, with the same
@@ -101,16 +97,6 @@ public sealed interface Derivation {
 
   /** The predicate is false at the empty cut, and no event can make one of its disjuncts true. */
   record Invariant() implements Derivation {}
-
-  /** The ways to weaken an inequality that has non-linear parts. */
-  enum Weakening {
-    /** Each counted conjunction is replaced by one conjunct about one process or about messages. */
-    LOCAL_PARTS,
-    /**
-     * The linear parts can't reach the bound alone, so some other part is above its least value.
-     */
-    SOME_PART
-  }
 
   /** The steps that show that every schedule passes a cut at which the predicate is true. */
   sealed interface Unavoidable extends Derivation {}

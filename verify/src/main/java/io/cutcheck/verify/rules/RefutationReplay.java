@@ -133,10 +133,7 @@ final class RefutationReplay {
                       open.term(), it.staircases(), open.cuts(), meter)),
               facts);
       case Derivation.CountWeakening it ->
-          replay(
-              it.rest(),
-              open.with(NonLinearRelaxation.ofCounts(open.term(), it.weakening(), meter)),
-              facts);
+          replay(it.rest(), open.with(NonLinearRelaxation.ofCounts(open.term(), meter)), facts);
       default -> {
         GroundTerm term = facts.simplify(open.term(), forms, meter);
         yield term.max() == 0 ? List.of() : List.of(open.with(term));

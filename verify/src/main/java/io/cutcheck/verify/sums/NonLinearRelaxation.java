@@ -1,7 +1,6 @@
 package io.cutcheck.verify.sums;
 
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.Staircase;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.term.GroundTerm;
@@ -9,11 +8,8 @@ import io.cutcheck.verify.term.GroundTerm.Extreme;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Threshold;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
-import io.cutcheck.verify.term.TermBuilder;
 import io.cutcheck.verify.term.TermRewriter;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
 /**
@@ -21,37 +17,21 @@ import java.util.function.UnaryOperator;
  * "and" and "or" are changed, so the result is true wherever the condition is.
  */
 public final class NonLinearRelaxation extends TermRewriter {
-  private final BiFunction<Inequality, TermBuilder, GroundTerm> weaker;
+  /** Gives a part that is never smaller. */
+  private final UnaryOperator<Part> raise;
 
-  private NonLinearRelaxation(BiFunction<Inequality, TermBuilder, GroundTerm> weaker, Meter meter) {
+  private NonLinearRelaxation(UnaryOperator<Part> raise, Meter meter) {
     super(meter);
-    this.weaker = weaker;
+    this.raise = raise;
   }
 
-  public static GroundTerm ofCounts(GroundTerm condition, Derivation.Weakening how, Meter meter) {
-    return switch (how) {
-      case LOCAL_PARTS -> ofParts(condition, NonLinearRelaxation::byOneOperand, meter);
-      case SOME_PART ->
-          new NonLinearRelaxation(NonLinearRelaxation::somePart, meter).rewrite(condition);
-    };
+  public static GroundTerm ofCounts(GroundTerm condition, Meter meter) {
+    return new NonLinearRelaxation(NonLinearRelaxation::byOneOperand, meter).rewrite(condition);
   }
 
   public static GroundTerm ofStaircases(
       GroundTerm condition, List<Staircase> staircases, CutInterval cuts, Meter meter) {
-    return ofParts(condition, new StaircaseCheck(staircases, cuts, meter)::raise, meter);
-  }
-
-  /** {@code raise} gives a part that is never smaller. */
-  private static GroundTerm ofParts(GroundTerm condition, UnaryOperator<Part> raise, Meter meter) {
-    return new NonLinearRelaxation(
-            (inequality, terms) -> {
-              List<Part> parts =
-                  inequality.parts().stream()
-                      .map(it -> it.isLinear() ? it : raise.apply(it))
-                      .toList();
-              return new Inequality(inequality.constant(), parts).toTerm(terms);
-            },
-            meter)
+    return new NonLinearRelaxation(new StaircaseCheck(staircases, cuts, meter)::raise, meter)
         .rewrite(condition);
   }
 
@@ -59,7 +39,10 @@ public final class NonLinearRelaxation extends TermRewriter {
   protected GroundTerm replace(GroundTerm term) {
     if (term instanceof Threshold threshold
         && !Inequality.partsOf(threshold.term()).stream().allMatch(Part::isLinear)) {
-      return weaker.apply(Inequality.of(threshold), terms);
+      Inequality inequality = Inequality.of(threshold);
+      List<Part> parts =
+          inequality.parts().stream().map(it -> it.isLinear() ? it : raise.apply(it)).toList();
+      return new Inequality(inequality.constant(), parts).toTerm(terms);
     }
     return term instanceof Extreme ? withRewrittenOperands(term) : term;
   }
@@ -78,17 +61,5 @@ public final class NonLinearRelaxation extends TermRewriter {
       return new Part(part.factor(), traffic);
     }
     return new Part(part.factor(), first);
-  }
-
-  private static GroundTerm somePart(Inequality inequality, TermBuilder terms) {
-    long most = inequality.constant();
-    List<GroundTerm> above = new ArrayList<>();
-    for (Part part : inequality.parts()) {
-      most = Math.addExact(most, part.isLinear() ? part.max() : part.min());
-      if (!part.isLinear()) {
-        above.add(terms.isAboveLeast(part));
-      }
-    }
-    return most < 0 ? terms.extreme(true, above) : inequality.toTerm(terms);
   }
 }

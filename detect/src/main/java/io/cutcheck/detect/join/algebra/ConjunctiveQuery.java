@@ -83,6 +83,31 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
     return free;
   }
 
+  /**
+   * Weaker queries, without the conditions on sums, extremes or pairs that read none of its names.
+   * A count that must be above 0 still needs some member.
+   */
+  public List<ConjunctiveQuery> withoutTotals() {
+    List<Scalar> weaker =
+        conditions.stream()
+            .map(it -> isTotal(it) ? ScalarComparisons.memberNeededBy(it) : it)
+            .toList();
+    return weaker.equals(conditions)
+        ? List.of(this)
+        : alternativesOf(Scalars.exists(names, weaker));
+  }
+
+  private boolean isTotal(Scalar condition) {
+    return Collections.disjoint(names, Scalars.freeNames(condition))
+        && Scalars.parts(condition)
+            .anyMatch(
+                part ->
+                    part instanceof Scalar.Reduce it
+                        && (it.reduction() != Scalar.Reduction.EXISTS
+                            || it.names().size() > 1
+                            || it.conditions().stream().anyMatch(Scalars::hasAggregate)));
+  }
+
   /** The conditions, and all that is inside them. */
   public Stream<Scalar> parts() {
     return conditions.stream().flatMap(Scalars::parts);

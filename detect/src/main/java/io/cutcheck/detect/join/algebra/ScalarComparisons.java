@@ -18,7 +18,9 @@ final class ScalarComparisons {
     if (isCount(right) && left.equals(Scalar.Literal.FALSE)) {
       return equal(right, left);
     }
-    return Scalars.apply(ScalarOperator.EQUAL, left, right);
+    return areTwoExtremes(aggregatesIn(left, right))
+        ? Scalars.and(List.of(Scalars.not(less(left, right)), Scalars.not(less(right, left))))
+        : Scalars.apply(ScalarOperator.EQUAL, left, right);
   }
 
   static Scalar less(Scalar left, Scalar right) {
@@ -28,12 +30,51 @@ final class ScalarComparisons {
     if (isCount(left) && right.equals(Scalar.Literal.TRUE)) {
       return Scalars.not(isPositive(left));
     }
-    if (!Scalars.hasAggregate(left)) {
-      return byMembers(right, true, value -> Scalars.apply(ScalarOperator.LESS, left, value));
+    List<Scalar> aggregates = aggregatesIn(left, right);
+    if (aggregates.size() > 1 && !areTwoExtremes(aggregates) && !isOneNest(aggregates)) {
+      return Scalars.apply(ScalarOperator.LESS, left, right);
     }
-    return Scalars.hasAggregate(right)
-        ? Scalars.apply(ScalarOperator.LESS, left, right)
-        : byMembers(left, false, value -> Scalars.apply(ScalarOperator.LESS, value, right));
+    return byMembers(
+        left,
+        false,
+        low -> byMembers(right, true, high -> Scalars.apply(ScalarOperator.LESS, low, high)));
+  }
+
+  /** That a count has some member, if the condition is false without one; otherwise true. */
+  static Scalar memberNeededBy(Scalar condition) {
+    boolean negated = condition instanceof Scalar.Apply it && it.operator() == ScalarOperator.NOT;
+    if ((negated ? Scalars.not(condition) : condition)
+        instanceof Scalar.Apply(ScalarOperator operator, List<Scalar> sides)) {
+      for (Scalar count : sides.stream().filter(ScalarComparisons::isCount).toList()) {
+        List<Scalar> empty =
+            sides.stream().map(it -> it == count ? Scalar.Literal.FALSE : it).toList();
+        if (Scalars.apply(operator, empty).equals(new Scalar.Literal(negated ? 1 : 0))) {
+          return isPositive(count);
+        }
+      }
+    }
+    return Scalar.Literal.TRUE;
+  }
+
+  /** As in a spread. Each extreme doubles a test, and copies any other aggregate in it. */
+  private static boolean areTwoExtremes(List<Scalar> aggregates) {
+    return aggregates.size() == 2 && aggregates.stream().allMatch(ScalarComparisons::isExtreme);
+  }
+
+  private static boolean isOneNest(List<Scalar> aggregates) {
+    return aggregatesIn(aggregates.getFirst(), Scalar.Literal.TRUE).size() == aggregates.size();
+  }
+
+  /** Outermost first. */
+  private static List<Scalar> aggregatesIn(Scalar left, Scalar right) {
+    return Stream.concat(Scalars.parts(left), Scalars.parts(right))
+        .filter(Scalar.Reduce.class::isInstance)
+        .toList();
+  }
+
+  private static boolean isExtreme(Scalar scalar) {
+    return scalar instanceof Scalar.Reduce(Scalar.Reduction reduction, _, _, _)
+        && (reduction == Scalar.Reduction.MAX || reduction == Scalar.Reduction.MIN);
   }
 
   /**
@@ -41,9 +82,7 @@ final class ScalarComparisons {
    * or a minimum, give or take plain terms, some member or every member must pass it.
    */
   private static Scalar byMembers(Scalar value, boolean gains, UnaryOperator<Scalar> test) {
-    if (value instanceof Scalar.Reduce extreme
-        && (extreme.reduction() == Scalar.Reduction.MAX
-            || extreme.reduction() == Scalar.Reduction.MIN)) {
+    if (value instanceof Scalar.Reduce extreme && isExtreme(extreme)) {
       return gains == (extreme.reduction() == Scalar.Reduction.MAX)
           ? someMemberOrZero(extreme, member -> byMembers(member, gains, test))
           : Scalars.not(
@@ -51,17 +90,14 @@ final class ScalarComparisons {
     }
     if (value instanceof Scalar.Apply(ScalarOperator operator, List<Scalar> terms)
         && (operator == ScalarOperator.ADD || operator == ScalarOperator.SUBTRACT)) {
-      Scalar first = terms.getFirst();
-      Scalar last = terms.getLast();
-      if (Scalars.hasAggregate(first) && !Scalars.hasAggregate(last)) {
-        return byMembers(first, gains, it -> test.apply(Scalars.apply(operator, it, last)));
-      }
-      if (Scalars.hasAggregate(last) && !Scalars.hasAggregate(first)) {
-        return byMembers(
-            last,
-            gains == (operator == ScalarOperator.ADD),
-            it -> test.apply(Scalars.apply(operator, first, it)));
-      }
+      return byMembers(
+          terms.getFirst(),
+          gains,
+          first ->
+              byMembers(
+                  terms.getLast(),
+                  gains == (operator == ScalarOperator.ADD),
+                  last -> test.apply(Scalars.apply(operator, first, last))));
     }
     return test.apply(value);
   }

@@ -35,18 +35,17 @@ public enum RelationalFormRule implements Rule<SymbolicGoal> {
   }
 
   /**
-   * Bounds alone drop most pairs of processes, long before they could all be written out. Where
-   * they don't, the pair sweep is the better method, so the join gets only a short turn.
+   * Written out, a question about pairs of processes has a case for each pair, so it needs the
+   * join. Bounds alone often settle one that compares each process with many others, so the join
+   * gets a short turn. For {@code definitely}, the rules for formulas are better at both.
    */
   private int passesFor(JoinQuery query, SymbolicGoal goal) {
-    if (query.suitsJoin() == (this == FIRST)) {
+    boolean possibly = goal.modality() == Modality.POSSIBLY;
+    if ((query.suitsJoin() || possibly && query.isAboutPairs()) == (this == FIRST)) {
       return EngineLimits.JOIN_PASSES;
     }
-    if (this != FIRST || goal.modality() != Modality.POSSIBLY || !query.onlyComparesProcesses()) {
-      return 0;
-    }
-    return goal.order().trace().ticked().isPresent()
-        ? EngineLimits.PAIR_JOIN_PASSES_WITH_SKEW
-        : EngineLimits.PAIR_JOIN_PASSES;
+    return this == FIRST && possibly && query.onlyComparesProcesses()
+        ? EngineLimits.SHORT_JOIN_PASSES
+        : 0;
   }
 }

@@ -1,6 +1,6 @@
 package io.cutcheck.detect.rules.possibly;
 
-import io.cutcheck.detect.pair.Intervals;
+import io.cutcheck.detect.interval.Intervals;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;

@@ -8,11 +8,9 @@ import io.cutcheck.detect.formula.Normaliser;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.formula.TermFactory;
-import io.cutcheck.detect.pair.Intervals;
+import io.cutcheck.detect.interval.Intervals;
 import io.cutcheck.detect.plan.PlanningContext;
-import io.cutcheck.detect.range.Range;
 import io.cutcheck.query.Relation;
-import io.cutcheck.query.proof.Derivation;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -20,19 +18,17 @@ import java.util.Map;
 
 /**
  * Weakens the inequalities that count conditions on several processes each, such as "two leaders
- * with this term". {@link Derivation.Weakening} lists the ways.
+ * with this term". Each is replaced by one of its conjuncts, about one process or about messages.
  */
 final class CountWeakener {
 
   private static final double GREATEST_MAGNITUDE = 0x1p58;
 
-  private final Derivation.Weakening way;
   private final PlanningContext context;
   private final TermFactory terms;
   private final Map<Formula, Formula> done = new IdentityHashMap<>();
 
-  CountWeakener(Derivation.Weakening way, PlanningContext context) {
-    this.way = way;
+  CountWeakener(PlanningContext context) {
     this.context = context;
     this.terms = context.terms();
   }
@@ -75,10 +71,7 @@ final class CountWeakener {
       return comparison;
     }
     int sign = comparison.relation() == Relation.AT_MOST ? -1 : 1;
-    Formula weaker =
-        way == Derivation.Weakening.LOCAL_PARTS
-            ? localParts(sign, sum, bound)
-            : someAddend(sign, sum, bound);
+    Formula weaker = localParts(sign, sum, bound);
     return weaker == null ? comparison : weaker;
   }
 
@@ -115,23 +108,5 @@ final class CountWeakener {
       }
     }
     return null;
-  }
-
-  private Formula someAddend(int sign, Term.Sum sum, long bound) {
-    long unhelped = sign * sum.constant();
-    List<Formula> helps = new ArrayList<>();
-    for (Addend addend : sum.addends()) {
-      Range range = terms.rangeOf(addend.term()).times(sign * addend.factor());
-      unhelped += Linearizer.isLinear(addend) ? range.greatest() : range.least();
-    }
-    if (unhelped >= sign * bound) {
-      return null;
-    }
-    for (Addend addend : sum.addends()) {
-      if (!Linearizer.isLinear(addend)) {
-        helps.add(context.normaliser().offWorst(sign, addend));
-      }
-    }
-    return context.formulas().any(helps);
   }
 }

@@ -6,6 +6,8 @@ import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,17 +19,22 @@ public final class DistributionRule implements Rule<ConjunctionGoal> {
   @Override
   public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
     List<Formula> parts = FormulaFactory.conjuncts(goal.formula());
-    int place = ClassifiedDisjuncts.smallestDisjunction(parts);
-    if (place < 0 || ClassifiedDisjuncts.products(parts) > EngineLimits.DISTRIBUTED_CASES) {
+    List<Formula> choices = parts.stream().filter(Formula.Any.class::isInstance).toList();
+    double products =
+        choices.stream().mapToDouble(DistributionRule::sizeOf).reduce(1, (a, b) -> a * b);
+    if (choices.isEmpty() || products > EngineLimits.DISTRIBUTED_CASES) {
       return Optional.empty();
     }
-    List<Formula> disjuncts = FormulaFactory.disjuncts(parts.get(place));
-    List<Formula> choices = ClassifiedDisjuncts.split(parts, place, context.formulas());
+    Formula smallest = Collections.min(choices, Comparator.comparingInt(DistributionRule::sizeOf));
     CaseList cases = new CaseList(goal.possibly(), context);
-    for (int i = 0; i < choices.size(); i++) {
-      PossiblyGoal choice = goal.possibly().about(choices.get(i));
-      cases.add(disjuncts.get(i), () -> choice);
+    for (Formula disjunct : FormulaFactory.disjuncts(smallest)) {
+      List<Formula> chosen = parts.stream().map(it -> it == smallest ? disjunct : it).toList();
+      cases.add(disjunct, () -> goal.possibly().about(context.formulas().all(chosen)));
     }
     return Optional.of(cases.solve());
+  }
+
+  private static int sizeOf(Formula disjunction) {
+    return FormulaFactory.disjuncts(disjunction).size();
   }
 }

@@ -15,16 +15,13 @@ import java.util.Optional;
 public final class WeakeningRule implements Rule<WholeFormulaGoal> {
   @Override
   public Optional<Conclusion> apply(WholeFormulaGoal goal, PlanningContext context) {
-    PossiblyGoal original = PossiblyGoal.of(goal.order(), goal.formula());
-    for (Derivation.Weakening way : Derivation.Weakening.values()) {
-      Formula weaker = new CountWeakener(way, context).of(goal.formula());
-      if (weaker != goal.formula()) {
-        Conclusion conclusion = context.solve(original.about(weaker));
-        if (original.isSettledBy(conclusion, context)) {
-          return Optional.of(conclusion.under(rest -> new Derivation.CountWeakening(way, rest)));
-        }
-      }
+    Formula weaker = new CountWeakener(context).of(goal.formula());
+    if (weaker == goal.formula()) {
+      return Optional.empty();
     }
-    return Optional.empty();
+    PossiblyGoal original = PossiblyGoal.of(goal.order(), goal.formula());
+    return Optional.of(context.solve(original.about(weaker)))
+        .filter(conclusion -> original.isSettledBy(conclusion, context))
+        .map(conclusion -> conclusion.under(Derivation.CountWeakening::new));
   }
 }

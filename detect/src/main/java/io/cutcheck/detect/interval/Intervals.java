@@ -1,4 +1,4 @@
-package io.cutcheck.detect.pair;
+package io.cutcheck.detect.interval;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
@@ -54,27 +54,25 @@ public final class Intervals {
     }
   }
 
-  /** Adds the states from one up to another, and says whether any cut has one of them. */
-  boolean addStates(int process, int from, int to) {
+  /** Adds the states from one up to another. */
+  private void addStates(int process, int from, int to) {
     Events events = order.events();
-    return add(
+    add(
         from == 0 ? NO_EVENT : events.event(process, from),
         to == Integer.MAX_VALUE ? NO_EVENT : events.event(process, to));
   }
 
-  boolean addMessage(int message) {
+  private void addMessage(int message) {
     Messages messages = order.trace().messages();
     int receive = messages.receiveEvent(message);
-    return add(messages.sendEvent(message), receive == Messages.LOST ? NO_EVENT : receive);
+    add(messages.sendEvent(message), receive == Messages.LOST ? NO_EVENT : receive);
   }
 
-  private boolean add(int start, int end) {
-    if (rankOf(start, EventOrder.BEFORE) >= rankOf(end, EventOrder.AFTER)) {
-      return false;
+  private void add(int start, int end) {
+    if (rankOf(start, EventOrder.BEFORE) < rankOf(end, EventOrder.AFTER)) {
+      starts.add(start);
+      ends.add(end);
     }
-    starts.add(start);
-    ends.add(end);
-    return true;
   }
 
   public int size() {

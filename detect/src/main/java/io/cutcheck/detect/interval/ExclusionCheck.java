@@ -1,4 +1,4 @@
-package io.cutcheck.detect.pair;
+package io.cutcheck.detect.interval;
 
 import io.cutcheck.detect.order.BackwardWalk;
 import java.util.Optional;
