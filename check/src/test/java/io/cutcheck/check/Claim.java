@@ -7,6 +7,7 @@ import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Proof;
+import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.ReportVerifier;
 import io.cutcheck.verify.Verifier;
@@ -20,11 +21,10 @@ import java.util.function.Function;
 /**
  * A verdict to put before the checker, and whether it is true.
  *
- * @param recipe says how to make the run again
  * @param logs if present, the claim goes through {@code verify}, and so the checker's own reader
  */
 public record Claim(
-    String recipe,
+    RandomRun run,
     Trace trace,
     Optional<Path> logs,
     Question question,
@@ -73,6 +73,10 @@ public record Claim(
   public String toString() {
     return "the %s claim %s of %s, with skew %s, on %s"
         .formatted(
-            isTrue, outcome.status().word(), question.query().text(), question.skew(), recipe);
+            isTrue,
+            outcome.status().word(),
+            question.query().text(),
+            question.skew(),
+            run.recipe());
   }
 }

@@ -50,7 +50,7 @@ final class ClaimCorpus {
     misses = new NearMisses(random);
   }
 
-  /** The first rounds, and those later ones in which a planted bug once escaped. */
+  /** The first rounds, and three later ones in which a planted bug once escaped. */
   static List<Claim> committed(Path scratch) {
     return ofRounds(
         IntStream.concat(IntStream.range(0, FIRST_ROUNDS), IntStream.of(5002, 5008, 5015)),

@@ -22,13 +22,26 @@ final class LoweredThresholds {
   /** A threshold is known by its name. */
   private static final Pattern THRESHOLD =
       Pattern.compile(
-          "(static final (?:int|long) (?!%s\\b)(?:%s)\\w* =\\s*)[0-9][^;]*;"
+          "(static final (?:int|long) (?!%s\\b)(?:%s)\\w* =\\s*)[0-9(][^;]*;"
               .formatted(
                   // Past these the checker does not take another way, but gives up.
                   "(?:MAX_SIZE|MAX_STORED|MOST_ENTRIES|MOST_DEPTH|MOST_DIGITS)",
-                  "MOST_|MAX_|MANY_|FEW|SMALL|SHORT|LONGEST|LARGE|DENSE|BATCH|BLOCK|CLOCK_|CACHED|\\w*_REMEMBER"));
+                  "MOST_|MAX_|MANY_|FEW|SMALL|SHORT|LONGEST|LARGE|DENSE|BATCH|BLOCK|CLOCK_|CACHED|HEAVIEST|\\w*_REMEMBER|\\w*_SHARE|MAP_BITS|NEARNESS_BITS"));
 
   private LoweredThresholds() {}
+
+  /** The names of all classes of the checker, in order. */
+  static List<String> classesIn(Path folder) throws IOException {
+    Path classes = folder.resolve("classes");
+    try (Stream<Path> files = Files.walk(classes)) {
+      return files
+          .map(file -> classes.relativize(file).toString())
+          .filter(name -> name.endsWith(".class"))
+          .map(name -> name.replaceFirst("\\.class$", "").replace('/', '.'))
+          .sorted()
+          .toList();
+    }
+  }
 
   /** The loader has only the class files of the checker. */
   static ClassLoader compileInto(Path folder) throws IOException {

@@ -47,10 +47,10 @@ final class NearMisses {
   private final Random random;
 
   /** {@code logs} is where it has been written, if its claims are to go through {@code verify}. */
-  record Subject(String recipe, Trace trace, Checker checker, Optional<Path> logs) {
+  record Subject(RandomRun run, Trace trace, Checker checker, Optional<Path> logs) {
     static Subject of(RandomRun run, Optional<Path> logs) {
       Trace trace = run.trace();
-      return new Subject(run.recipe(), trace, new Checker(trace), logs);
+      return new Subject(run, trace, new Checker(trace), logs);
     }
   }
 
@@ -136,7 +136,7 @@ final class NearMisses {
     Question question = Question.adHoc(query).withSkew(skew).withBudget(BUDGET);
     Verdict verdict = subject.checker.check(question, WITH_PROOFS);
     if (verdict.status() == Status.FAILED) {
-      throw new AssertionError(verdict.toJson() + " on " + subject.recipe);
+      throw new AssertionError(verdict.toJson() + " on " + subject.run.recipe());
     }
     return Optional.of(new Answer(subject, question, verdict))
         .filter(_ -> verdict.status().isDecided());
@@ -235,6 +235,6 @@ final class NearMisses {
     Subject subject = about.subject;
     claims.add(
         new Claim(
-            subject.recipe, subject.trace, subject.logs, about.question, outcome, proof, isTrue));
+            subject.run, subject.trace, subject.logs, about.question, outcome, proof, isTrue));
   }
 }

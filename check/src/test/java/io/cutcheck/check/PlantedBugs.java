@@ -122,10 +122,10 @@ public final class PlantedBugs {
     return new Trial<>(result, thread.reached, mostSites - thread.sitesLeft, thread.sitesLeft < 0);
   }
 
-  /** Applies the function to all items, on up to eight {@link TrialThread}s. */
+  /** Applies the function to all items, on {@link TrialThread}s: eight, or half the cores. */
   static <T, R> List<R> onTrialThreads(List<T> items, Function<T, R> function) {
-    int threads =
-        Math.min(Integer.getInteger("threads", 8), Runtime.getRuntime().availableProcessors());
+    int cores = Runtime.getRuntime().availableProcessors();
+    int threads = Integer.getInteger("threads", Math.clamp(8, cores / 2, cores));
     try (var pool = Executors.newFixedThreadPool(threads, TrialThread::new)) {
       return items.stream()
           .map(item -> CompletableFuture.supplyAsync(() -> function.apply(item), pool))
@@ -134,6 +134,23 @@ public final class PlantedBugs {
           .map(CompletableFuture::join)
           .toList();
     }
+  }
+
+  /** Runs the static initialisers of these classes of a copy, with no bug. */
+  static void initialise(List<String> classes, ClassLoader copy) {
+    onTrialThreads(
+        List.of(copy),
+        _ -> {
+          ((TrialThread) Thread.currentThread()).sitesLeft = Long.MAX_VALUE;
+          for (String name : classes) {
+            try {
+              Class.forName(name, true, copy);
+            } catch (ClassNotFoundException e) {
+              throw new AssertionError(e);
+            }
+          }
+          return copy;
+        });
   }
 
   public static int plusOne(int value, int site) {
