@@ -85,6 +85,19 @@ class CheckCommandTest {
     return cutcheck("check", run, "--suite", suite(queries), "--budget", "1_000").exit();
   }
 
+  /** The sum is a cube at every cut, so none of those that are tried is a witness. */
+  @Test
+  void aQueryThatNoBudgetDecidesSuggestsNone() throws IOException {
+    Path wide = Files.createDirectory(folder.resolve("wide"));
+    for (int process = 0; process < 130; process++) {
+      Files.writeString(wide.resolve("p" + process + ".jsonl"), "{\"set\":{\"x\":1}}\n");
+    }
+    String query = "possibly sum(p.x * q.x * r.x for p in procs for q in procs for r in procs) == 7";
+    Ran ran = cutcheck("check", wide, "--query", query, "--budget", "1000");
+    assertThat(ran.exit()).isEqualTo(3);
+    assertThat(ran.out()).contains("whatever the budget").doesNotContain("Try a budget");
+  }
+
   @Test
   void strictTurnsEitherKindOfWarningIntoExitTwo() throws IOException {
     String typo = "possibly any(m.kind == \"grnat\" for m in inflight)";
