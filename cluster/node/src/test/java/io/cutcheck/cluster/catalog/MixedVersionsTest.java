@@ -9,8 +9,10 @@ import io.cutcheck.cluster.simulation.SimulatedCluster;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Does to a run's znode what version 1.0 does. {@code scripts/test-upgrade} uses a real one. */
+@Isolated
 class MixedVersionsTest {
   private static final String PATH = CatalogPaths.run("r");
   private static final RunAnnotations SAID =

@@ -23,8 +23,10 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Submitting, cancelling and taking over jobs, while nodes, links and ZooKeeper fail. */
+@Isolated
 class JobHistoriesTest {
   private static final List<String> NODES = List.of("a", "b", "c", "d");
   private static final List<String> RUNS = List.of("r0", "r1", "r2", "r3", "r4");

@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
+@Isolated
 class JobStealerTest {
   private static final int JOBS = 120;
   private static final Duration JOB_TIME = Duration.ofSeconds(2);

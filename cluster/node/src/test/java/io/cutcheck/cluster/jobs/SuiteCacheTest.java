@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
+@Isolated
 class SuiteCacheTest {
   @Test
   void aNameThatGetsAnotherTextAfterARestoreIsReadAgain() {

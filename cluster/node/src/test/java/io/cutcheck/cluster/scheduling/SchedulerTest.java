@@ -9,10 +9,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /**
  * The rules of admission and of sharing cores, in virtual time. A full-size run takes 30 of 100.
  */
+@Isolated
 class SchedulerTest {
   private static final long MEMORY = 100;
   private static final long FULL_SIZE = 30;

@@ -17,7 +17,9 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
+@Isolated
 class HelperRecruiterTest {
   private static final SearchInvitation INVITATION =
       new SearchInvitation(

@@ -7,8 +7,10 @@ import java.time.Duration;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** A search's units in virtual time, with workers that are slow, fail, or never answer. */
+@Isolated
 class PendingUnitsTest {
   private static final int UNITS = 30;
 

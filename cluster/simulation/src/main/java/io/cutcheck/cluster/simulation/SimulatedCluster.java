@@ -57,8 +57,9 @@ public final class SimulatedCluster {
 
   /**
    * Plays so many histories, one after the other: side by side they would wait for each other in
-   * libraries' locks, and no longer repeat. {@code -Dseed} sets the first seed, and {@code
-   * -Dhistories} their number.
+   * libraries' locks, and no longer repeat. Any other test can hold such a lock too, while virtual
+   * time runs on, so a test class that plays histories must be {@code @Isolated}. {@code -Dseed}
+   * sets the first seed, and {@code -Dhistories} their number.
    */
   public static void playMany(int histories, Scenario scenario) {
     long first = Long.getLong("seed", 0);

@@ -11,8 +11,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Two clusters, which share no ZooKeeper, are given the same bucket. */
+@Isolated
 class BucketOwnershipTest {
   private static final Duration FORTNIGHT = Duration.ofDays(14);
   private static final Duration A_MINUTE = Duration.ofMinutes(1);

@@ -10,10 +10,12 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that passes an upload on becomes a replica from its own file, if that is sound. */
+@Isolated
 class ForwardedCopyTest {
   private static final byte[] TAR = {1, 2, 3};
 

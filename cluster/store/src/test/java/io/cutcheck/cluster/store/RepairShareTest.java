@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** How fast lost copies come back, in virtual time. A busy node moves one run in two seconds. */
+@Isolated
 class RepairShareTest {
   private static final int NODES = 6;
   private static final int RUNS = 120;

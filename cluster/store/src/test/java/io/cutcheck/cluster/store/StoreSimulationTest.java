@@ -23,11 +23,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Repair, clean-up, retention and recovery, each on many seeded histories in virtual time. */
 @Tag("long")
+@Isolated
 class StoreSimulationTest {
   private static final Duration FORTNIGHT = Duration.ofDays(14);
 
