@@ -28,6 +28,7 @@
     <module>view</module>
     <module>cluster</module>
     <module>cli</module>
+    <module>lint</module>
   </modules>
 
   <properties>
@@ -36,9 +37,11 @@
     <format.flags>--dry-run --set-exit-if-changed</format.flags>
     <!-- Long fuzzing and planted bugs run only in the profile "long". -->
     <excludedGroups>long</excludedGroups>
-    <!-- How test classes run: in most modules, and in those whose tests start real nodes. -->
+    <!-- How tests run: in most modules, and in those whose tests start real nodes. -->
     <test.classes>concurrent</test.classes>
+    <test.methods>concurrent</test.methods>
     <test.classes.with.nodes>concurrent</test.classes.with.nodes>
+    <test.threads.a.core>0.5</test.threads.a.core>
   </properties>
 
   <dependencyManagement>
@@ -181,6 +184,26 @@
             <skip>true</skip>
           </configuration>
         </plugin>
+        <!-- For lint and cli. -->
+        <plugin>
+          <artifactId>maven-pmd-plugin</artifactId>
+          <version>3.28.0</version>
+          <configuration>
+            <rulesets>
+              <ruleset>${maven.multiModuleProjectDirectory}/scripts/pmd.xml</ruleset>
+            </rulesets>
+            <targetJdk>25</targetJdk>
+            <printFailingErrors>true</printFailingErrors>
+            <linkXRef>false</linkXRef>
+          </configuration>
+          <executions>
+            <execution>
+              <goals>
+                <goal>check</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
         <!-- These two are for the libraries that users depend on. -->
         <plugin>
           <artifactId>maven-source-plugin</artifactId>
@@ -269,6 +292,10 @@
           <compilerArgs>
             <arg>-Xlint:all,-processing,-serial,-classfile,-path</arg>
             <arg>-Werror</arg>
+            <!-- A forked compiler lives for seconds, which is too short to gain from more. -->
+            <arg>-J-XX:TieredStopAtLevel=1</arg>
+            <arg>-J-XX:+UseSerialGC</arg>
+            <arg>-J-Xms512m</arg>
           </compilerArgs>
         </configuration>
       </plugin>
@@ -278,12 +305,13 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <!-- A thread for every four cores. Several JVMs would need Maven itself to run on Java 25. -->
+          <!-- Threads, since several JVMs would need Maven itself to run on Java 25. -->
           <properties>
             <configurationParameters>
               junit.jupiter.execution.parallel.enabled=true
               junit.jupiter.execution.parallel.mode.classes.default=${test.classes}
-              junit.jupiter.execution.parallel.config.dynamic.factor=0.25
+              junit.jupiter.execution.parallel.mode.default=${test.methods}
+              junit.jupiter.execution.parallel.config.dynamic.factor=${test.threads.a.core}
               junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor=1
             </configurationParameters>
           </properties>
@@ -318,25 +346,6 @@
           </execution>
         </executions>
       </plugin>
-      <plugin>
-        <artifactId>maven-pmd-plugin</artifactId>
-        <version>3.28.0</version>
-        <configuration>
-          <rulesets>
-            <ruleset>${maven.multiModuleProjectDirectory}/scripts/pmd.xml</ruleset>
-          </rulesets>
-          <targetJdk>25</targetJdk>
-          <printFailingErrors>true</printFailingErrors>
-          <linkXRef>false</linkXRef>
-        </configuration>
-        <executions>
-          <execution>
-            <goals>
-              <goal>check</goal>
-            </goals>
-          </execution>
-        </executions>
-      </plugin>
     </plugins>
   </build>
 
@@ -347,6 +356,7 @@
         <excludedGroups/>
         <!-- The long tests of faults fill the machine. Only those that ask for it run side by side. -->
         <test.classes.with.nodes>same_thread</test.classes.with.nodes>
+        <test.threads.a.core>0.25</test.threads.a.core>
       </properties>
     </profile>
     <profile>

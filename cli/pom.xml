@@ -10,6 +10,7 @@
 
   <properties>
     <test.classes>${test.classes.with.nodes}</test.classes>
+    <test.methods>same_thread</test.methods>
   </properties>
 
   <dependencies>
@@ -65,6 +66,9 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-pmd-plugin</artifactId>
+      </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>

@@ -27,6 +27,7 @@
 
   <properties>
     <test.classes>${test.classes.with.nodes}</test.classes>
+    <test.methods>same_thread</test.methods>
   </properties>
 
   <dependencyManagement>

@@ -23,17 +23,16 @@ import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
-import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** From logs and query text to verdicts. A failing property prints the seed that repeats it. */
+/** From logs and query text to verdicts. A random test that fails prints its seed. */
 class CheckerTest {
   private static final CheckOptions WITH_PROOFS = CheckOptions.DEFAULT.withProofs(true);
 
@@ -82,36 +81,41 @@ class CheckerTest {
     assertThat(new String(verdict.toBytes(), UTF_8)).contains("confirmed in full");
   }
 
-  @Property(tries = 400, shrinking = ShrinkingMode.OFF)
-  void tinyRunsGetTheVerdictsOfBruteForce(@ForAll long seed) throws IOException {
-    compareWithBruteForce(RandomRuns.tiny(seed), questions(seed, 40));
+  @Test
+  void tinyRunsGetTheVerdictsOfBruteForce() {
+    forRandomSeeds(400, seed -> compareWithBruteForce(RandomRuns.tiny(seed), questions(seed, 40)));
   }
 
-  @Property(tries = 30, shrinking = ShrinkingMode.OFF)
-  void smallRunsGetTheVerdictsOfBruteForce(@ForAll long seed) throws IOException {
-    compareWithBruteForce(RandomRuns.small(seed), questions(seed, 20));
+  @Test
+  void smallRunsGetTheVerdictsOfBruteForce() {
+    forRandomSeeds(30, seed -> compareWithBruteForce(RandomRuns.small(seed), questions(seed, 20)));
   }
 
-  @Property(tries = 300, shrinking = ShrinkingMode.OFF)
-  void aDefinitelyWarnsExactlyIfItIsTrueAtTheEmptyCut(@ForAll long seed) {
-    Trace trace = RandomRuns.tiny(seed).trace();
-    Checker checker = new Checker(trace);
-    RandomQueries queries = new RandomQueries(seed);
-    for (int i = 0; i < 10; i++) {
-      Question question = Question.adHoc("definitely " + queries.predicate());
-      boolean atStart =
-          new BruteForce(trace).isTrue(question.query(), new int[trace.processNames().size()]);
-      assertThat(
-              checker
-                  .check(question, CheckOptions.DEFAULT)
-                  .warnings()
-                  .toString()
-                  .contains("empty cut"))
-          .as(question.query().text())
-          .isEqualTo(atStart);
-      assertThat(checker.explain(question, SafePoint.ON_INTERRUPT).warnings())
-          .isEqualTo(checker.check(question, CheckOptions.DEFAULT).warnings());
-    }
+  @Test
+  void aDefinitelyWarnsExactlyIfItIsTrueAtTheEmptyCut() {
+    forRandomSeeds(
+        300,
+        seed -> {
+          Trace trace = RandomRuns.tiny(seed).trace();
+          Checker checker = new Checker(trace);
+          RandomQueries queries = new RandomQueries(seed);
+          for (int i = 0; i < 10; i++) {
+            Question question = Question.adHoc("definitely " + queries.predicate());
+            boolean atStart =
+                new BruteForce(trace)
+                    .isTrue(question.query(), new int[trace.processNames().size()]);
+            assertThat(
+                    checker
+                        .check(question, CheckOptions.DEFAULT)
+                        .warnings()
+                        .toString()
+                        .contains("empty cut"))
+                .as(question.query().text())
+                .isEqualTo(atStart);
+            assertThat(checker.explain(question, SafePoint.ON_INTERRUPT).warnings())
+                .isEqualTo(checker.check(question, CheckOptions.DEFAULT).warnings());
+          }
+        });
   }
 
   @ParameterizedTest
@@ -176,16 +180,35 @@ class CheckerTest {
     }
   }
 
-  @Property(tries = 30, shrinking = ShrinkingMode.OFF)
-  void aVerdictDependsNeitherOnThreadsNorOnWhatWasAskedBefore(@ForAll long seed) {
-    Trace trace = RandomRuns.medium(seed).trace();
-    CheckOptions options = CheckOptions.DEFAULT.withBudget(300_000);
-    CheckOptions parallel = options.withWorkers(Workers.threads(4));
-    Checker shared = new Checker(trace);
-    for (Question question : questions(seed, 30)) {
-      assertThat(shared.check(question, parallel).withoutStats().toJson())
-          .isEqualTo(new Checker(trace).check(question, options).withoutStats().toJson());
-    }
+  @Test
+  void aVerdictDependsNeitherOnThreadsNorOnWhatWasAskedBefore() {
+    forRandomSeeds(
+        30,
+        seed -> {
+          Trace trace = RandomRuns.medium(seed).trace();
+          CheckOptions options = CheckOptions.DEFAULT.withBudget(300_000);
+          CheckOptions parallel = options.withWorkers(Workers.threads(4));
+          Checker shared = new Checker(trace);
+          for (Question question : questions(seed, 30)) {
+            assertThat(shared.check(question, parallel).withoutStats().toJson())
+                .isEqualTo(new Checker(trace).check(question, options).withoutStats().toJson());
+          }
+        });
+  }
+
+  /** On all cores, which jqwik's properties can't use. */
+  private static void forRandomSeeds(int count, ThrowingConsumer<Long> test) {
+    new Random()
+        .longs(count)
+        .parallel()
+        .forEach(
+            seed -> {
+              try {
+                test.accept(seed);
+              } catch (Throwable failure) {
+                throw new AssertionError("with the seed " + seed + ": " + failure, failure);
+              }
+            });
   }
 
   private static List<Question> questions(long seed, int count) {

@@ -92,7 +92,8 @@ class CheckCommandTest {
     for (int process = 0; process < 130; process++) {
       Files.writeString(wide.resolve("p" + process + ".jsonl"), "{\"set\":{\"x\":1}}\n");
     }
-    String query = "possibly sum(p.x * q.x * r.x for p in procs for q in procs for r in procs) == 7";
+    String query =
+        "possibly sum(p.x * q.x * r.x for p in procs for q in procs for r in procs) == 7";
     Ran ran = cutcheck("check", wide, "--query", query, "--budget", "1000");
     assertThat(ran.exit()).isEqualTo(3);
     assertThat(ran.out()).contains("whatever the budget").doesNotContain("Try a budget");

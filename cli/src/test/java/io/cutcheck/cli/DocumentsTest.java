@@ -28,6 +28,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Runs the documents' examples. A block tagged {@code file=PATH} is saved; in a {@code console}
  * block the lines after "$ " are run by bash, and must print the rest, in which "..." is any text.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class DocumentsTest {
   @TempDir private Path folder;
 
