@@ -10,7 +10,6 @@ import io.cutcheck.detect.search.ledger.WorkTotals;
 import io.cutcheck.detect.search.levels.LevelSearch;
 import io.cutcheck.detect.search.program.InputHistories;
 import io.cutcheck.detect.search.program.Program;
-import io.cutcheck.detect.search.program.ValueSets;
 import io.cutcheck.detect.search.walk.BeamSearch;
 import io.cutcheck.detect.search.walk.SimulatedAnnealing;
 import io.cutcheck.detect.search.walk.WitnessSweeps;
@@ -46,10 +45,7 @@ public final class Search {
     Program whole = Program.compile(order, formula, given.planning().safePoint());
     Program program = whole.projected();
     InputHistories tracks = new InputHistories(program);
-    if (ValueSets.ruleOut(tracks)) {
-      return new Decision.NeverHeld(
-          METHOD, "no values that its terms can have make it true", new Derivation.Searched(0));
-    }
+
     BoxSearch search =
         new BoxSearch(
             program.space(),

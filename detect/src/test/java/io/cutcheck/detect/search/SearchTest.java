@@ -185,21 +185,6 @@ class SearchTest {
   }
 
   @Test
-  void rulesOutByStridesAndValuesWithoutVisitingCuts() {
-    Trace trace = BoundQuery.silentRun(1, 40, 50);
-    for (String predicate :
-        List.of(
-            "sum(2 * p.x for p in procs) == 7",
-            "sum(p.x // 3 * 3 for p in procs) % 3 == 1",
-            "sum(p.x % 2 * 10 for p in procs) * sum(p.x % 2 * 3 + 1 for p in procs) == 10",
-            "count(p.x > 0 for p in procs) * count(p.x % 2 == 0 for p in procs) == 43")) {
-      assertThat(BoundQuery.of(trace, "possibly " + predicate).search(100_000, Workers.inline()))
-          .as(predicate)
-          .isInstanceOf(Decision.NeverHeld.class);
-    }
-  }
-
-  @Test
   void countsAsBruteForceDoes() {
     for (int seed = 1; seed <= 300 * SCALE; seed++) {
       RandomRun run = runOf(seed);

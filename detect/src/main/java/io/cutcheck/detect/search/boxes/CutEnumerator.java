@@ -1,10 +1,10 @@
 package io.cutcheck.detect.search.boxes;
 
 import io.cutcheck.detect.order.Edges;
+import io.cutcheck.detect.search.program.BoxBounds;
 import io.cutcheck.detect.search.program.IncrementalEvaluator;
 import io.cutcheck.detect.search.program.LinearFilter;
 import io.cutcheck.detect.search.program.MoveEffects;
-import io.cutcheck.detect.search.program.NodeBounds;
 import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.space.SearchBox;
 import io.cutcheck.detect.search.space.SearchSpace;
@@ -54,8 +54,8 @@ final class CutEnumerator {
   }
 
   /** The positions at a true cut, or null if there is none. The least cut must be false. */
-  int[] visit(SearchBox box, NodeBounds bounds, LinearFilter filter) {
-    this.filter = filter;
+  int[] visit(SearchBox box, BoxBounds bounds) {
+    filter = bounds.filter();
     int bits = group(sort(box));
     for (int bit = bits - 1; bit >= 0; bit--) {
       describe(box, bit);

@@ -2,7 +2,6 @@ package io.cutcheck.detect.search.boxes;
 
 import io.cutcheck.detect.search.program.BoxBounds;
 import io.cutcheck.detect.search.program.InputHistories;
-import io.cutcheck.detect.search.program.NodeBounds;
 import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.space.SearchBox;
 import java.math.BigInteger;
@@ -20,7 +19,7 @@ public final class WitnessFinder implements BoxExaminer {
   private static final double MAX_DEAD_VOLUME = 16;
 
   private final int lanes;
-  private final BoxBounds boxBounds;
+  private final BoxBounds bounds;
   private final CutEnumerator visitor;
   private final long maxVolume;
   private long dropped;
@@ -28,7 +27,7 @@ public final class WitnessFinder implements BoxExaminer {
 
   public WitnessFinder(Program program, InputHistories tracks) {
     this.lanes = program.space().lanes();
-    this.boxBounds = new BoxBounds(tracks);
+    this.bounds = new BoxBounds(tracks);
     this.visitor = new CutEnumerator(program);
     // One cut may cost the whole formula, and a box must stay a small part of a unit.
     this.maxVolume = (long) Math.min(MAX_VOLUME, (1 << 26) / program.size());
@@ -36,7 +35,7 @@ public final class WitnessFinder implements BoxExaminer {
 
   @Override
   public int examine(SearchBox box) {
-    NodeBounds bounds = boxBounds.over(box);
+    bounds.moveTo(box);
     if (bounds.ruleOut()) {
       dropped++;
       return COVERED;
@@ -53,7 +52,7 @@ public final class WitnessFinder implements BoxExaminer {
       int width = box.width(lane);
       volume *= width + 1;
       openMoves += width;
-      if (width == 0 || !boxBounds.isLive(lane)) {
+      if (width == 0 || !bounds.isLive(lane)) {
         deadVolume *= width + 1;
       } else if (widest < 0 || width > box.width(widest)) {
         widest = lane;
@@ -62,13 +61,13 @@ public final class WitnessFinder implements BoxExaminer {
     if (openMoves > CutEnumerator.MAX_MOVES || volume > maxVolume || deadVolume > MAX_DEAD_VOLUME) {
       return box.low(widest) + box.width(widest) / 2;
     }
-    witness = visitor.visit(box, bounds, boxBounds.filter());
+    witness = visitor.visit(box, bounds);
     return witness == null ? COVERED : FOUND;
   }
 
   @Override
   public long steps() {
-    return boxBounds.work() + visitor.steps();
+    return bounds.work() + visitor.steps();
   }
 
   @Override

@@ -52,10 +52,11 @@ public final class IncrementalEvaluator {
   }
 
   /** Jumps to the least cut of the box that the bounds were last computed for. */
-  public void load(NodeBounds bounds) {
+  public void load(BoxBounds bounds) {
     isTrue();
-    bounds.copySamples(values);
-    bounds.copySamples(totals);
+    for (int node = 0; node < values.length; node++) {
+      values[node] = totals[node] = bounds.sample(node);
+    }
   }
 
   /** Moves one lane from one position to another, in either direction. */

@@ -13,7 +13,6 @@ final class InputHistory {
   private final int[] moves;
   private final long[] totals;
   private final ExtremeTree extremes;
-  private final long stride;
 
   /** {@code totals[i]} is what the first {@code i} of the moves add up to. */
   InputHistory(int input, int[] moves, long[] totals) {
@@ -21,24 +20,10 @@ final class InputHistory {
     this.moves = moves;
     this.totals = totals;
     this.extremes = new ExtremeTree(totals, totals.length);
-    long common = 0;
-    for (int index = 1; index < totals.length; index++) {
-      common = Congruences.gcd(Congruences.between(totals[index], 0), common);
-    }
-    stride = common;
   }
 
   int input() {
     return input;
-  }
-
-  long stride() {
-    return stride;
-  }
-
-  /** How many of the track's moves there are. */
-  int size() {
-    return moves.length;
   }
 
   /** How many of the track's moves are done at the position. */

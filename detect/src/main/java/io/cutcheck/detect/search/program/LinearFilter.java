@@ -28,12 +28,12 @@ public record LinearFilter(int input, long start, long low, long span) {
   }
 
   /** The formula must be undecided by the bounds. */
-  static LinearFilter of(ProgramNodes nodes, NodeBounds bounds) {
+  static LinearFilter of(ProgramNodes nodes, BoxBounds bounds) {
     return necessary(nodes, bounds, nodes.root(), true);
   }
 
   private static LinearFilter necessary(
-      ProgramNodes nodes, NodeBounds bounds, int node, boolean lookInside) {
+      ProgramNodes nodes, BoxBounds bounds, int node, boolean lookInside) {
     NodeOperator op = nodes.op(node);
     if (!op.isComparison()) {
       return NONE;
@@ -65,7 +65,7 @@ public record LinearFilter(int input, long start, long low, long span) {
   }
 
   /** A sum that must reach its upper bound is a conjunction: each open addend must be true. */
-  private static LinearFilter strictestPart(ProgramNodes nodes, NodeBounds bounds, int sum) {
+  private static LinearFilter strictestPart(ProgramNodes nodes, BoxBounds bounds, int sum) {
     LinearFilter best = NONE;
     if (bounds.range(sum).isNarrow()) {
       for (int slot = nodes.firstOperand(sum); slot < nodes.firstOperand(sum + 1); slot++) {

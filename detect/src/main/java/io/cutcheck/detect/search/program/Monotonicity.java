@@ -1,6 +1,7 @@
 package io.cutcheck.detect.search.program;
 
 import io.cutcheck.detect.range.Range;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -16,7 +17,7 @@ public final class Monotonicity {
   private final ProgramNodes nodes;
   private final MoveEffects effects;
   private final int moves;
-  private final NodeBounds bounds;
+  private final Range[] ranges;
 
   /** What a rise of each node may do to the formula. */
   private final byte[] monotonicity;
@@ -25,11 +26,17 @@ public final class Monotonicity {
     nodes = program.nodes();
     effects = program.effects();
     moves = program.space().moves();
-    bounds = NodeBounds.overall(nodes);
+    ranges = new Range[nodes.count()];
+    Arrays.setAll(
+        ranges,
+        node ->
+            nodes.op(node) == NodeOperator.INPUT
+                ? nodes.range(node)
+                : nodes.bound(node, it -> ranges[it]));
     monotonicity = new byte[nodes.count()];
     monotonicity[nodes.root()] = RAISES;
     for (int node = nodes.root(); node >= 0; node--) {
-      if (bounds.isFixed(node)) {
+      if (ranges[node].isSingle()) {
         monotonicity[node] = 0;
       } else if (monotonicity[node] != 0) {
         if (mayWrap(node)) {
@@ -69,7 +76,7 @@ public final class Monotonicity {
 
   /** An amount's sign means nothing if the input's values are too far apart for a long. */
   private boolean mayWrap(int node) {
-    return nodes.op(node) == NodeOperator.INPUT && !bounds.range(node).isNarrow();
+    return nodes.op(node) == NodeOperator.INPUT && !ranges[node].isNarrow();
   }
 
   private void passDown(int node) {
@@ -92,7 +99,7 @@ public final class Monotonicity {
   }
 
   private Range at(int node, int index) {
-    return bounds.range(nodes.operand(node, index));
+    return ranges[nodes.operand(node, index)];
   }
 
   private Range other(int node, int index) {
