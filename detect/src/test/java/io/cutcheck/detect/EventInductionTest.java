@@ -90,7 +90,7 @@ class EventInductionTest {
                 context -> {
                   Query query =
                       Queries.parse("possibly " + text + " == proc(\"n0\").up + proc(\"n1\").up");
-                  if (new Binder(trace).bind(query.predicate(), context.formulas())
+                  if (Binder.bind(query.predicate(), trace, context.formulas())
                       instanceof Formula.Compare(_, Term sum, _)) {
                     long[] amounts = new long[trace.events().count()];
                     boolean followed = sweep(sum, amounts, context);
@@ -140,7 +140,7 @@ class EventInductionTest {
   }
 
   private static Stream<int[]> cutsToTry(Query query, PlanningContext context) {
-    Formula formula = new Binder(context.trace()).bind(query.predicate(), context.formulas());
+    Formula formula = Binder.bind(query.predicate(), context.trace(), context.formulas());
     List<int[]> cuts = new ArrayList<>(List.of(context.wholeRun().least()));
     if (!(formula instanceof Formula.Truth)) {
       List<Term> conditions =

@@ -141,7 +141,7 @@ class LongHistoriesTest {
     EventInductionTest.withContext(
         trace,
         context -> {
-          Formula bound = new Binder(trace).bind(query.predicate(), context.formulas());
+          Formula bound = Binder.bind(query.predicate(), trace, context.formulas());
           var goal =
               new WrittenGoal(
                   query.modality(),
@@ -157,7 +157,7 @@ class LongHistoriesTest {
   }
 
   private static Formula bound(Trace trace, Query query) {
-    return new Binder(trace).bind(query.predicate(), new FormulaFactory(Meter.unlimited()));
+    return Binder.bind(query.predicate(), trace, new FormulaFactory(Meter.unlimited()));
   }
 
   private static boolean isTrue(Formula formula, Trace trace, int[] cut) {

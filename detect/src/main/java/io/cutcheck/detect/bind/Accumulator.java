@@ -2,14 +2,19 @@ package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.Normaliser;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.query.Expr.Fold;
+import io.cutcheck.query.Relation;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Folds the members of one aggregate into a term or a formula. All members that depend on the same
@@ -24,6 +29,8 @@ final class Accumulator {
   private final FormulaFactory formulas;
   private final TermFactory terms;
   private final Int2ObjectSortedMap<LocalIntervals> byProcess = new Int2ObjectAVLTreeMap<>();
+  private final InFlightSums flights;
+  private final List<InFlightSums.WeightedGroup> inFlight = new ArrayList<>(0);
   private final List<Term.Option> others = new ArrayList<>(0);
 
   /** The fold of the members that are the same at every cut; null if there are none. */
@@ -34,15 +41,43 @@ final class Accumulator {
   private long intervals;
 
   /** The fold is {@code any}, {@code sum}, {@code min} or {@code max}. */
-  Accumulator(Fold fold, FormulaFactory formulas) {
+  Accumulator(Fold fold, ExpressionTranslator translator) {
     this.fold = fold;
-    this.formulas = formulas;
+    this.formulas = translator.formulas;
+    this.flights = translator.flights;
     this.terms = formulas.terms();
   }
 
   /** Whether no further member can change the result. */
   boolean isSettled() {
     return fold == Fold.ANY && constant != null;
+  }
+
+  /** An extreme over nothing is 0 too, so a 0 changes it only beside a value of the wrong sign. */
+  boolean ignoresZero() {
+    return fold == Fold.SUM
+        || others.stream()
+            .map(other -> terms.rangeOf(other.value()))
+            .allMatch(range -> fold == Fold.MIN ? range.greatest() <= 0 : range.least() >= 0);
+  }
+
+  /**
+   * For members of which few are about the same process. Their step functions keep their identity.
+   */
+  void addAsItIs(Term.Option member) {
+    if (fold == Fold.ANY && member.guard() instanceof Formula.Truth) {
+      addConstant(1);
+    } else {
+      formulas.memory().keep(1);
+      others.add(member);
+    }
+  }
+
+  /** Adds messages that take part while they are in flight. Not for an extreme. */
+  void addInFlight(InFlightSums.WeightedGroup group) {
+    if (group.weight() != 0) {
+      inFlight.add(group);
+    }
   }
 
   /** Adds a member that takes part, with this value, wherever the guard is true. */
@@ -136,8 +171,17 @@ final class Accumulator {
   Formula formula() {
     List<Formula> parts = new ArrayList<>(List.of(FormulaFactory.truth(constant != null)));
     formulas.memory().release(WORDS_PER_INTERVAL * intervals);
-    byProcess.values().forEach(local -> parts.add(FormulaFactory.of(kept(local.covered()))));
-    others.forEach(other -> parts.add(other.guard()));
+    byProcess.values().forEach(local -> parts.add(FormulaFactory.of(kept(local.fold(Fold.ANY)))));
+    if (!inFlight.isEmpty()) {
+      parts.add(formulas.compare(Relation.AT_LEAST, flights.of(inFlight), 1));
+    }
+    // An inner aggregate is often the same for many members, such as all those of one zone.
+    Set<Formula> seen = Collections.newSetFromMap(new IdentityHashMap<>(1));
+    for (Term.Option other : others) {
+      if (Normaliser.isPlain(other.guard()) || seen.add(other.guard())) {
+        parts.add(other.guard());
+      }
+    }
     return formulas.any(parts);
   }
 
@@ -145,7 +189,10 @@ final class Accumulator {
     formulas.memory().release(WORDS_PER_INTERVAL * intervals);
     if (fold == Fold.SUM) {
       List<Term.Addend> addends = new ArrayList<>();
-      byProcess.values().forEach(local -> addends.add(new Term.Addend(1, kept(local.sum()))));
+      if (!inFlight.isEmpty()) {
+        addends.add(new Term.Addend(1, flights.of(inFlight)));
+      }
+      byProcess.values().forEach(local -> addends.add(new Term.Addend(1, kept(local.fold(fold)))));
       for (Term.Option other : others) {
         addends.add(
             new Term.Addend(1, terms.choice(other.guard(), other.value(), TermFactory.ZERO)));
@@ -157,8 +204,8 @@ final class Accumulator {
       options.add(new Term.Option(Formula.TRUE, constant));
     }
     for (LocalIntervals local : byProcess.values()) {
-      Formula guard = FormulaFactory.of(kept(local.covered()));
-      options.add(new Term.Option(guard, kept(local.extreme(fold == Fold.MAX))));
+      Formula guard = FormulaFactory.of(kept(local.fold(Fold.ANY)));
+      options.add(new Term.Option(guard, kept(local.fold(fold))));
     }
     return terms.extreme(fold == Fold.MAX, options);
   }

@@ -7,26 +7,16 @@ import io.cutcheck.trace.Trace;
 import java.util.IdentityHashMap;
 import java.util.Map;
 
-/** Turns predicates that fit one run into formulas. They share how the messages are grouped. */
+/** Turns a predicate that fits a run into a formula. */
 public final class Binder {
   private static final long WORDS_PER_EXPRESSION = 64;
 
-  private final Trace trace;
-  private final InFlightSums flights;
+  private Binder() {}
 
-  public Binder(Trace trace) {
-    this.trace = trace;
-    this.flights = new InFlightSums(trace);
-  }
-
-  public Formula bind(Expr predicate, FormulaFactory formulas) {
-    try {
-      Expr nested = ClauseNesting.of(predicate);
-      formulas.memory().keep(WORDS_PER_EXPRESSION * sizeAsTree(nested, new IdentityHashMap<>()));
-      return new ExpressionTranslator(trace, formulas, flights).formula(nested).get();
-    } finally {
-      flights.trim();
-    }
+  public static Formula bind(Expr predicate, Trace trace, FormulaFactory formulas) {
+    Expr nested = ClauseNesting.of(predicate);
+    formulas.memory().keep(WORDS_PER_EXPRESSION * sizeAsTree(nested, new IdentityHashMap<>()));
+    return new ExpressionTranslator(trace, formulas).formula(nested).get();
   }
 
   /** Nesting the clauses of a maximum repeats its filters, and each copy is translated anew. */

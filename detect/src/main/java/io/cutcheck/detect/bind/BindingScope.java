@@ -1,6 +1,7 @@
 package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.MemoryLimit;
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -72,7 +73,9 @@ final class BindingScope {
 
     /** Whether it may stand for too many members to remember a result for each. */
     private boolean hasManyMembers() {
-      return !isCurrentState() && !ExpressionTranslator.isInFlight(domain);
+      return !isCurrentState()
+          && !(domain instanceof Domain.MessageSet set
+              && set.stage() == Expr.MessageStage.IN_FLIGHT);
     }
 
     int value() {

@@ -10,15 +10,16 @@ import java.util.List;
 final class Conjuncts {
   private Conjuncts() {}
 
-  /** What a member must satisfy in order to change the value of an aggregate with one clause. */
+  /**
+   * What a member must satisfy in order to change an aggregate that has one clause and is no "all".
+   */
   static List<Expr> requiredBy(Expr.Aggregate aggregate) {
     List<Expr> found = new ArrayList<>();
     aggregate.filter().ifPresent(filter -> collect(filter, found));
     Expr body = aggregate.body();
     if (aggregate.fold() == Fold.ANY || aggregate.fold() == Fold.COUNT) {
       collect(body, found);
-    } else if (aggregate.fold() == Fold.ALL) {
-      collect(negation(body), found);
+
     } else if (aggregate.fold() == Fold.SUM
         && body instanceof Expr.Conditional(Expr condition, _, Expr.IntegerLiteral otherwise, _)
         && otherwise.value() == 0) {

@@ -34,10 +34,9 @@ final class ExpressionTranslator {
   final RunSchema schema;
   final ReadTranslator reads;
   private final Map<Object, Supplier<Term>> totals = new HashMap<>();
-  private final AggregateTranslator aggregates = new AggregateTranslator(this);
 
-  ExpressionTranslator(Trace trace, FormulaFactory formulas, InFlightSums flights) {
-    this.flights = flights;
+  ExpressionTranslator(Trace trace, FormulaFactory formulas) {
+    this.flights = new InFlightSums(formulas.memory());
     this.trace = trace;
     this.formulas = formulas;
     this.terms = formulas.terms();
@@ -104,9 +103,7 @@ final class ExpressionTranslator {
       }
       case Expr.And and -> junction(true, and.operands());
       case Expr.Or or -> junction(false, or.operands());
-      case Expr.Comparison comparison
-          when InFlightExtremes.rewritten(comparison).orElse(null) instanceof Expr plain ->
-          translateFormula(plain);
+
       case Expr.Comparison(
               Relation relation,
               Expr.Abs(Expr operand, _),
@@ -140,12 +137,28 @@ final class ExpressionTranslator {
               formulas.and(holds, then.get()), formulas.and(formulas.not(holds), otherwise.get()));
         };
       }
-      case Expr.Aggregate aggregate -> aggregates.formula(aggregate);
+      case Expr.Aggregate aggregate -> quantifier(aggregate);
       default -> {
         Supplier<Term> value = translateTerm(expr);
         yield () -> isOne(value.get());
       }
     };
+  }
+
+  private Supplier<Formula> quantifier(Expr.Aggregate aggregate) {
+    if (aggregate.fold() == Expr.Fold.ALL) {
+      Expr counterexample = Conjuncts.negation(aggregate.body());
+      Supplier<Formula> broken =
+          quantifier(
+              new Expr.Aggregate(
+                  Expr.Fold.ANY, counterexample, aggregate.clauses(), aggregate.span()));
+      return () -> formulas.not(broken.get());
+    }
+    if (RunningExtremes.rewritten(aggregate, scope).orElse(null) instanceof Expr simpler) {
+      return formula(simpler);
+    }
+    Supplier<Accumulator> members = AggregateLoop.translate(this, aggregate);
+    return () -> members.get().formula();
   }
 
   private Formula isOne(Term flag) {
@@ -161,11 +174,6 @@ final class ExpressionTranslator {
 
   boolean isText(Expr expr) {
     return schema.typeOf(expr, name -> scope.find(name).domain) == ValueType.STRING;
-  }
-
-  static boolean isInFlight(Expr.Domain domain) {
-    return domain instanceof Expr.Domain.MessageSet messages
-        && messages.stage() == Expr.MessageStage.IN_FLIGHT;
   }
 
   private Supplier<Formula> junction(boolean all, List<Expr> operands) {
@@ -218,10 +226,8 @@ final class ExpressionTranslator {
       case Expr.MapEntry entry -> reads.entry(entry.map(), entry.key(), false);
       case Expr.MapSize size -> reads.size(size);
       case Expr.KeyName key -> reads.key(key, isText(key));
-      case Expr.FieldOf field ->
-          reads.attribute(field.message(), new MessageAttribute(field.field(), null));
-      case Expr.EnvelopeOf of ->
-          reads.attribute(of.message(), new MessageAttribute(null, of.part()));
+      case Expr.FieldOf field -> reads.attribute(field.message(), field);
+      case Expr.EnvelopeOf of -> reads.attribute(of.message(), of);
       case Expr.Arithmetic arithmetic -> arithmetic(arithmetic);
       case Expr.Negate negate -> {
         Supplier<Term> operand = term(negate.operand());
@@ -247,8 +253,10 @@ final class ExpressionTranslator {
         yield () -> terms.choice(condition.get(), then.get(), otherwise.get());
       }
       case Expr.Aggregate aggregate
-          when aggregate.fold() != Expr.Fold.ALL && aggregate.fold() != Expr.Fold.ANY ->
-          aggregates.term(aggregate);
+          when aggregate.fold() != Expr.Fold.ALL && aggregate.fold() != Expr.Fold.ANY -> {
+        Supplier<Accumulator> members = AggregateLoop.translate(this, aggregate);
+        yield () -> members.get().term();
+      }
       default -> {
         Supplier<Formula> condition = translateFormula(expr);
         yield () -> terms.indicator(condition.get());
@@ -291,20 +299,5 @@ final class ExpressionTranslator {
   private static boolean isAdditive(Expr.Arithmetic arithmetic) {
     return arithmetic.operator() == Expr.Operator.ADD
         || arithmetic.operator() == Expr.Operator.SUBTRACT;
-  }
-
-  /** An aggregate's filter, which is true if there is none. */
-  Supplier<Formula> filter(Expr.Aggregate aggregate) {
-    return aggregate.filter().map(this::formula).orElse(() -> Formula.TRUE);
-  }
-
-  /** For {@code any}, what makes a member an example; for {@code all}, what clears it. */
-  Formula verdictOn(boolean all, Formula selected, Supplier<Formula> body) {
-    if (selected instanceof Formula.Truth(boolean value)) {
-      return value ? body.get() : FormulaFactory.truth(all);
-    }
-    return all
-        ? formulas.or(formulas.not(selected), body.get())
-        : formulas.and(selected, body.get());
   }
 }

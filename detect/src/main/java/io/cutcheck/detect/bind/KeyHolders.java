@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -42,7 +43,7 @@ final class KeyHolders {
     this.processes = processes;
     var bare = (Expr.Aggregate) aggregate.mapChildren(this::withoutEntries);
     Expr required = Conjuncts.all(Conjuncts.requiredBy(bare), bare.span());
-    boolean logical = List.of(Fold.ANY, Fold.ALL, Fold.COUNT).contains(bare.fold());
+    boolean logical = bare.fold() == Fold.ANY || bare.fold() == Fold.COUNT;
     conditionIsExact = isShared(required);
     condition = lookups.isEmpty() ? null : translator.formula(weakened(required));
     if (logical) {
@@ -72,16 +73,16 @@ final class KeyHolders {
   }
 
   /**
-   * What each process that is no holder adds, and when; none if they differ. For {@code all}, the
-   * condition is that of a counterexample.
+   * What each process that is no holder adds, and when; none if they differ.
    *
    * @param zeroIsIdle whether a member whose value is 0 can be left out
    */
-  Optional<Term.Option> ofOthers(boolean zeroIsIdle) {
+  Optional<Term.Option> ofOthers(BooleanSupplier zeroIsIdle) {
     Formula guard = condition.get();
-    Term added = value == null || MemberValue.isFalse(guard) ? null : value.get();
-    if (MemberValue.isFalse(guard) || zeroIsIdle && TermFactory.ZERO.equals(added)) {
-      return Optional.of(MemberValue.NOTHING);
+    Term added = value == null || AggregateLoop.isFalse(guard) ? null : value.get();
+    if (AggregateLoop.isFalse(guard)
+        || TermFactory.ZERO.equals(added) && zeroIsIdle.getAsBoolean()) {
+      return Optional.of(AggregateLoop.NOTHING);
     }
     return conditionIsExact && added != null
         ? Optional.of(new Term.Option(guard, added))

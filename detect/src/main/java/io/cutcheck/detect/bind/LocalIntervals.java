@@ -1,6 +1,7 @@
 package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.query.Expr.Fold;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
@@ -8,18 +9,19 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**
- * Intervals of one process's states, each with a value, which one sweep turns into the step
- * function of their sum or their extreme. That takes n log n steps, where adding n step functions
- * one at a time takes n squared.
+ * Intervals of one process's states, each with a value, which one sweep turns into a step function.
+ * That takes n log n steps, where adding n step functions one at a time takes n squared.
  */
 final class LocalIntervals {
   /** The end of an interval that lasts to the end of the run. */
   static final int FOREVER = Integer.MAX_VALUE;
 
   private final int process;
-  private final IntArrayList starts = new IntArrayList(2);
   private final IntArrayList ends = new IntArrayList(2);
   private final LongArrayList values = new LongArrayList(2);
+
+  /** The starts and ends: the state in the high half, then the interval, then 1 for a start. */
+  private final LongArrayList boundaries = new LongArrayList(4);
 
   LocalIntervals(int process) {
     this.process = process;
@@ -27,94 +29,49 @@ final class LocalIntervals {
 
   /** From state {@code start} up to, but not including, {@code end}. */
   void add(int start, int end, long value) {
-    starts.add(start);
+    boundaries.add((long) start << Integer.SIZE | ends.size() << 1 | 1);
+    if (end != FOREVER) {
+      boundaries.add((long) end << Integer.SIZE | ends.size() << 1);
+    }
     ends.add(end);
     values.add(value);
   }
 
-  int size() {
-    return starts.size();
-  }
-
-  /** At each state, the sum of the values of the intervals that contain it. */
-  StepFunction sum() {
-    long[] boundaries = boundaries();
-    StepFunction.Builder result = new StepFunction.Builder().start(process, boundaries.length);
+  /** At each state, the fold of the intervals that contain it, or 0 if none does. */
+  StepFunction fold(Fold fold) {
+    long[] sorted = boundaries.elements();
+    int count = boundaries.size();
+    Arrays.sort(sorted, 0, count);
+    StepFunction.Builder result = new StepFunction.Builder().start(process, count);
+    IntPriorityQueue best = fold == Fold.MIN || fold == Fold.MAX ? bestFirst(fold) : null;
     long total = 0;
-    for (int at = 0; at < boundaries.length; at++) {
-      long value = values.getLong(intervalOf(boundaries[at]));
-      total += isStart(boundaries[at]) ? value : -value;
-      if (isLastOfItsState(boundaries, at)) {
-        result.set(stateOf(boundaries[at]), total);
+    for (int at = 0; at < count; at++) {
+      int state = (int) (sorted[at] >>> Integer.SIZE);
+      int interval = (int) sorted[at] >>> 1;
+      boolean starts = (sorted[at] & 1) != 0;
+      total += (starts ? 1 : -1) * (fold == Fold.SUM ? values.getLong(interval) : 1);
+      if (best != null && starts) {
+        best.enqueue(interval);
+      }
+      if (at + 1 == count || sorted[at + 1] >>> Integer.SIZE != state) {
+        result.set(
+            state,
+            best != null ? bestAt(state, best) : fold == Fold.SUM ? total : Long.signum(total));
       }
     }
     return result.build();
   }
 
-  /** 1 at each state that some interval contains. */
-  StepFunction covered() {
-    long[] boundaries = boundaries();
-    StepFunction.Builder result = new StepFunction.Builder().start(process, boundaries.length);
-    int open = 0;
-    for (int at = 0; at < boundaries.length; at++) {
-      open += isStart(boundaries[at]) ? 1 : -1;
-      if (isLastOfItsState(boundaries, at)) {
-        result.set(stateOf(boundaries[at]), open > 0 ? 1 : 0);
-      }
+  private IntPriorityQueue bestFirst(Fold fold) {
+    int sign = fold == Fold.MIN ? 1 : -1;
+    return new IntHeapPriorityQueue(
+        (a, b) -> sign * Long.compare(values.getLong(a), values.getLong(b)));
+  }
+
+  private long bestAt(int state, IntPriorityQueue best) {
+    while (!best.isEmpty() && ends.getInt(best.firstInt()) <= state) {
+      best.dequeueInt();
     }
-    return result.build();
-  }
-
-  /** At each state, the greatest or least value of the intervals that contain it, or 0. */
-  StepFunction extreme(boolean greatest) {
-    long[] boundaries = boundaries();
-    StepFunction.Builder result = new StepFunction.Builder().start(process, boundaries.length);
-    IntPriorityQueue open =
-        new IntHeapPriorityQueue(
-            (a, b) ->
-                Long.compare(values.getLong(greatest ? b : a), values.getLong(greatest ? a : b)));
-    for (int at = 0; at < boundaries.length; at++) {
-      if (isStart(boundaries[at])) {
-        open.enqueue(intervalOf(boundaries[at]));
-      }
-      if (isLastOfItsState(boundaries, at)) {
-        int state = stateOf(boundaries[at]);
-        while (!open.isEmpty() && ends.getInt(open.firstInt()) <= state) {
-          open.dequeueInt();
-        }
-        result.set(state, open.isEmpty() ? 0 : values.getLong(open.firstInt()));
-      }
-    }
-    return result.build();
-  }
-
-  /** The starts and ends in order: the state in the high half, then the interval, then a flag. */
-  private long[] boundaries() {
-    LongArrayList boundaries = new LongArrayList(size());
-    for (int interval = 0; interval < size(); interval++) {
-      boundaries.add((long) starts.getInt(interval) << 32 | interval << 1 | 1);
-      if (ends.getInt(interval) != FOREVER) {
-        boundaries.add((long) ends.getInt(interval) << 32 | interval << 1);
-      }
-    }
-    long[] sorted = boundaries.toLongArray();
-    Arrays.sort(sorted);
-    return sorted;
-  }
-
-  private static boolean isLastOfItsState(long[] boundaries, int at) {
-    return at + 1 == boundaries.length || stateOf(boundaries[at + 1]) != stateOf(boundaries[at]);
-  }
-
-  private static int stateOf(long boundary) {
-    return (int) (boundary >>> 32);
-  }
-
-  private static int intervalOf(long boundary) {
-    return (int) boundary >>> 1;
-  }
-
-  private static boolean isStart(long boundary) {
-    return (boundary & 1) != 0;
+    return best.isEmpty() ? 0 : values.getLong(best.firstInt());
   }
 }

@@ -1,127 +1,145 @@
 package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.search.space.Fingerprint;
 import io.cutcheck.query.Expr;
-import io.cutcheck.trace.Messages;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** The messages that can matter to an aggregate. */
+/**
+ * The messages that can matter to an aggregate. It can't tell apart messages that agree on all that
+ * it reads, so it is bound once for each such <em>group</em>. Where it asks for an attribute to
+ * equal something outside it, the groups are looked up by that value.
+ */
 final class MessageMembers {
   private static final int WORK_PER_GROUP = 40;
   private static final int MOST_CHOICES = 4;
 
   /** {@code attribute == value}, where the value does not depend on the message. */
-  private record Demand(MessageAttribute attribute, Supplier<Term> value) {}
-
-  /** A demand whose value is, just now, the same at every cut. */
-  private record Fixed(MessageAttribute attribute, long value) {}
+  private record Demand(MessageAttribute attribute, Supplier<Term> value, boolean literal) {}
 
   private final ExpressionTranslator translator;
   private final BindingScope.Slot slot;
-  private final boolean receivedOnly;
+  private final List<Demand> demands = new ArrayList<>();
 
-  /** Every message that matters meets a demand of each list. */
-  private final List<List<Demand>> demands = new ArrayList<>();
+  /** Every message that matters also meets one of these, if there are any. */
+  private List<Demand> choices = List.of();
+
+  private Grouping groups;
+
+  /** The groups by a hash of some attributes. The aggregate itself tests each group found. */
+  private final Map<List<MessageAttribute>, Grouping> indexes = new HashMap<>();
 
   MessageMembers(
       ExpressionTranslator translator, Expr.Aggregate aggregate, BindingScope.Slot slot) {
     this.translator = translator;
     this.slot = slot;
-    this.receivedOnly =
-        ((Expr.Domain.MessageSet) slot.domain).stage() == Expr.MessageStage.RECEIVED;
-    for (List<RequiredEquality> equalities : RequiredEquality.demandedBy(aggregate)) {
-      List<RequiredEquality> choices =
-          equalities.stream().map(it -> isDemand(it) ? it : it.exchanged()).toList();
-      if (choices.size() <= MOST_CHOICES && choices.stream().allMatch(this::isDemand)) {
-        demands.add(
-            choices.stream()
-                .map(
-                    it ->
-                        new Demand(
-                            attributeOf(it.side()), translator.operand(it.other(), it.side())))
-                .toList());
+    for (List<RequiredEquality> equalities :
+        RequiredEquality.demandedBy(aggregate, side -> attributeOf(side) != null)) {
+      if (equalities.size() == 1) {
+        demands.add(demand(equalities.getFirst()));
+      } else if (equalities.size() <= MOST_CHOICES) {
+        choices = equalities.stream().map(this::demand).toList();
       }
     }
   }
 
-  private boolean isDemand(RequiredEquality equality) {
-    return attributeOf(equality.side()) != null
-        && !FreeNames.mention(equality.other(), slot.name)
-        && !OuterReads.hasAggregate(equality.other());
+  private Demand demand(RequiredEquality equality) {
+    return new Demand(
+        attributeOf(equality.side()),
+        translator.operand(equality.other(), equality.side()),
+        equality.other() instanceof Expr.StringLiteral
+            || equality.other() instanceof Expr.IntegerLiteral);
   }
 
   /** Null unless the expression reads this aggregate's message. */
   private MessageAttribute attributeOf(Expr expr) {
-    return switch (expr) {
-      case Expr.FieldOf of when of.message().equals(slot.name) ->
-          new MessageAttribute(of.field(), null);
-      case Expr.EnvelopeOf of when of.message().equals(slot.name) ->
-          new MessageAttribute(null, of.part());
-      default -> null;
-    };
+    return (expr instanceof Expr.FieldOf || expr instanceof Expr.EnvelopeOf)
+            && FreeNames.mention(expr, slot.name)
+        ? translator.values.attribute(expr)
+        : null;
   }
 
-  /** Visits each group that the body can't tell apart, with the name standing for one of it. */
-  void forEach(Consumer<MessageGroup> visitor) {
-    MessageGroup candidates = translator.flights.all();
-    List<MessageAttribute> open = new ArrayList<>(slot.attributesRead);
-    List<Fixed> either = List.of();
-    for (List<Demand> choices : demands) {
-      List<Fixed> fixed = choices.stream().map(this::fixed).filter(Objects::nonNull).toList();
-      if (fixed.size() == choices.size() && fixed.size() > 1) {
-        either = fixed;
-      } else if (fixed.size() == choices.size()) {
-        candidates = candidates.where(fixed.getFirst().attribute, fixed.getFirst().value);
-        open.remove(fixed.getFirst().attribute);
+  /** Visits the numbers of some {@link #groups}, with the name standing for a message of each. */
+  void forEach(IntConsumer visitor) {
+    for (int group : candidates()) {
+      translator.formulas.meter().charge(WORK_PER_GROUP);
+      slot.bind(groups().member(group, 0));
+      visitor.accept(group);
+    }
+  }
+
+  Grouping groups() {
+    if (groups == null) {
+      int[] messages = IntStream.range(0, translator.trace.messages().count()).toArray();
+      List<MessageAttribute> read =
+          new ArrayList<>(
+              slot.isReadWhole() ? List.of(MessageAttribute.IDENTITY) : slot.attributesRead);
+      if (((Expr.Domain.MessageSet) slot.domain).stage() == Expr.MessageStage.RECEIVED) {
+        messages = MessageAttribute.of(Expr.Envelope.LOST, translator.trace).select(messages, 0);
+      }
+      for (Demand demand : demands.stream().filter(Demand::literal).toList()) {
+        messages = demand.attribute.select(messages, wanted(demand).orElseThrow());
+        read.remove(demand.attribute);
+      }
+      long[] keys = read.isEmpty() ? new long[messages.length] : read.removeFirst().of(messages);
+      for (MessageAttribute attribute : read) {
+        Grouping.refine(keys, attribute.of(messages));
+      }
+      groups = new Grouping(messages, keys);
+    }
+    return groups;
+  }
+
+  private int[] candidates() {
+    return choices.isEmpty()
+        ? meeting(demands)
+        : choices.stream()
+            .map(choice -> meeting(Stream.concat(demands.stream(), Stream.of(choice)).toList()))
+            .flatMapToInt(Arrays::stream)
+            .distinct()
+            .toArray();
+  }
+
+  /** All groups that meet these demands, and perhaps others. */
+  private int[] meeting(List<Demand> all) {
+    List<MessageAttribute> fixed = new ArrayList<>();
+    Fingerprint hash = new Fingerprint();
+    for (Demand demand : all) {
+      OptionalLong value = wanted(demand);
+      if (value.isPresent()) {
+        fixed.add(demand.attribute);
+        hash.add(value.getAsLong());
       }
     }
-    if (either.isEmpty()) {
-      visit(candidates, open, List.of(), visitor);
-    }
-    for (int i = 0; i < either.size(); i++) {
-      Fixed choice = either.get(i);
-      visit(candidates.where(choice.attribute, choice.value), open, either.subList(0, i), visitor);
-    }
+    return indexes.computeIfAbsent(fixed, this::indexBy).membersWith(hash.value());
   }
 
-  private Fixed fixed(Demand demand) {
-    if (!(demand.value.get() instanceof Term.Constant(long code))) {
-      return null;
-    }
-    boolean process = demand.attribute.namesProcess();
-    return new Fixed(demand.attribute, process ? translator.values.processNamed(code) : code);
-  }
-
-  /** Leaves out what an earlier choice has taken. The query reads it, so groups agree on it. */
-  private void visit(
-      MessageGroup candidates,
-      List<MessageAttribute> open,
-      List<Fixed> taken,
-      Consumer<MessageGroup> visitor) {
-    Consumer<MessageGroup> visitOne =
-        group -> {
-          translator.formulas.meter().charge(WORK_PER_GROUP);
-          int message = group.messages()[0];
-          for (Fixed earlier : taken) {
-            if (earlier.attribute.valueOf(translator.trace, message) == earlier.value) {
-              return;
-            }
-          }
-          slot.bind(message);
-          visitor.accept(group);
-        };
-    if (!slot.isReadWhole()) {
-      candidates.forEachPart(open, visitOne);
-      return;
-    }
-    for (int message : candidates.messages()) {
-      if (!receivedOnly || translator.trace.messages().receiveEvent(message) != Messages.LOST) {
-        visitOne.accept(candidates.only(message));
+  private Grouping indexBy(List<MessageAttribute> attributes) {
+    long[] hashes = new long[groups().groups()];
+    for (int group = 0; group < hashes.length; group++) {
+      Fingerprint hash = new Fingerprint();
+      for (MessageAttribute attribute : attributes) {
+        hash.add(attribute.of(groups.member(group, 0)));
       }
+      hashes[group] = hash.value();
     }
+    return new Grouping(IntStream.range(0, hashes.length).toArray(), hashes);
+  }
+
+  /** Empty unless the value is, just now, the same at every cut. */
+  private OptionalLong wanted(Demand demand) {
+    return demand.value.get() instanceof Term.Constant(long code)
+        ? OptionalLong.of(
+            demand.attribute.namesProcess() ? translator.values.processNamed(code) : code)
+        : OptionalLong.empty();
   }
 }

@@ -103,7 +103,8 @@ final class ReadTranslator {
     return () -> column.at(state.get());
   }
 
-  Supplier<Term> attribute(String message, MessageAttribute attribute) {
+  Supplier<Term> attribute(String message, Expr read) {
+    MessageAttribute attribute = values.attribute(read);
     BindingScope.Slot slot = scope.read(message);
     slot.attributesRead.add(attribute);
     return () -> values.attribute(attribute, slot.value());

@@ -8,20 +8,27 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** A condition {@code side == other}, which lets an aggregate look its members up. */
+/**
+ * A condition {@code side == other}, which lets an aggregate look its members up. Only the side
+ * depends on the member.
+ */
 record RequiredEquality(Expr side, Expr other) {
   /** A member matters to the aggregate only if it meets an equality of each of these lists. */
-  static List<List<RequiredEquality>> demandedBy(Expr.Aggregate aggregate) {
+  static List<List<RequiredEquality>> demandedBy(
+      Expr.Aggregate aggregate, Predicate<Expr> usableSide) {
+    String member = aggregate.domain().names().getFirst();
     List<List<RequiredEquality>> found = new ArrayList<>();
     for (Expr conjunct : Conjuncts.requiredBy(aggregate)) {
       List<Expr> choices = conjunct instanceof Expr.Or ? conjunct.children() : List.of(conjunct);
-      List<RequiredEquality> equalities = new ArrayList<>();
-      for (Expr choice : choices) {
-        if (choice instanceof Expr.Comparison(Relation relation, Expr left, Expr right, _)
-            && relation == Relation.EQUAL) {
-          equalities.add(new RequiredEquality(left, right));
-        }
-      }
+      List<RequiredEquality> equalities =
+          choices.stream()
+              .flatMap(RequiredEquality::bothWays)
+              .filter(
+                  it ->
+                      usableSide.test(it.side)
+                          && !OuterReads.hasAggregate(it.other)
+                          && !FreeNames.mention(it.other, member))
+              .toList();
       if (equalities.size() == choices.size()) {
         found.add(equalities);
       }
@@ -29,21 +36,19 @@ record RequiredEquality(Expr side, Expr other) {
     return found;
   }
 
-  /** One that every member must meet, with a usable side, and another that all members share. */
-  static Optional<RequiredEquality> forLookup(Expr.Aggregate aggregate, Predicate<Expr> usable) {
-    String member = aggregate.domain().names().getFirst();
-    return demandedBy(aggregate).stream()
+  /** One that every member must meet. */
+  static Optional<RequiredEquality> forLookup(
+      Expr.Aggregate aggregate, Predicate<Expr> usableSide) {
+    return demandedBy(aggregate, usableSide).stream()
         .filter(choices -> choices.size() == 1)
-        .flatMap(choices -> Stream.of(choices.getFirst(), choices.getFirst().exchanged()))
-        .filter(
-            equality ->
-                usable.test(equality.side)
-                    && !OuterReads.hasAggregate(equality.other)
-                    && !FreeNames.mention(equality.other, member))
+        .map(List::getFirst)
         .findFirst();
   }
 
-  RequiredEquality exchanged() {
-    return new RequiredEquality(other, side);
+  private static Stream<RequiredEquality> bothWays(Expr condition) {
+    return condition instanceof Expr.Comparison(Relation relation, Expr left, Expr right, _)
+            && relation == Relation.EQUAL
+        ? Stream.of(new RequiredEquality(left, right), new RequiredEquality(right, left))
+        : Stream.empty();
   }
 }

@@ -16,6 +16,7 @@ final class RunValues {
   private final Trace trace;
   private final FormulaFactory formulas;
   private final Map<Object, StateColumn> columns = new HashMap<>();
+  private final Map<Object, MessageAttribute> attributes = new HashMap<>();
   private final Map<String, Long> otherStrings = new HashMap<>();
   private final Term.Constant[] names;
   private final Long2IntMap processOfName = new Long2IntOpenHashMap();
@@ -48,8 +49,16 @@ final class RunValues {
     return processOfName.getOrDefault(code, -1);
   }
 
+  /** What a field or a part of an envelope reads: one object, however often it is read. */
+  MessageAttribute attribute(Expr read) {
+    return read instanceof Expr.EnvelopeOf(_, Expr.Envelope part, _)
+        ? attributes.computeIfAbsent(part, _ -> MessageAttribute.of(part, trace))
+        : attributes.computeIfAbsent(
+            ((Expr.FieldOf) read).field(), field -> MessageAttribute.of(trace.fields().get(field)));
+  }
+
   Term attribute(MessageAttribute attribute, int message) {
-    long value = attribute.valueOf(trace, message);
+    long value = attribute.of(message);
     return attribute.namesProcess() ? names[(int) value] : new Term.Constant(value);
   }
 

@@ -10,34 +10,39 @@ import io.cutcheck.query.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 
 /**
- * Rewrites "some member exceeds a current value" as "the greatest member exceeds it", so that
- * {@code any(s.term > p.term for s in history(p))} compares two step functions once, and not once
- * for each member. Conditions that don't mention the member move out of the aggregate.
+ * Rewrites "some member exceeds a bound" as "the greatest member exceeds it", where the members
+ * stay the same while the bound varies. {@code any(s.term > p.term for s in history(p))} then
+ * compares two step functions once, and not once for each state. In {@code any(p.applied > r for p
+ * in procs)} the maximum is bound once, and each key {@code r} only compares with it. Conditions
+ * that don't mention the member move out of the aggregate.
  */
 final class RunningExtremes {
   private final Aggregate aggregate;
   private final String name;
   private final Span span;
-  private final Predicate<String> isCurrentState;
+  private final BindingScope scope;
 
-  private RunningExtremes(Aggregate aggregate, Predicate<String> isCurrentState) {
+  private RunningExtremes(Aggregate aggregate, BindingScope scope) {
     this.aggregate = aggregate;
     this.name = aggregate.domain().names().getFirst();
     this.span = aggregate.span();
-    this.isCurrentState = isCurrentState;
+    this.scope = scope;
   }
 
   /**
    * Empty if there is nothing to gain.
    *
-   * @param any an {@code any} with one clause, which binds one name
-   * @param isCurrentState whether an outer name stands for a process's state at the cut
+   * @param any an {@code any} with one clause
+   * @param scope has the outer names
    */
-  static Optional<Expr> rewritten(Aggregate any, Predicate<String> isCurrentState) {
-    return new RunningExtremes(any, isCurrentState).rewritten();
+  static Optional<Expr> rewritten(Aggregate any, BindingScope scope) {
+    boolean gains =
+        !(any.domain() instanceof Domain.ProcessPairs
+            || any.domain() instanceof Domain.MessageSet set
+                && set.stage() == Expr.MessageStage.IN_FLIGHT);
+    return gains ? new RunningExtremes(any, scope).rewritten() : Optional.empty();
   }
 
   private Optional<Expr> rewritten() {
@@ -45,14 +50,14 @@ final class RunningExtremes {
     List<Expr> ofMember = new ArrayList<>();
     List<Expr> mixed = new ArrayList<>();
     for (Expr conjunct : Conjuncts.requiredBy(aggregate)) {
-      (!mentionsMember(conjunct) ? outside : readsCut(conjunct) ? mixed : ofMember).add(conjunct);
+      (!mentionsMember(conjunct) ? outside : varies(conjunct) ? mixed : ofMember).add(conjunct);
     }
     Optional<Expr> comparison =
         mixed.size() == 1 && mixed.getFirst() instanceof Expr.Comparison it
             ? withExtreme(it, Conjuncts.all(ofMember, span))
             : Optional.empty();
     if (comparison.isEmpty()) {
-      if (outside.stream().noneMatch(this::readsCut)) {
+      if (outside.stream().noneMatch(this::varies)) {
         return Optional.empty();
       }
       ofMember.addAll(mixed);
@@ -84,7 +89,7 @@ final class RunningExtremes {
 
   /** The greatest or least value of a sum of which only one operand mentions the member. */
   private Optional<Expr> extremeOf(Expr value, boolean high, Expr filter) {
-    if (!readsCut(value)) {
+    if (!varies(value)) {
       return Optional.of(over(high ? Fold.MAX : Fold.MIN, value, Optional.of(filter)));
     }
     if (!(value instanceof Expr.Arithmetic(Operator operator, Expr left, Expr right, _))
@@ -107,6 +112,17 @@ final class RunningExtremes {
     return FreeNames.mention(expr, name);
   }
 
+  /**
+   * For processes, the bounds worth taking out are outer keys. For other members they are what
+   * reads the cut.
+   */
+  private boolean varies(Expr expr) {
+    return aggregate.domain() instanceof Domain.Processes
+        ? expr instanceof Expr.Comparison
+            && expr.children().stream().anyMatch(side -> OuterReads.keyBehind(side).isPresent())
+        : readsCut(expr);
+  }
+
   /** Whether it changes from cut to cut, other than by the entry at the member's own key. */
   private boolean readsCut(Expr expr) {
     boolean atOwnKey =
@@ -119,7 +135,7 @@ final class RunningExtremes {
                 state ->
                     state
                         .boundName()
-                        .map(it -> !it.equals(name) && isCurrentState.test(it))
+                        .map(it -> !it.equals(name) && scope.find(it).isCurrentState())
                         .orElse(true));
     return (current && !atOwnKey && !(expr instanceof Expr.NameOf))
         || expr instanceof Expr.Aggregate

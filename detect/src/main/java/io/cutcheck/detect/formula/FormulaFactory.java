@@ -197,6 +197,7 @@ public final class FormulaFactory {
     if (result == null) {
       result = join(all, parts.stream().map(this::not).toList());
       negations.put(whole, result);
+      negations.put(result, whole);
     }
     return result;
   }

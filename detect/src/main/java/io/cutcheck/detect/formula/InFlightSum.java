@@ -5,8 +5,6 @@ import io.cutcheck.query.Relation;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import java.util.BitSet;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 
 /** The total weight of those of some messages that are in flight. No weight is 0. */
 public final class InFlightSum implements Term {
@@ -16,17 +14,11 @@ public final class InFlightSum implements Term {
   private final long lightest;
   private final long heaviest;
 
-  /**
-   * Kept by {@link Linearizer}, for other queries that ask about these messages, on any thread.
-   * Empty until then.
-   */
-  final AtomicReference<List<StepFunction>> parts;
-
   private BitSet endpoints;
 
   /** Takes the arrays over. No message may occur twice. */
   public InFlightSum(int[] messages, long[] weights) {
-    this.parts = new AtomicReference<>(List.of());
+
     this.messages = messages;
     this.weights = weights;
     long least = 0;
@@ -42,20 +34,6 @@ public final class InFlightSum implements Term {
     this.lightest = smallest;
     this.heaviest = largest;
     this.range = new Range(least, greatest);
-  }
-
-  private InFlightSum(InFlightSum original) {
-    this.parts = original.parts;
-    this.messages = original.messages;
-    this.weights = original.weights;
-    this.range = original.range;
-    this.lightest = original.lightest;
-    this.heaviest = original.heaviest;
-  }
-
-  /** A new term with the same insides. Plans go by identity, and must not show what was kept. */
-  public InFlightSum alias() {
-    return new InFlightSum(this);
   }
 
   public int size() {

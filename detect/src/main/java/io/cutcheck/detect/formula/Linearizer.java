@@ -126,15 +126,9 @@ public final class Linearizer {
               : ((InFlightSum) addend.term()).size();
     }
     formulas.meter().charge(size);
-    List<StepFunction> parts = sum instanceof InFlightSum flight ? flight.parts.get() : List.of();
-    if (parts.isEmpty()) {
-      List<StepFunction> all =
-          size > trace.events().count() / 16 ? dense(sum) : sparse(sum, (int) size);
-      parts = all.stream().filter(part -> part.size() > 1).toList();
-      if (sum instanceof InFlightSum flight) {
-        flight.parts.set(parts);
-      }
-    }
+    List<StepFunction> all =
+        size > trace.events().count() / 16 ? dense(sum) : sparse(sum, (int) size);
+    List<StepFunction> parts = all.stream().filter(part -> part.size() > 1).toList();
     parts.forEach(part -> formulas.memory().keep(12 + part.size()));
     return new Collected(parts, constant);
   }
@@ -143,15 +137,10 @@ public final class Linearizer {
     Events events = trace.events();
     long[] weights = new long[events.count()];
     for (Addend addend : TermFactory.addends(sum)) {
-      if (addend.term() instanceof InFlightSum flight && flight.parts.get().isEmpty()) {
-        addChanges(flight, addend.factor(), weights);
-        continue;
-      }
-      for (StepFunction part :
-          addend.term() instanceof InFlightSum flight
-              ? flight.parts.get()
-              : List.of((StepFunction) addend.term())) {
+      if (addend.term() instanceof StepFunction part) {
         part.addChanges(addend.factor(), weights, events.first(part.process()));
+      } else {
+        addChanges((InFlightSum) addend.term(), addend.factor(), weights);
       }
     }
     StepFunction.Builder builder = new StepFunction.Builder();

@@ -188,6 +188,9 @@ public final class TermFactory {
       return kept(new Term.Choice(condition, then, otherwise));
     }
     Term holds = indicator(condition);
+    if (ZERO.equals(otherwise)) {
+      return product(holds, then);
+    }
     Term fails = locals.apply(LocalOperation.EQUAL, holds, ZERO);
     return plus(product(holds, then), product(fails, otherwise));
   }

@@ -84,7 +84,6 @@ public final class EngineLimits {
   // Memory. These count what is built, never the heap, so they are reached alike on every machine.
 
   public static final long FORMULA_WORDS = 32L << 20;
-  public static final long MESSAGE_GROUP_INTS = 8L << 20;
 
   /** Eight bytes each. The narrowest clusters get their clocks first. */
   public static final long CLUSTER_CLOCK_ENTRIES = 32L << 20;

@@ -16,10 +16,7 @@ import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.meter.OutOfSteps;
-import java.util.Deque;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
  * Writes a predicate's aggregates out for this run, and hands the formula to the rules for
@@ -29,11 +26,6 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 public final class WriteOutRule implements Rule<SymbolicGoal> {
   /** With more nested names of processes than this, steps must be left for a join. */
   private static final int MOST_NAMES = 2;
-
-  /** Binders keep groups of messages between questions. A question takes one out while it binds. */
-  private static final class IdleBinders {
-    final Deque<Binder> binders = new ConcurrentLinkedDeque<>();
-  }
 
   @Override
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
@@ -124,12 +116,6 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   }
 
   static Formula bind(SymbolicGoal goal, PlanningContext context) {
-    Deque<Binder> idle = context.shared(IdleBinders.class, IdleBinders::new).binders;
-    Binder binder = Objects.requireNonNullElseGet(idle.poll(), () -> new Binder(context.trace()));
-    try {
-      return binder.bind(goal.predicate(), context.formulas());
-    } finally {
-      idle.push(binder);
-    }
+    return Binder.bind(goal.predicate(), context.trace(), context.formulas());
   }
 }

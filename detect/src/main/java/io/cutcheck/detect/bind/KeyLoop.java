@@ -8,11 +8,7 @@ import io.cutcheck.query.fit.RunSchema;
 import io.cutcheck.trace.MapVariable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -22,47 +18,36 @@ import java.util.stream.IntStream;
  * Writes out an aggregate over the keys of a map. Over the keys that a state has, it visits only
  * those that its process ever changes, so the cost follows the changes.
  */
-final class KeyAggregate {
+final class KeyLoop extends AggregateLoop {
   private static final int WORK_PER_KEY = 40;
   private static final int WORDS_PER_BUCKET = 8;
 
-  private final FormulaFactory formulas;
   private final MapVariable map;
   private final MapReads presence;
-
-  /** The state whose keys these are; null for all keys of the run. */
-  private final Supplier<BoundState> source;
-
-  private final BindingScope.Slot slot;
-  private final MemberValue member;
 
   /** The sides of a required equality such as {@code r // 1000 == k}; null if there is none. */
   private final Supplier<Term> bucketOfKey;
 
   private final Supplier<Term> wantedBucket;
 
-  /** By process, or -1 for all keys: the keys that have each value of {@link #bucketOfKey}. */
-  private final Int2ObjectMap<Long2ObjectMap<IntList>> buckets = new Int2ObjectOpenHashMap<>(0);
+  /** By process, or -1 for all keys: the keys by their value of {@link #bucketOfKey}. */
+  private final Int2ObjectMap<Grouping> buckets = new Int2ObjectOpenHashMap<>(0);
 
   /** The run has the map. */
-  KeyAggregate(ExpressionTranslator translator, Expr.Aggregate aggregate) {
-    this.formulas = translator.formulas;
+  KeyLoop(ExpressionTranslator translator, Expr.Aggregate aggregate) {
+    super(translator, aggregate);
     this.map = translator.trace.maps().get(RunSchema.mapOf(aggregate.domain()));
     this.presence = new MapReads(map, true, translator.trace.events(), formulas);
-    this.source = aggregate.domain().source().map(translator.reads::state).orElse(null);
-    this.slot = translator.scope.enter(aggregate.domain()).getFirst();
-    this.member = new MemberValue(translator, aggregate);
     RequiredEquality lookup =
         RequiredEquality.forLookup(
                 aggregate, side -> OuterReads.keyBehind(side).equals(Optional.of(slot.name)))
             .orElse(null);
     this.bucketOfKey = lookup == null ? null : translator.operand(lookup.side(), lookup.other());
     this.wantedBucket = lookup == null ? null : translator.operand(lookup.other(), lookup.side());
-    translator.scope.leave(aggregate.domain());
   }
 
-  Accumulator fold() {
-    Accumulator result = new Accumulator(member.fold, formulas);
+  @Override
+  void addMembers(Accumulator result) {
     BoundState state = source == null ? null : source.get();
     int[] keys = candidates(state);
     formulas
@@ -73,7 +58,6 @@ final class KeyAggregate {
                 add(keys[at], state, result);
               }
             });
-    return result;
   }
 
   private int[] candidates(BoundState state) {
@@ -82,19 +66,18 @@ final class KeyAggregate {
     }
     return buckets
         .computeIfAbsent(state == null ? -1 : state.process(), _ -> byBucket(keysOf(state)))
-        .getOrDefault(wanted, IntList.of())
-        .toIntArray();
+        .membersWith(wanted);
   }
 
-  private Long2ObjectMap<IntList> byBucket(int[] keys) {
+  private Grouping byBucket(int[] keys) {
     formulas.meter().charge((long) WORK_PER_KEY * keys.length);
-    Long2ObjectMap<IntList> index = new Long2ObjectOpenHashMap<>();
-    for (int key : keys) {
-      slot.bind(key);
-      long bucket = ((Term.Constant) bucketOfKey.get()).value();
-      index.computeIfAbsent(bucket, _ -> new IntArrayList(1)).add(key);
+    long[] bucketOf = new long[keys.length];
+    for (int at = 0; at < keys.length; at++) {
+      slot.bind(keys[at]);
+      bucketOf[at] = ((Term.Constant) bucketOfKey.get()).value();
     }
-    formulas.memory().keep(keys.length + (long) WORDS_PER_BUCKET * index.size());
+    Grouping index = new Grouping(keys, bucketOf);
+    formulas.memory().keep(keys.length + (long) WORDS_PER_BUCKET * index.groups());
     return index;
   }
 
@@ -121,11 +104,11 @@ final class KeyAggregate {
   private void add(int key, BoundState state, Accumulator result) {
     formulas.meter().charge(WORK_PER_KEY);
     Formula present = state == null ? Formula.TRUE : FormulaFactory.of(presence.atKey(state, key));
-    if (!MemberValue.isFalse(present)) {
+    if (!isFalse(present)) {
       slot.bind(key);
-      Term.Option option = member.get();
-      if (!MemberValue.isFalse(option.guard())) {
-        result.add(formulas.and(present, option.guard()), option.value());
+      Term.Option member = member();
+      if (member != NOTHING) {
+        result.add(formulas.and(present, member.guard()), member.value());
       }
     }
   }
