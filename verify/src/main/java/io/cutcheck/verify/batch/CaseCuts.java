@@ -41,7 +41,7 @@ public final class CaseCuts {
 
   /** The other methods are then about this batch. */
   public void load(RowBatch batch) {
-    int count = batch.ranges.size();
+    int count = batch.ranges.length;
     lower = context.box.lower();
     upper = context.box.upper();
     ordered = batch.ordered;
@@ -49,7 +49,7 @@ public final class CaseCuts {
     from = new int[count][];
     to = new int[count][];
     for (int index = 0; index < count; index++) {
-      RangeSlot range = batch.ranges.get(index);
+      RangeSlot range = batch.ranges[index];
       processes[index] = batch.members(range.slot());
       from[index] = batch.from(range.slot());
       to[index] = range.kind() == RangeSlot.Kind.PAST ? null : batch.to(range.slot());

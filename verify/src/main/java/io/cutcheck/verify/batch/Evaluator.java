@@ -27,6 +27,11 @@ public abstract class Evaluator {
   /** The batch is left as it is. */
   public abstract void evaluate(RowBatch batch);
 
+  /** Whether each of the first rows has a single value. */
+  public final boolean isExact(int count) {
+    return Arrays.equals(low, 0, count, high, 0, count);
+  }
+
   protected final void set(int row, long least, long greatest, long hint) {
     low[row] = least;
     high[row] = greatest;

@@ -1,10 +1,13 @@
 package io.cutcheck.verify.batch;
 
-import io.cutcheck.verify.column.StepIndex;
 import io.cutcheck.verify.column.StepTable;
 import io.cutcheck.verify.formula.JoinFormula.Read;
+import java.util.Arrays;
 
-/** Reads a variable or a map's entry: the least and greatest of its steps in a range of states. */
+/**
+ * Reads a variable or a map's entry: the least and greatest of its steps in a range of states. Each
+ * load that may miss the cache has a short loop of its own, so that the misses overlap.
+ */
 public final class ReadEvaluator extends Evaluator {
   private static final int STEPS_PER_ROW = 4;
 
@@ -16,6 +19,7 @@ public final class ReadEvaluator extends Evaluator {
   private final StateLocator state;
   private final StepTable table;
   private final Evaluator key;
+  private final int[] series;
 
   ReadEvaluator(BlockContext context, Read read, Evaluator key) {
     super(context);
@@ -24,69 +28,82 @@ public final class ReadEvaluator extends Evaluator {
     this.key = key;
     this.firstStep = new int[low.length];
     this.lastStep = new int[low.length];
+    this.series = new int[low.length];
   }
 
   @Override
   public void evaluate(RowBatch batch) {
+    int count = batch.size;
     state.locate(batch);
-    context.charge((long) STEPS_PER_ROW * batch.size);
+    context.charge((long) STEPS_PER_ROW * count);
     if (table.index != null) {
-      readVariable(table.index, batch.size);
+      readVariable(count);
     } else {
       key.evaluate(batch);
-      readEntries(batch.size);
+      readEntries(count);
+    }
+    System.arraycopy(low, 0, high, 0, count);
+    Arrays.fill(hints, 0, count, SplitHint.NONE);
+    if (!Arrays.equals(firstStep, 0, count, lastStep, 0, count)) {
+      widen(table.index != null ? state.processes : series, count);
+    }
+    if (table.index == null && !key.isExact(count)) {
+      widenToAllKeys(count);
     }
   }
 
-  private void readVariable(StepIndex index, int count) {
-    int[] processes = state.processes;
+  private void readVariable(int count) {
+    table.index.stepsAt(state.processes, state.from, count, firstStep);
+    if (Arrays.equals(state.from, 0, count, state.to, 0, count)) {
+      System.arraycopy(firstStep, 0, lastStep, 0, count);
+    } else {
+      table.index.stepsAt(state.processes, state.to, count, lastStep);
+    }
+    long[] values = table.values;
     for (int row = 0; row < count; row++) {
-      int first = index.stepAt(processes[row], state.from[row]);
-      read(
-          row,
-          processes[row],
-          table.values[first],
-          first,
-          index.stepAt(processes[row], state.to[row]));
+      low[row] = values[firstStep[row]];
     }
   }
 
   private void readEntries(int count) {
-    for (int row = 0, guess = 0; row < count; row++) {
-      int series = table.series((int) key.low[row], state.processes[row], guess);
-      if (series == StepTable.NO_SERIES) {
-        read(row, series, 0, 0, 0);
-      } else {
-        int start = table.firstStep[series];
-        int end = table.firstStep[series + 1];
-        int first = table.stepAt(state.from[row], start, end);
-        int last = table.stepAt(state.to[row], first + 1, end);
-        read(row, series, first < start ? 0 : table.values[first], first, last);
-        guess = series;
+    table.findSeries(key.low, state.processes, count, series);
+    for (int row = 0; row < count; row++) {
+      // No series has no steps.
+      firstStep[row] = table.firstStep[Math.max(0, series[row])];
+      lastStep[row] = table.firstStep[series[row] + 1];
+    }
+    int[] from = state.from;
+    int[] to = state.to;
+    for (int row = 0; row < count; row++) {
+      int start = firstStep[row];
+      int end = lastStep[row];
+      int first = table.stepAt(from[row], start, end);
+      firstStep[row] = first;
+      lastStep[row] = table.stepAt(to[row], first + 1, end);
+      low[row] = first < start ? 0 : table.values[first];
+    }
+  }
+
+  private void widen(int[] ofRow, int count) {
+    for (int row = 0; row < count; row++) {
+      int first = firstStep[row];
+      int last = lastStep[row];
+      if (first != last) {
+        set(
+            row,
+            Math.min(low[row], table.extreme(false, ofRow[row], first + 1, last)),
+            Math.max(low[row], table.extreme(true, ofRow[row], first + 1, last)),
+            state.hint(row, table.states[(first + last + 1) >> 1], last - first, true));
       }
+    }
+  }
+
+  private void widenToAllKeys(int count) {
+    for (int row = 0; row < count; row++) {
       if (key.low[row] != key.high[row]) {
         lastStep[row] = firstStep[row];
         set(row, table.least, table.greatest, key.hints[row]);
       }
     }
-  }
-
-  private void read(int row, int series, long initial, int first, int last) {
-    firstStep[row] = first;
-    lastStep[row] = last;
-    low[row] = initial;
-    high[row] = initial;
-    hints[row] = SplitHint.NONE;
-    if (first != last) {
-      widen(row, series, first, last);
-    }
-  }
-
-  private void widen(int row, int series, int first, int last) {
-    set(
-        row,
-        Math.min(low[row], table.extreme(false, series, first + 1, last)),
-        Math.max(high[row], table.extreme(true, series, first + 1, last)),
-        state.hint(row, table.states[(first + last + 1) >> 1], last - first, true));
   }
 }

@@ -1,8 +1,6 @@
 package io.cutcheck.verify.batch;
 
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Some cases of a join, as rows in columns of integers. A <em>case</em> stands for some bindings of
@@ -19,8 +17,8 @@ public final class RowBatch {
   public final int capacity;
   public int size;
 
-  /** What each row says of the cut. */
-  public List<RangeSlot> ranges = List.of();
+  /** What each row says of the cut. The array may be shared. */
+  public RangeSlot[] ranges = {};
 
   /** Whether the order between processes is brought in. Without it, evaluation is looser. */
   public boolean ordered;
@@ -57,7 +55,8 @@ public final class RowBatch {
   }
 
   public void addRange(RangeSlot range) {
-    ranges = Stream.concat(ranges.stream(), Stream.of(range)).toList();
+    ranges = Arrays.copyOf(ranges, ranges.length + 1);
+    ranges[ranges.length - 1] = range;
   }
 
   /** Keeps these rows, which ascend. */
@@ -67,11 +66,21 @@ public final class RowBatch {
     }
   }
 
-  /** Becomes these rows of another batch, which may repeat. */
+  public void copy(RowBatch source) {
+    gather(source, null, source.size);
+  }
+
+  /** Becomes these rows of another batch, which may repeat; or with null, its first ones. */
   public void gather(RowBatch source, int[] rows, int count) {
     for (int index = 0; index < source.columns.length; index++) {
-      if (source.columns[index] != null) {
-        gather(source.columns[index], rows, count, column(index / SLOT_WIDTH, index % SLOT_WIDTH));
+      int[] values = source.columns[index];
+      if (values != null) {
+        int[] own = column(index / SLOT_WIDTH, index % SLOT_WIDTH);
+        if (rows == null) {
+          System.arraycopy(values, 0, own, 0, count);
+        } else {
+          gather(values, rows, count, own);
+        }
       }
     }
     size = count;

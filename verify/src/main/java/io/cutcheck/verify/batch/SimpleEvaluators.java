@@ -24,8 +24,7 @@ final class SimpleEvaluators {
       public void evaluate(RowBatch batch) {
         int[] members = batch.members(attribute.name().number());
         for (int row = 0; row < batch.size; row++) {
-          boolean repeats = row > 0 && members[row] == members[row - 1];
-          low[row] = repeats ? low[row - 1] : function.applyAsLong(members[row]);
+          low[row] = function.applyAsLong(members[row]);
         }
         System.arraycopy(low, 0, high, 0, batch.size);
         context.charge(batch.size);

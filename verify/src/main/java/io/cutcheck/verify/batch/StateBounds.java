@@ -5,7 +5,6 @@ import io.cutcheck.verify.formula.JoinFormula.Position;
 import io.cutcheck.verify.formula.JoinFormula.Time;
 import io.cutcheck.verify.formula.StatePath;
 import io.cutcheck.verify.order.Precedence;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -29,7 +28,7 @@ record StateBounds(Evaluator process, Evaluator state, List<Evaluator> times) {
   boolean locate(RowBatch batch) {
     process.evaluate(batch);
     state.evaluate(batch);
-    return !Arrays.equals(process.low, 0, batch.size, process.high, 0, batch.size);
+    return !process.isExact(batch.size);
   }
 
   void date(RowBatch batch) {

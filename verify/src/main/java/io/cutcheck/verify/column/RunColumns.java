@@ -3,7 +3,6 @@ package io.cutcheck.verify.column;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.MapVariable;
-import io.cutcheck.trace.Variable;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.run.Run;
@@ -19,10 +18,9 @@ import java.util.stream.IntStream;
  * are kept for later questions. Whatever the run lacks is always 0. Safe to share between threads.
  */
 public final class RunColumns {
-  private static final int STEPS_PER_CHANGE = 4;
 
   private final Run run;
-  private final MeteredCache<String, StepTable> tables =
+  private final MeteredCache<Column, StepTable> tables =
       new MeteredCache<>(CheckerLimits.CACHED_CHANGES, StepTable::steps);
   private final MeteredCache<String, List<IntArrayList>> groups = new MeteredCache<>(2);
 
@@ -34,27 +32,31 @@ public final class RunColumns {
     return run;
   }
 
-  public StepTable variable(String name, Meter meter) {
-    return tables.get(
-        "variable " + name, meter, own -> assigned(run.variable(name).orElse(null), own));
+  /** A column of a map's entries must be of a map that the run has. */
+  public StepTable table(Column column, Meter meter) {
+    return tables.get(column, meter, own -> build(column, own));
   }
 
-  /** The number of keys in a map that the run has. */
+  private StepTable build(Column column, Meter meter) {
+    var states = new VariableTableBuilder(run, column);
+    return switch (column.source()) {
+      case VARIABLE -> states.of(run.variable(column.name()), meter);
+      case SIZE -> states.of(run.map(column.name()).map(MapVariable::sizes), meter);
+      case SEQ, TS, LABEL -> states.ofEvents(meter);
+      case ENTRY, PRESENCE -> new MapTableBuilder(run, column).build(meter);
+    };
+  }
+
+  public StepTable variable(String name, Meter meter) {
+    return table(new Column(Column.Source.VARIABLE, name, null), meter);
+  }
+
   public StepTable size(String map, Meter meter) {
-    return tables.get(
-        "size " + map, meter, own -> assigned(run.map(map).orElseThrow().sizes(), own));
+    return table(new Column(Column.Source.SIZE, map, null), meter);
   }
 
   public StepTable property(Expr.Property property, Meter meter) {
-    return tables.get("property " + property, meter, own -> ofEvents(property, own));
-  }
-
-  /** The values of a map that the run has; or with {@code presence}, 1 where it has the key. */
-  public StepTable entries(String map, boolean presence, Meter meter) {
-    return tables.get(
-        (presence ? "keys " : "values ") + map,
-        meter,
-        own -> byKey(run.map(map).orElseThrow(), presence, own));
+    return table(Column.of(property, null), meter);
   }
 
   /** All messages, in groups that agree on a field. Shared: only read them. */
@@ -105,71 +107,4 @@ public final class RunColumns {
   }
 
   /** A variable that the run lacks is null. */
-  private StepTable assigned(Variable variable, Meter meter) {
-    int total = run.processes() + (variable == null ? 0 : variable.first(run.processes()));
-    meter.charge(total);
-    var builder = StepTableBuilder.ofVariable(run, total);
-    for (int process = 0, next = 0; process < run.processes(); process++) {
-      builder.start(0, process);
-      for (int end = variable == null ? 0 : variable.first(process + 1); next < end; next++) {
-        builder.set(variable.state(next), variable.value(next));
-      }
-    }
-    return builder.build();
-  }
-
-  private StepTable ofEvents(Expr.Property property, Meter meter) {
-    var builder = StepTableBuilder.ofVariable(run, run.events() + run.processes());
-    for (int process = 0; process < run.processes(); process++) {
-      meter.charge(run.length(process));
-      builder.start(0, process);
-      copy(property, run.first(process), run.length(process), builder);
-    }
-    return builder.build();
-  }
-
-  private void copy(Expr.Property property, int first, int length, StepTableBuilder builder) {
-    for (int state = 1, event = first; state <= length; state++, event++) {
-      if (property != Expr.Property.TS) {
-        builder.set(state, property == Expr.Property.SEQ ? state : run.label(event));
-      } else if (run.hasTimestamp(event)) {
-        builder.set(state, run.timestampFloor(event));
-      }
-    }
-  }
-
-  /** A counting sort of the map's changes, which come by process and state. */
-  private StepTable byKey(MapVariable map, boolean presence, Meter meter) {
-    int count = map.first(run.processes());
-    meter.charge((long) STEPS_PER_CHANGE * count);
-    int[] next = new int[map.keyCount() + 1];
-    for (int change = 0; change < count; change++) {
-      next[map.key(change) + 1]++;
-    }
-    for (int key = 1; key < next.length; key++) {
-      next[key] += next[key - 1];
-    }
-    char[] processes = new char[count];
-    int[] states = new int[count];
-    long[] values = new long[count];
-    for (int process = 0; process < run.processes(); process++) {
-      for (int change = map.first(process), end = map.first(process + 1); change < end; change++) {
-        int place = next[map.key(change)]++;
-        processes[place] = (char) process;
-        states[place] = map.state(change);
-        values[place] = !presence ? map.value(change) : map.isRemoval(change) ? 0 : 1;
-      }
-    }
-    var builder = StepTableBuilder.ofMap(map.keyCount(), states, values);
-    for (int key = 0, place = 0; place < count; key++) {
-      for (int process = -1; place < next[key]; place++) {
-        if (processes[place] != process) {
-          process = processes[place];
-          builder.start(key, process);
-        }
-        builder.set(states[place], values[place]);
-      }
-    }
-    return builder.build();
-  }
 }

@@ -1,39 +1,40 @@
 package io.cutcheck.verify.column;
 
 import io.cutcheck.verify.run.Run;
-import java.util.stream.IntStream;
 
 /**
  * Finds a variable's step at any state in constant time. It has a bit for each state of each
  * process, which is set where a step starts, and counts the bits up to each word (Jacobson 1989).
  */
 public final class StepIndex {
-  final Run run;
-
   /** By process, the bit of its state 0. */
   private final int[] firstBit;
 
+  /** Each has 32 bits in its low half, and the number of set bits before them in the high. */
   private final long[] words;
-  private final int[] stepsBefore;
 
   StepIndex(Run run, int[] firstStep, int[] states) {
-    this.run = run;
-    this.firstBit = IntStream.range(0, run.processes()).map(p -> run.first(p) + p).toArray();
-    this.words = new long[(run.events() + run.processes()) / Long.SIZE + 1];
-    this.stepsBefore = new int[words.length];
+    this.firstBit = new int[run.processes()];
+    this.words = new long[(run.events() + run.processes()) / Integer.SIZE + 1];
     for (int process = 0; process < firstBit.length; process++) {
+      firstBit[process] = run.first(process) + process;
       for (int step = firstStep[process]; step < firstStep[process + 1]; step++) {
         int bit = firstBit[process] + states[step];
-        words[bit >> 6] |= 1L << bit;
+        words[bit >> 5] |= 1L << (bit & 31);
       }
     }
-    for (int word = 1; word < words.length; word++) {
-      stepsBefore[word] = stepsBefore[word - 1] + Long.bitCount(words[word - 1]);
+    for (int word = 0, count = 0; word < words.length; word++) {
+      words[word] |= (long) count << 32;
+      count += Integer.bitCount((int) words[word]);
     }
   }
 
-  public int stepAt(int process, int state) {
-    int bit = firstBit[process] + state;
-    return stepsBefore[bit >> 6] + Long.bitCount(words[bit >> 6] << ~bit) - 1;
+  /** Gives the step of each of some states. */
+  public void stepsAt(int[] processes, int[] states, int count, int[] steps) {
+    for (int i = 0; i < count; i++) {
+      int bit = firstBit[processes[i]] + states[i];
+      long word = words[bit >> 5];
+      steps[i] = (int) (word >> 32) - 1 + Integer.bitCount((int) word << ~bit);
+    }
   }
 }

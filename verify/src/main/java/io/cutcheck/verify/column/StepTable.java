@@ -1,7 +1,6 @@
 package io.cutcheck.verify.column;
 
 import java.util.Arrays;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -13,7 +12,7 @@ import java.util.stream.IntStream;
  * arrays are shared: only read them. Safe to share between threads.
  */
 public final class StepTable {
-  public static final int NO_SERIES = -1;
+  private static final int NO_SERIES = -1;
 
   private static final int LONGEST_SCAN = 8;
 
@@ -81,11 +80,15 @@ public final class StepTable {
     return firstStep[processes.length];
   }
 
-  /** The series of this key and process. The key may be negative. The guess only saves time. */
-  public int series(int key, int process, int guess) {
-    if (key < 0) {
-      return NO_SERIES;
+  /** Gives the series of each key and process, or -1. A key may be negative. */
+  public void findSeries(long[] keys, int[] ofProcesses, int count, int[] found) {
+    for (int i = 0, guess = 0; i < count; i++) {
+      found[i] = keys[i] < 0 ? NO_SERIES : series((int) keys[i], ofProcesses[i], guess);
+      guess = found[i] == NO_SERIES ? guess : found[i];
     }
+  }
+
+  private int series(int key, int process, int guess) {
     int start = firstSeries[key];
     int end = firstSeries[key + 1];
     int near = guess >= start && guess < end && processes[guess] <= process ? guess : start;
@@ -131,23 +134,6 @@ public final class StepTable {
   /** Whether this is a variable that never changes on these processes. */
   public boolean isSteadyOn(int[] some) {
     return index != null && IntStream.of(some).allMatch(p -> firstStep[p + 1] == firstStep[p] + 1);
-  }
-
-  /** A function of each value. For a map it must take 0 to 0. */
-  public StepTable mapped(LongUnaryOperator function) {
-    var builder =
-        index != null
-            ? StepTableBuilder.ofVariable(index.run, 0)
-            : StepTableBuilder.ofMap(keys(), new int[1], new long[1]);
-    for (int key = 0; key < keys(); key++) {
-      for (int series = firstSeries[key]; series < firstSeries[key + 1]; series++) {
-        builder.start(key, processes[series]);
-        for (int step = firstStep[series], end = firstStep[series + 1]; step < end; step++) {
-          builder.set(states[step], function.applyAsLong(values[step]));
-        }
-      }
-    }
-    return builder.build();
   }
 
   /** The table that is always 1 where this one, of a map, has a series. */

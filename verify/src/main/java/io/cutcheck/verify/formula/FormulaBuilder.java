@@ -5,7 +5,9 @@ import io.cutcheck.query.Glob;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.JoinPlan;
+import io.cutcheck.verify.column.Column;
 import io.cutcheck.verify.column.RunColumns;
+import io.cutcheck.verify.column.ValueTest;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Apply;
 import io.cutcheck.verify.formula.JoinFormula.Attribute;
@@ -16,16 +18,15 @@ import io.cutcheck.verify.formula.JoinFormula.Fold;
 import io.cutcheck.verify.formula.JoinFormula.Operation;
 import io.cutcheck.verify.formula.JoinFormula.Operator;
 import io.cutcheck.verify.formula.JoinFormula.Position;
-import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.TextTypes;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,10 +41,10 @@ public final class FormulaBuilder {
   private final Map<String, Name> namedProcesses = new HashMap<>();
   private int names;
 
-  public FormulaBuilder(Run run, RunColumns columns, Meter meter) {
-    this.run = run;
+  public FormulaBuilder(RunColumns columns, Meter meter) {
+    this.run = columns.run();
     this.meter = meter;
-    this.reads = new ReadBuilder(run, columns, meter);
+    this.reads = new ReadBuilder(columns, meter);
   }
 
   public JoinFormula of(Expr predicate) {
@@ -61,15 +62,17 @@ public final class FormulaBuilder {
       case Expr.IntegerLiteral it -> new Constant(it.value());
       case Expr.BooleanLiteral it -> it.value() ? Constant.TRUE : Constant.FALSE;
       case Expr.StringLiteral it -> new Constant(run.code(it.value()));
-      case Expr.VariableOf it -> reads.variable(state(it.state(), scope), it.variable());
+      case Expr.StateProperty it when it.property() == Expr.Property.SEQ ->
+          new Position(state(it.state(), scope), Axis.STATE);
+      case Expr.VariableOf _, Expr.StateProperty _, Expr.MapEntry _, Expr.MapSize _ ->
+          read(expr, null, scope).orElseThrow();
       case Expr.NameOf it -> reads.processName(state(it.state(), scope));
-      case Expr.StateProperty it -> reads.property(state(it.state(), scope), it.property());
+
       case Expr.FieldOf it -> reads.field(scope.get(it.message()), it.field());
       case Expr.EnvelopeOf it -> reads.envelope(scope.get(it.message()), it.part());
       case Expr.KeyName it -> reads.key((Name.Keys) scope.get(it.name()), isText(it, scope));
-      case Expr.MapEntry it -> entry(it.map(), it.key(), false, scope);
-      case Expr.HasKey it -> negatedIf(it.negated(), entry(it.map(), it.key(), true, scope));
-      case Expr.MapSize it -> reads.size(state(it.map().state(), scope), it.map().map());
+      case Expr.HasKey it ->
+          negatedIf(it.negated(), entry(it.map(), it.key(), Column.Source.PRESENCE, null, scope));
       case Expr.Before it -> new Before(state(it.earlier(), scope), state(it.later(), scope));
       case Expr.SameState it ->
           negatedIf(it.negated(), same(state(it.left(), scope), state(it.right(), scope)));
@@ -83,11 +86,7 @@ public final class FormulaBuilder {
       case Expr.And _ -> JoinFormula.junction(Operator.AND, children(expr, scope));
       case Expr.Or _ -> factored(children(expr, scope));
       case Expr.Conditional _ -> new Operation(Operator.CHOICE, children(expr, scope));
-      case Expr.Comparison it ->
-          compare(
-              it.relation(),
-              side(it.left(), it.right(), scope),
-              side(it.right(), it.left(), scope));
+      case Expr.Comparison it -> comparison(it, scope);
       case Expr.InList it -> negatedIf(it.negated(), among(it, scope));
       case Expr.Arithmetic it ->
           new Operation(Operator.valueOf(it.operator().name()), children(expr, scope));
@@ -123,44 +122,98 @@ public final class FormulaBuilder {
     return JoinFormula.junction(Operator.AND, conjuncts);
   }
 
-  private JoinFormula compare(Relation relation, JoinFormula left, JoinFormula right) {
-    if (left instanceof Constant && !(right instanceof Constant)) {
-      return compare(mirrored(relation), right, left);
-    }
-    if (right instanceof Constant(long bound)) {
-      var test = new ReadBuilder.Comparing(relation, bound);
-      if (left instanceof Read read) {
-        return reads.tested(read, test);
+  private JoinFormula comparison(Expr.Comparison it, Map<String, Name> scope) {
+    boolean boundsLeft = isLiteral(it.right());
+    if (boundsLeft || isLiteral(it.left())) {
+      Expr literal = boundsLeft ? it.right() : it.left();
+      Expr value = boundsLeft ? it.left() : it.right();
+      ValueTest test = test(it.relation(), valueOf(literal), boundsLeft);
+      Optional<JoinFormula> tested = tested(value, test, scope);
+      if (tested.isPresent()) {
+        return tested.get();
       }
-      if (left instanceof Attribute) {
-        return new Apply(test, left, 0, 1);
+      JoinFormula formula = side(value, literal, scope);
+      if (formula instanceof Attribute) {
+        return new Apply(test, formula, 0, 1);
       }
       // A count is never negative, so some comparisons only ask whether there is a member.
-      if (left instanceof Aggregate(Fold fold, Block members, JoinFormula value)
+      if (formula instanceof Aggregate(Fold fold, Block members, JoinFormula each)
           && fold == Fold.SUM
-          && value.equals(Constant.TRUE)
-          && test.tellsZeroFromPositive()) {
+          && each.equals(Constant.TRUE)
+          && (test.greatest() == 0 || test.least() == 1 && test.greatest() == Long.MAX_VALUE)) {
         return negatedIf(test.applyAsLong(0) != 0, JoinFormula.any(members));
       }
+      JoinFormula bound = build(literal, scope);
+      return boundsLeft
+          ? compare(it.relation(), formula, bound)
+          : compare(it.relation(), bound, formula);
     }
+    return compare(
+        it.relation(), side(it.left(), it.right(), scope), side(it.right(), it.left(), scope));
+  }
+
+  private static boolean isLiteral(Expr expr) {
+    return expr instanceof Expr.IntegerLiteral
+        || expr instanceof Expr.BooleanLiteral
+        || expr instanceof Expr.StringLiteral;
+  }
+
+  private long valueOf(Expr literal) {
+    return ((Constant) build(literal, Map.of())).value();
+  }
+
+  /** The values that stand in this relation to the bound; or else those to which it does. */
+  private static ValueTest test(Relation relation, long bound, boolean isOnRight) {
+    ValueTest upTo = ValueTest.between(Long.MIN_VALUE, bound);
+    ValueTest from = ValueTest.between(bound, Long.MAX_VALUE);
     return switch (relation) {
-      case EQUAL -> JoinFormula.of(Operator.EQUAL, left, right);
-      case NOT_EQUAL -> JoinFormula.of(Operator.NOT_EQUAL, left, right);
-      case LESS -> JoinFormula.of(Operator.LESS, left, right);
-      case AT_MOST -> JoinFormula.of(Operator.AT_MOST, left, right);
-      case GREATER -> JoinFormula.of(Operator.LESS, right, left);
-      case AT_LEAST -> JoinFormula.of(Operator.AT_MOST, right, left);
+      case EQUAL -> ValueTest.between(bound, bound);
+      case AT_MOST -> isOnRight ? upTo : from;
+      case AT_LEAST -> isOnRight ? from : upTo;
+      case NOT_EQUAL, LESS, GREATER -> test(relation.opposite(), bound, isOnRight).negated();
     };
   }
 
-  private static Relation mirrored(Relation relation) {
+  private static JoinFormula compare(Relation relation, JoinFormula left, JoinFormula right) {
+    // Names of processes are only compared for equality, which their numbers show as well.
+    if (left instanceof Apply(ReadBuilder.ProcessName _, JoinFormula one, _, _)
+        && right instanceof Apply(ReadBuilder.ProcessName _, JoinFormula other, _, _)) {
+      return compare(relation, one, other);
+    }
     return switch (relation) {
-      case EQUAL, NOT_EQUAL -> relation;
-      case LESS -> Relation.GREATER;
-      case AT_MOST -> Relation.AT_LEAST;
-      case GREATER -> Relation.LESS;
-      case AT_LEAST -> Relation.AT_MOST;
+      case EQUAL -> JoinFormula.of(Operator.EQUAL, left, right);
+      case LESS -> JoinFormula.of(Operator.LESS, left, right);
+      case AT_MOST -> JoinFormula.of(Operator.AT_MOST, left, right);
+      case NOT_EQUAL, GREATER, AT_LEAST -> compare(relation.opposite(), left, right).negated();
     };
+  }
+
+  /**
+   * A test of what is read from a state, as a table of its own. That is exact over a range of
+   * states, where the least and greatest value would not be, and has only the processes and keys
+   * that ever pass. Nothing, for an expression of another kind.
+   */
+  private Optional<JoinFormula> tested(Expr value, ValueTest test, Map<String, Name> scope) {
+    return test.applyAsLong(0) == 0
+        ? read(value, test, scope)
+        : read(value, test.negated(), scope).map(JoinFormula::negated);
+  }
+
+  private Optional<JoinFormula> read(Expr value, ValueTest test, Map<String, Name> scope) {
+    return Optional.ofNullable(
+        switch (value) {
+          case Expr.VariableOf it ->
+              reads.read(
+                  state(it.state(), scope),
+                  new Column(Column.Source.VARIABLE, it.variable(), test));
+          case Expr.StateProperty it when it.property() != Expr.Property.SEQ ->
+              reads.read(state(it.state(), scope), Column.of(it.property(), test));
+          case Expr.MapSize(Expr.MapRef map, _) ->
+              reads.read(
+                  state(map.state(), scope), new Column(Column.Source.SIZE, map.map(), test));
+          case Expr.MapEntry it -> entry(it.map(), it.key(), Column.Source.ENTRY, test, scope);
+          default -> null;
+        });
   }
 
   /** A key may be looked for among both strings and integers, which are tested apart. */
@@ -171,11 +224,11 @@ public final class FormulaBuilder {
             .collect(Collectors.partitioningBy(Expr.StringLiteral.class::isInstance))
             .values()) {
       if (!literals.isEmpty()) {
-        var test = new ReadBuilder.Among(new LongOpenHashSet());
-        literals.forEach(it -> test.values().add(((Constant) build(it, scope)).value()));
-        JoinFormula value = side(list.value(), literals.getFirst(), scope);
+        var test = ValueTest.among(literals.stream().mapToLong(this::valueOf).toArray());
         tests.add(
-            value instanceof Read read ? reads.tested(read, test) : new Apply(test, value, 0, 1));
+            tested(list.value(), test, scope)
+                .orElseGet(
+                    () -> new Apply(test, side(list.value(), literals.getFirst(), scope), 0, 1)));
       }
     }
     return JoinFormula.junction(Operator.OR, tests);
@@ -192,12 +245,13 @@ public final class FormulaBuilder {
     return TextTypes.isText(expr, run, key -> ((Name.Keys) scope.get(key)).map());
   }
 
-  private JoinFormula entry(Expr.MapRef map, Expr key, boolean presence, Map<String, Name> scope) {
-    JoinFormula number =
-        key instanceof Expr.KeyName it
-            ? reads.keyNumber(map.map(), (Name.Keys) scope.get(it.name()))
-            : reads.keyNumber(map.map(), build(key, scope), isText(key, scope));
-    return reads.entry(state(map.state(), scope), map.map(), number, presence);
+  private JoinFormula entry(
+      Expr.MapRef map, Expr key, Column.Source source, ValueTest test, Map<String, Name> scope) {
+    StatePath state = state(map.state(), scope);
+    var column = new Column(source, map.map(), test);
+    return key instanceof Expr.KeyName it
+        ? reads.entry(state, column, (Name.Keys) scope.get(it.name()))
+        : reads.entry(state, column, build(key, scope), isText(key, scope));
   }
 
   private static JoinFormula same(StatePath left, StatePath right) {
@@ -285,10 +339,8 @@ public final class FormulaBuilder {
       }
       case Expr.Domain.PresentKeys(_, Expr.MapRef map, _) -> {
         var key = new Name.Keys(newNumber(), written, reads.map(map.map()));
-        yield only(
-            key,
-            reads.entry(
-                state(map.state(), scope), map.map(), reads.keyNumber(map.map(), key), true));
+        var presence = new Column(Column.Source.PRESENCE, map.map(), null);
+        yield only(key, reads.entry(state(map.state(), scope), presence, key));
       }
     };
   }

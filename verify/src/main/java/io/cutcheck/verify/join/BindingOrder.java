@@ -10,38 +10,28 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** Reads from a plan the order in which to bind a block's names. */
 final class BindingOrder {
   private BindingOrder() {}
 
   /**
-   * The names of the plan's loop that has most of them come first. The others come as written,
-   * except that a key follows the state whose keys it ranges over.
+   * The names that the plan has come first. The others come as written, except that a key follows
+   * the state whose keys it ranges over.
    */
   static List<Name> of(Block block, JoinPlan plan) {
-    List<JoinPlan.Name> wanted = block.names().stream().map(Name::written).toList();
-    List<JoinPlan.Name> loop =
-        plan.loops().stream()
-            .max(
-                Comparator.<List<JoinPlan.Name>>comparingLong(
-                        names ->
-                            wanted.stream().filter(it -> it != null && names.contains(it)).count())
-                    .thenComparing(List::size, Comparator.reverseOrder()))
-            .orElse(List.of());
-    Predicate<Name> isPlanned = name -> name.written() != null && loop.contains(name.written());
-    List<Name> order =
-        block.names().stream()
-            .filter(isPlanned)
-            .sorted(Comparator.comparingInt(name -> loop.indexOf(name.written())))
-            .collect(Collectors.toCollection(ArrayList::new));
-    for (Name name : block.names().stream().filter(isPlanned.negate()).toList()) {
+    List<Name> order = new ArrayList<>();
+    for (JoinPlan.Name planned : plan.loops().stream().flatMap(List::stream).distinct().toList()) {
+      block.names().stream().filter(name -> planned.equals(name.written())).forEach(order::add);
+    }
+    for (Name name : block.names()) {
       int place = 0;
       while (place < order.size() && neededEntry(order.get(place), name, block).isEmpty()) {
         place++;
       }
-      order.add(Math.min(place + 1, order.size()), name);
+      if (!order.contains(name)) {
+        order.add(Math.min(place + 1, order.size()), name);
+      }
     }
     return order;
   }

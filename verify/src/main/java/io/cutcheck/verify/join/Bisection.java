@@ -88,8 +88,8 @@ final class Bisection implements Sink {
    */
   private int rangeOn(RowBatch halves, int row, int process) {
     int free = -1;
-    for (int index = 0; index < halves.ranges.size(); index++) {
-      RangeSlot range = halves.ranges.get(index);
+    for (int index = 0; index < halves.ranges.length; index++) {
+      RangeSlot range = halves.ranges[index];
       int slot = range.slot();
       int other = halves.members(slot)[row];
       if (range.kind() != RangeSlot.Kind.PAST && other == process) {
@@ -102,10 +102,10 @@ final class Bisection implements Sink {
       free = saysNothing ? slot : free;
     }
     if (free < 0) {
-      while (addedSlots.size() <= halves.ranges.size()) {
+      while (addedSlots.size() <= halves.ranges.length) {
         addedSlots.add(context.newSlot());
       }
-      free = addedSlots.getInt(halves.ranges.size());
+      free = addedSlots.getInt(halves.ranges.length);
       halves.addRange(new RangeSlot(free, RangeSlot.Kind.LIMIT));
       setWhole(halves, free, 0, 0, halves.size);
     }

@@ -2,31 +2,36 @@ package io.cutcheck.verify.join;
 
 import io.cutcheck.verify.batch.Evaluator;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 
-/** Numbers the distinct tuples of some exact values from 0, in order of arrival. */
+/**
+ * Numbers the distinct tuples of some exact values from 0, in order of arrival. It is a hash table
+ * with chaining. The first try for a whole batch is made in loops without branches, so that their
+ * cache misses overlap.
+ */
 final class BucketIndex {
   static final int ABSENT = -1;
 
-  private static final int MAP_BITS = 12;
-  private static final int NEARNESS_BITS = 6;
-  private static final int MOST_DIRECT = 1 << 21;
+  /** Tuples that differ only in so many low bits of their last value lie side by side. */
+  private static final int NEARNESS_BITS = 8;
 
-  /**
-   * By fingerprint, a bucket. A single value is its own fingerprint. A tuple whose fingerprint is
-   * taken by another has the next free one. Tuples whose sums are near share a map, which then
-   * stays in the cache while keys ascend.
-   */
-  private final Long2IntOpenHashMap[] maps = new Long2IntOpenHashMap[1 << MAP_BITS];
-
-  private final LongArrayList tuples = new LongArrayList();
-
-  /** For a single value that is small, as processes, keys and strings are: its bucket plus one. */
-  private int[] direct = new int[0];
-
+  private final int stride;
+  private final int[] hashes;
+  private final long[] differences;
   private int size;
+
+  /** By hash, the newest bucket plus one. */
+  private int[] heads = new int[16];
+
+  /** By bucket plus one: its hash with the next older bucket plus one, and then its tuple. */
+  private long[] entries;
+
+  BucketIndex(int width, int batchRows) {
+    this.stride = width + 1;
+    this.entries = new long[(heads.length + 1) * stride];
+    this.hashes = new int[batchRows];
+    this.differences = new long[batchRows];
+  }
 
   int size() {
     return size;
@@ -34,69 +39,67 @@ final class BucketIndex {
 
   /** Gives each row's bucket. A new tuple gets a new one, or without {@code adding} none. */
   void find(Evaluator[] keys, int count, boolean adding, int[] found) {
+    Arrays.fill(hashes, 0, count, 0);
+    Arrays.fill(differences, 0, count, 0);
+    for (Evaluator key : keys) {
+      hash(key.low, count);
+    }
     for (int row = 0; row < count; row++) {
-      long single = keys.length == 1 ? keys[0].low[row] : -1;
-      if (single >= 0 && single < MOST_DIRECT) {
-        found[row] = findDirectly((int) single, adding);
-      } else {
-        found[row] = row > 0 && repeats(keys, row) ? found[row - 1] : find(keys, row, adding);
+      found[row] = heads[hashes[row] & heads.length - 1] - 1;
+    }
+    for (int key = 0; key < keys.length; key++) {
+      compare(keys[key].low, stride + 1 + key, found, count);
+    }
+    for (int row = 0; row < count; row++) {
+      if (differences[row] != 0 || adding && found[row] == ABSENT) {
+        int bucket = search(keys, row);
+        found[row] = bucket == ABSENT && adding ? add(keys, row) : bucket;
       }
     }
   }
 
-  private int findDirectly(int value, boolean adding) {
-    if (adding) {
-      direct = IntArrays.grow(direct, value + 1);
-      direct[value] = direct[value] == 0 ? ++size : direct[value];
+  private void hash(long[] values, int count) {
+    for (int row = 0; row < count; row++) {
+      long far = values[row] >> NEARNESS_BITS;
+      hashes[row] = (int) (HashCommon.mix(HashCommon.mix(hashes[row]) + far) + values[row]);
     }
-    return value < direct.length ? direct[value] - 1 : ABSENT;
   }
 
-  private static boolean repeats(Evaluator[] keys, int row) {
-    for (Evaluator key : keys) {
-      if (key.low[row] != key.low[row - 1]) {
-        return false;
+  private void compare(long[] values, int offset, int[] buckets, int count) {
+    for (int row = 0; row < count; row++) {
+      differences[row] |= entries[buckets[row] * stride + offset] ^ values[row];
+    }
+  }
+
+  private int search(Evaluator[] keys, int row) {
+    int entry = heads[hashes[row] & heads.length - 1];
+    for (int key = 0; entry != 0 && key < keys.length; key++) {
+      if (entries[entry * stride + 1 + key] != keys[key].low[row]) {
+        entry = (int) entries[entry * stride];
+        key = -1;
       }
     }
-    return true;
+    return entry - 1;
   }
 
-  private int find(Evaluator[] keys, int row, boolean adding) {
-    long fingerprint = 0;
-    long sum = 0;
-    for (Evaluator key : keys) {
-      fingerprint = HashCommon.mix(fingerprint) + key.low[row];
-      sum += key.low[row];
-    }
-    Long2IntOpenHashMap buckets = map((int) (sum >> NEARNESS_BITS) & maps.length - 1);
-    int bucket = buckets.get(fingerprint);
-    while (bucket != ABSENT && keys.length > 1 && !matches(bucket, keys, row)) {
-      bucket = buckets.get(++fingerprint);
-    }
-    if (bucket == ABSENT && adding) {
-      bucket = size++;
-      buckets.put(fingerprint, bucket);
-      for (int i = 0; keys.length > 1 && i < keys.length; i++) {
-        tuples.add(keys[i].low[row]);
+  private int add(Evaluator[] keys, int row) {
+    if (size == heads.length / 2) {
+      heads = new int[8 * size];
+      entries = Arrays.copyOf(entries, Math.multiplyExact(4 * size + 1, stride));
+      for (int entry = 1; entry <= size; entry++) {
+        link(entry, (int) (entries[entry * stride] >> 32));
       }
     }
-    return bucket;
+    link(++size, hashes[row]);
+    for (int key = 0; key < keys.length; key++) {
+      entries[size * stride + 1 + key] = keys[key].low[row];
+    }
+    return size - 1;
   }
 
-  private Long2IntOpenHashMap map(int index) {
-    if (maps[index] == null) {
-      maps[index] = new Long2IntOpenHashMap(8, 0.6f);
-      maps[index].defaultReturnValue(ABSENT);
-    }
-    return maps[index];
-  }
-
-  private boolean matches(int bucket, Evaluator[] keys, int row) {
-    for (int i = 0; i < keys.length; i++) {
-      if (tuples.getLong(bucket * keys.length + i) != keys[i].low[row]) {
-        return false;
-      }
-    }
-    return true;
+  private void link(int entry, int hash) {
+    int slot = hash & heads.length - 1;
+    entries[entry * stride] = (long) hash << 32 | heads[slot];
+    heads[slot] = entry;
   }
 }

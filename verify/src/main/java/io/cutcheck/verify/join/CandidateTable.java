@@ -9,7 +9,6 @@ import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 
@@ -21,7 +20,7 @@ final class CandidateTable implements Sink {
   private static final int STEPS_PER_ROW = 6;
 
   final List<Name> names;
-  final BucketIndex index = new BucketIndex();
+  final BucketIndex index;
   final IntArrayList bucketOfRow = new IntArrayList();
 
   /** The conjuncts that are open in some row. */
@@ -41,6 +40,7 @@ final class CandidateTable implements Sink {
     this.maskSlot = maskSlot;
     this.keys = keys;
     this.found = new int[context.sizes.batch()];
+    this.index = new BucketIndex(keys.length, found.length);
     for (Name name : names) {
       for (int offset = 0; offset < (name instanceof Name.States ? 3 : 1); offset++) {
         columns.add(new StoredColumn(name.number(), offset, new IntArrayList()));
@@ -56,7 +56,7 @@ final class CandidateTable implements Sink {
     }
     for (Evaluator key : keys) {
       key.evaluate(batch);
-      if (!Arrays.equals(key.low, 0, batch.size, key.high, 0, batch.size)) {
+      if (!key.isExact(batch.size)) {
         throw new ArithmeticException("a key overflows");
       }
     }

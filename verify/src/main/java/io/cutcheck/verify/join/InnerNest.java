@@ -105,9 +105,11 @@ final class InnerNest extends LoopNest {
   }
 
   void addMembers(RowBatch batch) {
-    Arrays.setAll(kept, row -> row);
-    cases.gather(batch, kept, batch.size);
-    System.arraycopy(kept, 0, owners(cases), 0, batch.size);
+    cases.copy(batch);
+    int[] owners = owners(cases);
+    for (int row = 0; row < batch.size; row++) {
+      owners[row] = row;
+    }
     pipeline.push(start(cases));
   }
 

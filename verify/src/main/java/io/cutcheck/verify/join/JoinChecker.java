@@ -10,6 +10,11 @@ import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.formula.Block;
 import io.cutcheck.verify.formula.BlockExpander;
 import io.cutcheck.verify.formula.FormulaBuilder;
+import io.cutcheck.verify.formula.JoinFormula;
+import io.cutcheck.verify.formula.JoinFormula.Aggregate;
+import io.cutcheck.verify.formula.JoinFormula.Constant;
+import io.cutcheck.verify.formula.JoinFormula.Operation;
+import io.cutcheck.verify.formula.JoinFormula.Operator;
 import io.cutcheck.verify.limits.InvalidStep;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
@@ -19,6 +24,7 @@ import io.cutcheck.verify.run.Run;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Settles claims about any predicate of the language that fits one run. Given steps enough, every
@@ -63,17 +69,39 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
       Precedence cuts,
       JoinPlan plan,
       Meter meter) {
-    var formulas = new FormulaBuilder(box.run(), columns, meter);
-    for (Block block : new BlockExpander(meter).of(formulas.of(predicate))) {
-      var context = new BlockContext(columns, events, cuts, sizes, formulas::newNumber, meter);
-      context.box = box;
-      context.box = BoxRestriction.of(context, block).orElse(null);
-      Optional<int[]> cut =
-          context.box == null ? Optional.empty() : OuterNest.trueCut(context, plan, block);
+    var formulas = new FormulaBuilder(columns, meter);
+    Function<Block, Optional<int[]>> join =
+        block -> {
+          var context = new BlockContext(columns, events, cuts, sizes, formulas::newNumber, meter);
+          context.box = box;
+          context.box = BoxRestriction.of(context, block).orElse(null);
+          return context.box == null ? Optional.empty() : OuterNest.trueCut(context, plan, block);
+        };
+    var expander = new BlockExpander(meter);
+    for (Block block : expander.of(formulas.of(predicate))) {
+      boolean lacksTuples =
+          block.conjuncts().stream()
+              .flatMap(it -> countedTuples(it).stream())
+              .anyMatch(
+                  tuples -> expander.of(tuples).stream().map(join).allMatch(Optional::isEmpty));
+      Optional<int[]> cut = lacksTuples ? Optional.empty() : join.apply(block);
       if (cut.isPresent()) {
         return Optional.of(Arrays.copyOf(cut.get(), box.run().processes()));
       }
     }
     return Optional.empty();
+  }
+
+  /** The tuples of which the conjunct needs some, by their count. One is far easier to look for. */
+  private static Optional<Block> countedTuples(JoinFormula conjunct) {
+    return conjunct instanceof Operation(Operator operator, List<JoinFormula> sides)
+            && (operator == Operator.LESS || operator == Operator.AT_MOST)
+            && sides.getFirst() instanceof Constant(long bound)
+            && bound > 0
+            && sides.getLast() instanceof Aggregate count
+            && count.members().names().size() > 1
+            && count.names().isEmpty()
+        ? Optional.of(count.members())
+        : Optional.empty();
   }
 }

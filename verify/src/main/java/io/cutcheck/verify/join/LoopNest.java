@@ -27,8 +27,6 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -94,7 +92,7 @@ abstract class LoopNest {
    * @param value what else is read of the bindings
    */
   final Sink pipeline(List<Name> order, JoinFormula value, Sink last) {
-    List<Name> unbound = new ArrayList<>(order);
+
     List<Conjunct> waiting = new ArrayList<>(conjuncts);
     // That the cut is within a range stops being true if the range is cut, so it is asked last.
     waiting.removeIf(
@@ -104,26 +102,24 @@ abstract class LoopNest {
                     part ->
                         part instanceof Reached(StatePath(Name.States name, _, _))
                             && name.isCurrent()));
-    List<UnaryOperator<Sink>> stages = new ArrayList<>();
-    List<Conjunct> initial = takeReady(waiting, unbound);
-    stages.add(next -> filter(initial, next));
-    while (!unbound.isEmpty()) {
-      boolean isScan = isOutermost() && unbound.size() == order.size();
-      List<Access> accesses = accesses(unbound, value);
-      List<Name> names = accesses.getFirst().names().stream().filter(unbound::contains).toList();
-      unbound.removeAll(names);
-      List<Conjunct> ready = takeReady(waiting, unbound);
-      List<TableSpec> specs =
-          accesses.stream().map(it -> TableSpec.of(this, it, ready, unbound.isEmpty())).toList();
-      stages.add(
-          next -> isScan && isPlain(specs) ? scan(specs.getFirst(), next) : join(specs, next));
-      addTests(names, ready, unbound.isEmpty(), stages);
-    }
-    return Sink.chain(stages, last);
+    List<Conjunct> initial = takeReady(waiting, order);
+    return filter(initial, bind(order, waiting, isOutermost(), value, last));
   }
 
-  private static boolean isPlain(List<TableSpec> specs) {
-    return specs.size() == 1 && specs.getFirst().keys().isEmpty();
+  /** The first step of all has a single case before it, and so needs no table to join with. */
+  private Sink bind(
+      List<Name> order, List<Conjunct> waiting, boolean isFirst, JoinFormula value, Sink last) {
+    if (order.isEmpty()) {
+      return last;
+    }
+    List<Access> accesses = accesses(order, value);
+    List<Name> names = accesses.getFirst().names().stream().filter(order::contains).toList();
+    List<Name> rest = order.subList(names.size(), order.size());
+    List<Conjunct> ready = takeReady(waiting, rest);
+    List<TableSpec> specs =
+        accesses.stream().map(it -> TableSpec.of(this, it, ready, rest.isEmpty())).toList();
+    Sink next = tests(names, ready, rest.isEmpty(), bind(rest, waiting, false, value, last));
+    return isFirst ? scan(specs.getFirst(), next) : join(specs, next);
   }
 
   private static List<Conjunct> takeReady(List<Conjunct> waiting, List<Name> unbound) {
@@ -175,33 +171,31 @@ abstract class LoopNest {
     return spec.access().scan().apply(refine(spec.own(), steady(spec.keys(), next)));
   }
 
-  /** The first join removes the rows whose key varies, which are then accounted for. */
   private Sink join(List<TableSpec> specs, Sink next) {
-    Sink joins = _ -> {};
+    TableJoin joins = null;
     for (TableSpec spec : specs.reversed()) {
-      joins = Sink.of(new TableJoin(this, spec, next)::push, joins);
+      joins = new TableJoin(this, spec, joins, next);
     }
     return steady(specs.stream().flatMap(it -> it.probes().stream()).toList(), joins);
   }
 
   /** After the last step of an aggregate, its own last operator does all the tests. */
-  private void addTests(
-      List<Name> names, List<Conjunct> ready, boolean isLast, List<UnaryOperator<Sink>> stages) {
+  private Sink tests(List<Name> names, List<Conjunct> ready, boolean isLast, Sink next) {
+    Sink sink = next;
+    if (isOutermost() || !isLast) {
+      sink = filter(ready.stream().filter(it -> it.formula().hasAggregate()).toList(), sink);
+      for (Name name : isOutermost() ? names : List.<Name>of()) {
+        sink = Presence.assume(context, name, sink);
+      }
+      sink = refine(ready.stream().filter(it -> !it.formula().hasAggregate()).toList(), sink);
+    }
     for (Name name : names) {
       if (name instanceof Name.States it && it.isCurrent()) {
         var cuts = new CaseCuts(context);
-        stages.add(next -> Sink.of(batch -> cuts.narrow(batch, it.number()), next));
+        sink = Sink.of(batch -> cuts.narrow(batch, it.number()), sink);
       }
     }
-    if (isOutermost() || !isLast) {
-      Map<Boolean, List<Conjunct>> byCost =
-          ready.stream().collect(Collectors.partitioningBy(it -> it.formula().hasAggregate()));
-      stages.add(next -> refine(byCost.get(false), next));
-      if (isOutermost()) {
-        names.forEach(name -> stages.add(next -> Presence.assume(context, name, next)));
-      }
-      stages.add(next -> filter(byCost.get(true), next));
-    }
+    return sink;
   }
 
   /** Filters, and cuts ranges where a conjunct that is a single read changes its value. */

@@ -67,12 +67,15 @@ final class OuterNest extends LoopNest {
 
   private long[] examine(RowBatch batch) {
     batch.ordered = true;
-    if (batch.ranges.size() > 1) {
-      for (RangeSlot range : batch.ranges) {
-        if (range.kind() == RangeSlot.Kind.NAME) {
-          cuts.narrow(batch, range.slot());
-        }
+    int limits = 0;
+    for (RangeSlot range : batch.ranges) {
+      if (range.kind() != RangeSlot.Kind.NAME) {
+        limits++;
+      } else if (batch.ranges.length > 1) {
+        cuts.narrow(batch, range.slot());
       }
+    }
+    if (limits > 1) {
       cuts.load(batch);
       int count = 0;
       for (int row = 0; row < batch.size; row++) {

@@ -66,23 +66,30 @@ final class Presence {
       BlockContext context, Name message, boolean isSend, boolean inside, Sink next) {
     Run run = context.run;
     var range = new RangeSlot(context.newSlot(), RangeSlot.Kind.LIMIT);
-    var buffer =
-        new RowBuffer(context, range.slot(), true, Sink.of(batch -> batch.addRange(range), next));
-    return buffer.filledBy(
+    int[] kept = new int[context.sizes.batch()];
+    return Sink.of(
         batch -> {
           int[] messages = batch.members(message.number());
+          int[] processes = batch.members(range.slot());
+          int[] from = batch.from(range.slot());
+          int[] to = batch.to(range.slot());
           int[] lower = context.box.lower();
           int[] upper = context.box.upper();
+          int count = 0;
           for (int row = 0; row < batch.size; row++) {
             int event = isSend ? run.send(messages[row]) : run.receive(messages[row]);
             int process = isSend ? run.processOf(event) : run.destination(messages[row]);
             int state = event == Run.LOST ? Integer.MAX_VALUE : event - context.first[process] + 1;
-            buffer.add(
-                row,
-                process,
-                inside ? Math.max(lower[process], state) : lower[process],
-                inside ? upper[process] : Math.min(upper[process], state - 1));
+            processes[row] = process;
+            from[row] = inside ? Math.max(lower[process], state) : lower[process];
+            to[row] = inside ? upper[process] : Math.min(upper[process], state - 1);
+            kept[count] = row;
+            count += from[row] <= to[row] ? 1 : 0;
           }
-        });
+          context.charge(2L * batch.size);
+          batch.keep(kept, count);
+          batch.addRange(range);
+        },
+        next);
   }
 }

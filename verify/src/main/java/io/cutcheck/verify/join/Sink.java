@@ -1,9 +1,7 @@
 package io.cutcheck.verify.join;
 
 import io.cutcheck.verify.batch.RowBatch;
-import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 
 /** An operator of a join. It has finished with a batch when it returns, and may have changed it. */
 @FunctionalInterface
@@ -18,14 +16,5 @@ interface Sink {
         next.push(batch);
       }
     };
-  }
-
-  /** The operators one after another, each made from the next. */
-  static Sink chain(List<UnaryOperator<Sink>> stages, Sink last) {
-    Sink sink = last;
-    for (UnaryOperator<Sink> stage : stages.reversed()) {
-      sink = stage.apply(sink);
-    }
-    return sink;
   }
 }

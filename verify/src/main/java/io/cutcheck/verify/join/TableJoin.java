@@ -11,7 +11,6 @@ import io.cutcheck.verify.formula.JoinFormula.Fold;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.formula.Name;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +22,6 @@ import java.util.stream.Collectors;
  * A hash join of cases with the table of an {@link Access}. A case first meets the summary of its
  * whole bucket, then those of ever smaller zones, and is paired only with the rows of the zones in
  * which no conjunct is surely false.
- *
- * <p>From its input it removes the rows whose key is not one value, and leaves it otherwise as it
- * is.
  */
 final class TableJoin implements Sink {
   /** With no more rows than this in any bucket, summaries would only repeat them. */
@@ -36,9 +32,13 @@ final class TableJoin implements Sink {
   private final TableSpec spec;
   private final Sink next;
   private final int zoneSlot;
-  private final int[] found;
+  private final int[] kept;
   private final Evaluator[] probes;
-  private final Sink toBuckets;
+
+  /** The join with the table that has the rest of the name's bindings, or null. */
+  private final TableJoin other;
+
+  private RowBatch copy;
 
   /** By depth in the tree of zones, the operator that goes on to their parts. */
   private final List<Sink> toParts = new ArrayList<>();
@@ -51,24 +51,15 @@ final class TableJoin implements Sink {
   private Consumer<RowBatch> byNest;
   private Sink toRows;
 
-  TableJoin(LoopNest nest, TableSpec spec, Sink next) {
+  TableJoin(LoopNest nest, TableSpec spec, TableJoin other, Sink next) {
+    this.other = other;
     this.nest = nest;
     this.context = nest.context;
     this.spec = spec;
     this.next = next;
     this.zoneSlot = context.newSlot();
-    this.found = new int[context.sizes.batch()];
+    this.kept = new int[context.sizes.batch()];
     this.probes = spec.probes().stream().map(nest.compiler::compile).toArray(Evaluator[]::new);
-    var buckets = new RowBuffer(context, zoneSlot, false, batch -> descend(batch, 0));
-    this.toBuckets =
-        buckets.filledBy(
-            batch -> {
-              for (int row = 0; row < batch.size; row++) {
-                if (found[row] != BucketIndex.ABSENT) {
-                  buckets.add(row, found[row]);
-                }
-              }
-            });
   }
 
   @Override
@@ -84,23 +75,39 @@ final class TableJoin implements Sink {
       return;
     }
     context.charge(4L * batch.size);
-    table.index.find(probes, batch.size, false, found);
-    toBuckets.push(batch);
+    int[] buckets = batch.members(zoneSlot);
+    table.index.find(probes, batch.size, false, buckets);
+    if (other != null) {
+      copy = copy == null ? context.newBatch() : copy;
+      copy.copy(batch);
+    }
+    int count = 0;
+    int[] masks = batch.members(nest.slot);
+    for (int row = 0; row < batch.size; row++) {
+      masks[row] &= ~settled;
+      kept[count] = row;
+      count += buckets[row] == BucketIndex.ABSENT ? 0 : 1;
+    }
+    batch.keep(kept, count);
+    descend(batch, 0);
+    if (other != null && copy.size > 0) {
+      other.push(copy);
+    }
   }
 
   private boolean dropVaryingKeys(RowBatch batch) {
     int size = batch.size;
     for (Evaluator probe : probes) {
-      if (!Arrays.equals(probe.low, 0, size, probe.high, 0, size)) {
+      if (!probe.isExact(size)) {
         int count = 0;
         for (int row = 0; row < size; row++) {
           if (probe.low[row] == probe.high[row]) {
-            found[count++] = row;
+            kept[count++] = row;
           } else {
             nest.keyVaries(batch, row, probe.hints[row]);
           }
         }
-        batch.keep(found, count);
+        batch.keep(kept, count);
         return true;
       }
     }
@@ -122,7 +129,9 @@ final class TableJoin implements Sink {
     var restriction = List.of(new Conjunct(spec.access().restriction(), 0));
     Sink restricted =
         spec.access().restriction().equals(Constant.TRUE) ? next : nest.filter(restriction, next);
-    toRows = opener(true, Sink.of(batch -> table.bind(batch, batch.members(zoneSlot)), restricted));
+    Sink binding = Sink.of(batch -> table.bind(batch, batch.members(zoneSlot)), restricted);
+    // Buckets of one row each are numbered as the rows are.
+    toRows = tree.largestBucket == 1 ? binding : opener(true, binding);
   }
 
   /** What is read of the table alone comes from a summary. What mixes it in may be anything. */
@@ -149,11 +158,7 @@ final class TableJoin implements Sink {
   }
 
   private void descend(RowBatch batch, int depth) {
-    int[] masks = batch.members(nest.slot);
-    for (int row = 0; row < batch.size; row++) {
-      masks[row] &= ~settled;
-    }
-    if (tree.largestBucket > UNSUMMARISED) {
+    if (batch.size > 0 && tree.largestBucket > UNSUMMARISED) {
       byValues.accept(batch);
       if (tree.isRefined()) {
         boolean ordered = batch.ordered;

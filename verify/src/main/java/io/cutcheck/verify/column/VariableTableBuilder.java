@@ -1,0 +1,89 @@
+package io.cutcheck.verify.column;
+
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.trace.Variable;
+import io.cutcheck.verify.run.Run;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+
+/** Builds the {@link StepTable} of a column that has one value in each state. */
+final class VariableTableBuilder {
+  private final Run run;
+  private final Column column;
+  private int[] states;
+  private long[] values;
+  private int steps;
+
+  VariableTableBuilder(Run run, Column column) {
+    this.run = run;
+    this.column = column;
+  }
+
+  /** Without a variable, it is always 0. */
+  StepTable of(Optional<Variable> variable, Meter meter) {
+    return build(
+        variable.map(it -> it.first(run.processes())).orElse(0),
+        process -> variable.ifPresent(it -> addAssignments(it, process)),
+        meter);
+  }
+
+  StepTable ofEvents(Meter meter) {
+    return build(run.events(), this::addEvents, meter);
+  }
+
+  private StepTable build(int changes, IntConsumer addChanges, Meter meter) {
+    meter.charge(changes + run.processes());
+    // A test leaves few steps, as a rule.
+    states = new int[run.processes() + (column.test() == null ? changes : 0)];
+    values = new long[states.length];
+    int[] firstStep = new int[run.processes() + 1];
+    char[] processes = new char[run.processes()];
+    for (int process = 0; process < processes.length; process++) {
+      processes[process] = (char) process;
+      append(0, 0);
+      addChanges.accept(process);
+      firstStep[process + 1] = steps;
+    }
+    var index = new StepIndex(run, firstStep, states);
+    return new StepTable(
+        index, new int[] {0, processes.length}, processes, firstStep, states, values);
+  }
+
+  private void addAssignments(Variable variable, int process) {
+    for (int at = variable.first(process), end = variable.first(process + 1); at < end; at++) {
+      set(variable.state(at), variable.value(at));
+    }
+  }
+
+  private void addEvents(int process) {
+    Column.Source source = column.source();
+    for (int state = 1, event = run.first(process), end = run.first(process + 1);
+        event < end;
+        state++, event++) {
+      if (source != Column.Source.TS) {
+        set(state, source == Column.Source.SEQ ? state : run.label(event));
+      } else if (run.hasTimestamp(event)) {
+        set(state, run.timestampFloor(event));
+      }
+    }
+  }
+
+  private void set(int state, long read) {
+    long value = column.tested(read);
+    if (state == 0) {
+      values[steps - 1] = value;
+    } else if (value != values[steps - 1]) {
+      append(state, value);
+    }
+  }
+
+  private void append(int state, long value) {
+    if (steps == states.length) {
+      states = Arrays.copyOf(states, 2 * steps);
+      values = Arrays.copyOf(values, 2 * steps);
+    }
+    states[steps] = state;
+    values[steps++] = value;
+  }
+}
