@@ -169,6 +169,20 @@ public final class PlantedBugs {
     return pass(site) ? value - 1 : value;
   }
 
+  /**
+   * An off-by-one in the right side of a test of whether {@code compare(left, right) == sign}. The
+   * site counts as reached only where the bug would change that, since only there can it do harm.
+   */
+  public static int shifted(int left, int right, int sign, int shift, int site) {
+    boolean matters =
+        (Integer.compare(left, right) == sign) != (Integer.compare(left, right + shift) == sign);
+    if (!matters) {
+      count();
+      return right;
+    }
+    return pass(site) ? right + shift : right;
+  }
+
   public static int inverted(int value, int site) {
     return !pass(site) ? value : value == 0 ? 1 : 0;
   }
@@ -221,8 +235,11 @@ public final class PlantedBugs {
       Opcode test = element instanceof BranchInstruction it ? it.opcode() : Opcode.NOP;
       if (OF_TRUTH.contains(test)) {
         addSite(out, "inverted", "I");
-      } else if (OF_ORDER.contains(test) || thorough && OF_EQUALITY.contains(test)) {
-        addOffByOne(out, "I");
+      } else if (thorough && (OF_ORDER.contains(test) || OF_EQUALITY.contains(test))) {
+        addShift(out, test, 1);
+        addShift(out, test, -1);
+      } else if (OF_ORDER.contains(test)) {
+        addSite(out, "plusOne", "I");
       } else if (test == Opcode.GOTO) {
         // A loop may have no site of its own, and yet be made endless by one elsewhere.
         out.invokestatic(hooks(), "count", MethodTypeDesc.ofDescriptor("()V"));
@@ -231,20 +248,41 @@ public final class PlantedBugs {
       if (thorough
           && element instanceof OperatorInstruction it
           && (SUMS.contains(it.opcode()) || LONG_SUMS.contains(it.opcode()))) {
-        addOffByOne(out, SUMS.contains(it.opcode()) ? "I" : "J");
-      }
-    }
-
-    private void addOffByOne(CodeBuilder out, String type) {
-      addSite(out, "plusOne", type);
-      if (thorough) {
+        String type = SUMS.contains(it.opcode()) ? "I" : "J";
+        addSite(out, "plusOne", type);
         addSite(out, "minusOne", type);
       }
     }
 
+    /** Replaces the operand on top of the stack by what {@link #shifted} makes of it. */
+    private void addShift(CodeBuilder out, Opcode test, int shift) {
+      boolean hasTwoOperands = test.name().startsWith("IF_ICMP");
+      if (hasTwoOperands) {
+        out.dup2();
+      } else {
+        out.iconst_0().swap();
+      }
+      int sign =
+          switch (test) {
+            case IF_ICMPLT, IF_ICMPGE, IFGT, IFLE -> -1;
+            case IF_ICMPGT, IF_ICMPLE, IFLT, IFGE -> 1;
+            default -> 0;
+          };
+      out.loadConstant(sign)
+          .loadConstant(shift)
+          .loadConstant(nextSite(shift > 0 ? "plusOne" : "minusOne"))
+          .invokestatic(hooks(), "shifted", MethodTypeDesc.ofDescriptor("(IIIII)I"));
+      if (hasTwoOperands) {
+        out.swap().pop();
+      }
+    }
+
+    private int nextSite(String bug) {
+      return numberOf(new Site(className, line, sitesOnLine.merge(line, 1, Integer::sum), bug));
+    }
+
     private void addSite(CodeBuilder out, String bug, String type) {
-      var site = new Site(className, line, sitesOnLine.merge(line, 1, Integer::sum), bug);
-      out.loadConstant(numberOf(site))
+      out.loadConstant(nextSite(bug))
           .invokestatic(hooks(), bug, MethodTypeDesc.ofDescriptor("(" + type + "I)" + type));
     }
   }
