@@ -9,6 +9,8 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | on | entry | in short |
 | --- | --- | --- |
 | the whole | [modules](modules.md) | why there are `check`, `view` and `testkit` |
+| | [build-time](build-time.md) | what `mvn verify` waits for, and a flaky simulation |
+| | [regression-tests](regression-tests.md) | each defect of `0a21eca`, its test, and how that test fails there |
 | | [baseline](baseline.md) | the first version that did the whole job, against which later ones are timed |
 | reading | [reading-logs](reading-logs.md) | learn the shapes of a run's lines, and read them without looking at keys |
 | | [hostile-input](hostile-input.md) | input that is small on the wire and large on the heap |
