@@ -116,7 +116,11 @@ public final class PlantedBugs {
     T result;
     try {
       result = call.get();
-    } catch (RuntimeException | AssertionError | VirtualMachineError _) {
+    } catch (RuntimeException | AssertionError _) {
+      result = null;
+    } catch (VirtualMachineError _) {
+      // Whether the stack or the limit ends a recursion first depends on the JIT compiler.
+      thread.sitesLeft = -1;
       result = null;
     }
     return new Trial<>(result, thread.reached, mostSites - thread.sitesLeft, thread.sitesLeft < 0);
