@@ -40,7 +40,7 @@ public final class EngineLimits {
   public static final int CUTTING_PLANE_PASSES = 600;
   public static final int BOTTLENECK_PASSES = 300;
   public static final int BOTTLENECK_TEST_PASSES = 200;
-  public static final int SUFFICIENT_CONDITION_PASSES = 600;
+  public static final int OVERLAP_PASSES = 600;
   public static final int LOW_SUM_SCHEDULE_PASSES = 300;
   public static final int FEW_PROCESSES_PASSES = 300;
 
@@ -78,7 +78,7 @@ public final class EngineLimits {
   public static final int BRANCH_AND_CUT_DEPTH = 100;
   public static final int SPANNED_SUMS = 4;
   public static final int FIRST_TIME_DISJUNCTS = 3;
-  public static final int SUFFICIENT_DISJUNCTS = 512;
+  public static final int OVERLAP_DISJUNCTS = 512;
   public static final int FEW_PROCESSES = 8;
 
   // Memory. These count what is built, never the heap, so they are reached alike on every machine.

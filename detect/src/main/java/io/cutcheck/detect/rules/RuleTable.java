@@ -15,7 +15,6 @@ import io.cutcheck.detect.rules.definitely.GreedyScheduleRule;
 import io.cutcheck.detect.rules.definitely.LowSumScheduleRule;
 import io.cutcheck.detect.rules.definitely.NeverTrueRule;
 import io.cutcheck.detect.rules.definitely.OverlapRule;
-import io.cutcheck.detect.rules.definitely.SufficientConditionRule;
 import io.cutcheck.detect.rules.join.JoinBottleneckRule;
 import io.cutcheck.detect.rules.join.JoinEndsRule;
 import io.cutcheck.detect.rules.join.JoinGoal;
@@ -203,15 +202,15 @@ public final class RuleTable {
           method(
               DEFINITELY,
               "interval",
-              new OverlapRule(),
+              OverlapRule.OF_CONJUNCTS,
               "looks for true intervals, one a process, that overlap in every schedule"),
           step(DEFINITELY, "never true", new NeverTrueRule(), "asks whether it is possible at all"),
           method(DEFINITELY, "schedule", new GreedyScheduleRule(), "tries a few schedules"),
           method(
               DEFINITELY,
               "interval",
-              new SufficientConditionRule(),
-              "looks for unavoidable local conditions that imply it"),
+              OverlapRule.OF_A_DISJUNCT,
+              "looks for such intervals for one of its disjuncts"),
           method(
               DEFINITELY,
               "first",

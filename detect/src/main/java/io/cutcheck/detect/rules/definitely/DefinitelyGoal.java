@@ -8,9 +8,7 @@ import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Goal;
 import io.cutcheck.detect.plan.PlanningContext;
-import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
 import io.cutcheck.detect.search.ScheduleTrials;
-import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Derivation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Comparator;
@@ -32,7 +30,7 @@ public final class DefinitelyGoal implements Goal {
   private final EventOrder order;
   private final Formula bound;
   private final PlanningContext context;
-  private Conclusion possibly;
+
   private ScheduleTrials trials;
   private Predicate<int[]> evaluator;
   private BottleneckTester tester;
@@ -56,27 +54,6 @@ public final class DefinitelyGoal implements Goal {
   /** The formula, normalised. */
   Formula formula() {
     return context.normaliser().normalise(bound);
-  }
-
-  /** The conclusion for {@code possibly} of the same formula. */
-  Conclusion possibly() {
-    if (possibly == null) {
-      possibly = context.solve(new WholeFormulaGoal(order, formula()));
-    }
-    return possibly;
-  }
-
-  /**
-   * As {@link #possibly}, which then has its answer.
-   *
-   * @throws OutOfSteps if it takes more than so many passes
-   */
-  Conclusion possiblyWithin(int passes) {
-    WholeFormulaGoal goal = new WholeFormulaGoal(order, formula());
-    PlanningContext brief = context.nested(context.stepsOfPasses(passes));
-    Conclusion conclusion = brief.solve(goal);
-    possibly = conclusion instanceof Conclusion.Open ? null : conclusion;
-    return conclusion;
   }
 
   ScheduleTrials trials() {

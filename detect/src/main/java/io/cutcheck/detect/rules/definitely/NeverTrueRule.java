@@ -3,6 +3,7 @@ package io.cutcheck.detect.rules.definitely;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
 import io.cutcheck.query.proof.Derivation;
 import java.util.Optional;
 
@@ -15,7 +16,9 @@ public final class NeverTrueRule implements Rule<DefinitelyGoal> {
 
   @Override
   public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
-    return goal.possiblyWithin(PASSES) instanceof Conclusion.Refuted(Derivation refutation)
+    PlanningContext brief = context.nested(context.stepsOfPasses(PASSES));
+    return brief.solve(new WholeFormulaGoal(goal.order(), goal.formula()))
+            instanceof Conclusion.Refuted(Derivation refutation)
         ? Optional.of(Conclusion.neverTrue(goal.order(), refutation))
         : Optional.empty();
   }

@@ -5,6 +5,7 @@ import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.interval.IntervalOverlap;
 import io.cutcheck.detect.interval.Passage;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -14,31 +15,44 @@ import java.util.Optional;
 
 /**
  * A conjunction of local conditions is unavoidable exactly if some true intervals, one for each
- * process, overlap in every schedule (Garg and Waldecker 1996). With other conjuncts beside them, a
- * schedule that avoids the local ones still avoids the whole. Cost: about one pass.
+ * process, overlap in every schedule (Garg and Waldecker 1996). Cost: about one pass.
  */
-public final class OverlapRule implements Rule<DefinitelyGoal> {
+public enum OverlapRule implements Rule<DefinitelyGoal> {
+  /** With other conjuncts beside them, a schedule that avoids the local ones avoids the whole. */
+  OF_CONJUNCTS,
+
+  /** If one disjunct is unavoidable, so is the whole. */
+  OF_A_DISJUNCT;
+
   @Override
   public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
-    List<StepFunction> locals = localsOf(goal.formula());
-    int conjuncts = FormulaFactory.conjuncts(goal.formula()).size();
-    if (locals.isEmpty() || conjuncts == 1) {
-      return Optional.empty();
+    if (this == OF_CONJUNCTS) {
+      return goal.formula() instanceof Formula.All
+          ? decide(goal.formula(), goal, context)
+          : Optional.empty();
     }
-    return Optional.of(decide(goal, locals, context))
-        .filter(
-            conclusion -> conclusion instanceof Conclusion.Avoided || locals.size() == conjuncts);
+    return goal.firstOf(
+        FormulaFactory.disjuncts(goal.formula()).stream()
+            .limit(EngineLimits.OVERLAP_DISJUNCTS)
+            .toList(),
+        EngineLimits.OVERLAP_PASSES,
+        part -> decide(part, goal, context).filter(Conclusion.Unavoidable.class::isInstance));
   }
 
-  /** The conclusion for the conjunction of these conditions, which are of different processes. */
-  static Conclusion decide(
-      DefinitelyGoal goal, List<StepFunction> locals, PlanningContext context) {
+  private static Optional<Conclusion> decide(
+      Formula conjunction, DefinitelyGoal goal, PlanningContext context) {
+    List<StepFunction> locals = localsOf(conjunction);
+    if (locals.isEmpty()) {
+      return Optional.empty();
+    }
     context.meter().charge(locals.stream().mapToLong(StepFunction::size).sum());
     context.chargePasses(goal.order(), 1);
     return switch (IntervalOverlap.of(goal.order(), locals, context.meter())) {
       case IntervalOverlap.Unavoidable(Passage passage) ->
-          goal.trueThroughout(passage, Derivation.BOUNDS);
-      case IntervalOverlap.Avoided avoided -> Conclusion.avoided(avoided.schedule());
+          locals.size() == FormulaFactory.conjuncts(conjunction).size()
+              ? Optional.of(goal.trueThroughout(passage, Derivation.BOUNDS))
+              : Optional.empty();
+      case IntervalOverlap.Avoided avoided -> Optional.of(Conclusion.avoided(avoided.schedule()));
     };
   }
 
