@@ -2,11 +2,12 @@ package io.cutcheck.detect.interval;
 
 import io.cutcheck.detect.interval.CandidateInterval.Gap;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.order.MovingCut;
+import io.cutcheck.detect.order.LazyScheduler;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.trace.Events;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -18,33 +19,17 @@ import java.util.List;
  * begin before it ends can begin before the present one ends, because that end comes later still.
  */
 final class AvoidingSchedule {
-  private static final int NONE = -1;
-
-  private final EventOrder order;
   private final Events events;
-  private final List<Gap> gaps;
-  private final int[] firstUnfinished; // for each process, a place in `gaps`
-  private final int[] nextOfProcess;
-  private final int[] legOfEvent;
-  private final int[] assigned;
-  private final MovingCut frontier;
+  private final Schedule.Builder schedule = new Schedule.Builder();
 
-  private AvoidingSchedule(EventOrder order, List<Gap> gaps) {
-    this.order = order;
-    this.events = order.events();
-    this.gaps = gaps;
-    this.frontier = order.rising();
-    this.assigned = new int[events.processCount()];
-    this.legOfEvent = new int[events.count()];
-    this.firstUnfinished = new int[events.processCount()];
-    this.nextOfProcess = new int[gaps.size()];
-    Arrays.fill(legOfEvent, gaps.size());
-    Arrays.fill(firstUnfinished, NONE);
-    for (int place = gaps.size() - 1; place >= 0; place--) {
-      int process = gaps.get(place).track().holds.process();
-      nextOfProcess[place] = firstUnfinished[process];
-      firstUnfinished[process] = place;
-    }
+  /** The place in the relay of the gap that each event ends. */
+  private final Int2IntMap placeEndedBy = new Int2IntOpenHashMap();
+
+  /** The last gap that has been begun on purpose, or has finished. */
+  private int reached;
+
+  private AvoidingSchedule(Events events) {
+    this.events = events;
   }
 
   static Schedule schedule(EventOrder order, Gap last) {
@@ -52,52 +37,23 @@ final class AvoidingSchedule {
     for (Gap gap = last; gap != null; gap = CandidateInterval.coverOf(gap)) {
       gaps.add(gap);
     }
-    AvoidingSchedule relay = new AvoidingSchedule(order, gaps.reversed());
-    for (int leg = 1; leg < gaps.size(); ) {
-      leg = relay.begin(leg) + 1;
-    }
-    return relay.inOrderOfLegs();
+    return new AvoidingSchedule(order.events()).along(gaps.reversed(), order);
   }
 
-  /**
-   * Runs what the gap needs to begin. Returns the last gap that has finished, if later, or this.
-   */
-  private int begin(int leg) {
-    int reached = leg;
-    frontier.pass(gaps.get(leg).track().eventAt(gaps.get(leg).step()));
-    for (int process; (process = frontier.settleNext()) != MovingCut.SETTLED; ) {
-      int state = frontier.state(process);
-      int first = events.first(process);
-      Arrays.fill(legOfEvent, first + assigned[process], first + state, leg);
-      assigned[process] = state;
-      for (int place; (place = firstUnfinished[process]) != NONE && endOf(place) <= state; ) {
-        reached = Math.max(reached, place);
-        firstUnfinished[process] = nextOfProcess[place];
-      }
+  private Schedule along(List<Gap> relay, EventOrder order) {
+    for (int place = 0; place < relay.size() - 1; place++) {
+      placeEndedBy.put(relay.get(place).track().eventAt(relay.get(place).step() + 1), place);
     }
-    return reached;
-  }
-
-  private int endOf(int place) {
-    return gaps.get(place).track().holds.end(gaps.get(place).step());
-  }
-
-  private Schedule inOrderOfLegs() {
-    int[] next = new int[gaps.size() + 2];
-    for (int leg : legOfEvent) {
-      next[leg + 1]++;
+    LazyScheduler lazy = new LazyScheduler(order, this::run);
+    while (++reached < relay.size()) {
+      lazy.runThrough(relay.get(reached).track().eventAt(relay.get(reached).step()));
     }
-    for (int leg = 1; leg < next.length; leg++) {
-      next[leg] += next[leg - 1];
-    }
-    int[] sorted = new int[events.count()];
-    for (int rank = 0; rank < sorted.length; rank++) {
-      sorted[next[legOfEvent[order.eventAt(rank)]]++] = order.eventAt(rank);
-    }
-    Schedule.Builder schedule = new Schedule.Builder();
-    for (int event : sorted) {
-      schedule.run(events.processOf(event), 1);
-    }
+    lazy.finish();
     return schedule.build();
+  }
+
+  private void run(int event) {
+    schedule.run(events.processOf(event), 1);
+    reached = Math.max(reached, placeEndedBy.get(event));
   }
 }

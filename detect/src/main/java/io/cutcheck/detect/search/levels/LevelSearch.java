@@ -10,7 +10,6 @@ import io.cutcheck.detect.search.levels.LevelExpander.Successors;
 import io.cutcheck.detect.search.program.Monotonicity;
 import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.walk.FalseCutWalker;
-import io.cutcheck.detect.search.walk.LazyScheduler;
 import io.cutcheck.query.Schedule;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -149,7 +148,7 @@ public final class LevelSearch implements Workers.Task {
 
   private Result wayBack() {
     int[] lanes = new PathRecovery(frontiers, layout, new FalseCutWalker(program, risky)).lanes();
-    return new Avoided(() -> LazyScheduler.replay(program, risky, lanes));
+    return new Avoided(() -> FalseCutWalker.replay(program, risky, lanes));
   }
 
   private SearchProgress progress() {

@@ -50,7 +50,7 @@ public final class BeamSearch {
     BitSet risky = new Monotonicity(program).risky();
     return new BeamSearch(program, risky, budget)
         .run(risky.cardinality())
-        .map(lanes -> () -> LazyScheduler.replay(program, risky, lanes));
+        .map(lanes -> () -> FalseCutWalker.replay(program, risky, lanes));
   }
 
   private Optional<int[]> run(int levels) {

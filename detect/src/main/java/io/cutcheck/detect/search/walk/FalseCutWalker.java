@@ -1,8 +1,11 @@
 package io.cutcheck.detect.search.walk;
 
 import io.cutcheck.detect.order.Edges;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.LazyScheduler;
 import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.space.SearchSpace;
+import io.cutcheck.query.Schedule;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
@@ -34,6 +37,27 @@ public final class FalseCutWalker {
     this.greatest = space.greatest();
     this.walker = new CutWalker(program);
     this.onMove = onMove;
+  }
+
+  /** The whole run's schedule in which such a walker steps these lanes in turn. */
+  public static Schedule replay(Program program, BitSet risky, int[] lanes) {
+    SearchSpace space = program.space();
+    Schedule.Builder schedule = new Schedule.Builder();
+    EventOrder order = space.order();
+    LazyScheduler lazy =
+        new LazyScheduler(order, e -> schedule.run(order.events().processOf(e), 1));
+    FalseCutWalker stepper =
+        new FalseCutWalker(program, risky, move -> lazy.runThrough(space.eventOf(move)));
+    boolean avoids = stepper.start();
+    for (int lane : lanes) {
+      avoids &= stepper.step(lane);
+      stepper.walker().forget();
+    }
+    if (!avoids) {
+      throw new IllegalStateException("an avoiding schedule could not be repeated");
+    }
+    lazy.finish();
+    return schedule.build();
   }
 
   public CutWalker walker() {

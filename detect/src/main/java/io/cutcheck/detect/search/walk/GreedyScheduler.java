@@ -1,6 +1,7 @@
 package io.cutcheck.detect.search.walk;
 
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.LazyScheduler;
 import io.cutcheck.detect.search.program.Monotonicity;
 import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.space.SearchSpace;
