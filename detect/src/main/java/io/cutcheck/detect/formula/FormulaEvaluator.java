@@ -13,7 +13,7 @@ public final class FormulaEvaluator {
 
   private final Trace trace;
   private final int[] cut;
-  private Map<Object, Long> remembered;
+  private final Map<Object, Long> remembered = new IdentityHashMap<>(4);
   private int depth;
   private long work;
 
@@ -24,22 +24,16 @@ public final class FormulaEvaluator {
   }
 
   public boolean isTrue(Formula formula) {
-    if (formula instanceof Formula.Local(StepFunction holds)) {
-      return valueOf(holds) != 0;
-    }
+    return formula instanceof Formula.Local(StepFunction holds)
+        ? valueOf(holds) != 0
+        : recalled(formula) != 0;
+  }
+
+  public long valueOf(Term term) {
     work++;
-    boolean remember = depth >= WORTH_REMEMBERING || isLarge(formula);
-    Long known = remember ? recall(formula) : null;
-    if (known != null) {
-      return known != 0;
-    }
-    depth++;
-    boolean value = workOut(formula);
-    depth--;
-    if (remember) {
-      remembered.put(formula, value ? 1L : 0L);
-    }
-    return value;
+    return term instanceof StepFunction steps
+        ? steps.valueAt(cut[steps.process()])
+        : recalled(term);
   }
 
   /** How many parts and messages have been looked at. */
@@ -47,42 +41,31 @@ public final class FormulaEvaluator {
     return work;
   }
 
-  public long valueOf(Term term) {
+  /** Parts are shared, so large ones and those deep down could be met again and again. */
+  private long recalled(Object part) {
     work++;
-    if (term instanceof StepFunction steps) {
-      return steps.valueAt(cut[steps.process()]);
-    }
-    boolean remember = depth >= WORTH_REMEMBERING || isLarge(term);
-    Long known = remember ? recall(term) : null;
-    if (known != null) {
-      return known;
+    boolean remember = depth >= WORTH_REMEMBERING || widthOf(part) > WORTH_REMEMBERING;
+    if (remember && remembered.containsKey(part)) {
+      return remembered.get(part);
     }
     depth++;
-    long value = workOut(term);
+    long value = part instanceof Term term ? workOut(term) : workOut((Formula) part) ? 1 : 0;
     depth--;
     if (remember) {
-      remembered.put(term, value);
+      remembered.put(part, value);
     }
     return value;
   }
 
-  /** Parts are shared, so large ones and those deep down could be met again and again. */
-  private Long recall(Object part) {
-    if (remembered == null) {
-      remembered = new IdentityHashMap<>();
-    }
-    return remembered.get(part);
-  }
-
-  private static boolean isLarge(Formula formula) {
-    return formula instanceof Formula.All(List<Formula> all) && all.size() > WORTH_REMEMBERING
-        || formula instanceof Formula.Any(List<Formula> any) && any.size() > WORTH_REMEMBERING;
-  }
-
-  private static boolean isLarge(Term term) {
-    return term instanceof InFlightSum
-        || term instanceof Term.Sum sum && sum.addends().size() > WORTH_REMEMBERING
-        || term instanceof Term.Extreme extreme && extreme.options().size() > WORTH_REMEMBERING;
+  private static int widthOf(Object part) {
+    return switch (part) {
+      case Formula.All all -> all.parts().size();
+      case Formula.Any any -> any.parts().size();
+      case InFlightSum flight -> flight.size();
+      case Term.Sum sum -> sum.addends().size();
+      case Term.Extreme extreme -> extreme.options().size();
+      default -> 2;
+    };
   }
 
   private boolean workOut(Formula formula) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -27,6 +28,22 @@ public final class Subformulas {
       case Term.Choice choice -> List.of(choice.condition(), choice.then(), choice.otherwise());
       default -> List.of();
     };
+  }
+
+  /**
+   * The local values that a formula or term reads, perhaps with repeats. Empty if it reads
+   * messages, or has more parts than the limit.
+   */
+  public static Optional<List<StepFunction>> localValues(Object whole, int mostParts) {
+    List<Object> all = new ArrayList<>(List.of(whole));
+    for (int next = 0; next < all.size(); next++) {
+      all.addAll(of(all.get(next)));
+      if (all.size() > mostParts || all.get(next) instanceof InFlightSum) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(
+        all.stream().filter(StepFunction.class::isInstance).map(StepFunction.class::cast).toList());
   }
 
   /** The whole and everything in it, each once, in an order that depends only on their shape. */

@@ -1,11 +1,11 @@
 package io.cutcheck.detect.rules.definitely;
 
 import io.cutcheck.detect.Decision;
-import io.cutcheck.detect.formula.Footprint;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaEvaluator;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
@@ -48,7 +48,7 @@ public final class FewProcessesRule implements Rule<DefinitelyGoal> {
     List<Disjunct> disjuncts = new ArrayList<>();
     for (Formula part : FormulaFactory.disjuncts(formula)) {
       context.meter().charge((long) MOST_PARTS_OF_A_DISJUNCT * (1 + cuts.size()));
-      Footprint.of(part, MOST_PARTS_OF_A_DISJUNCT)
+      Subformulas.localValues(part, MOST_PARTS_OF_A_DISJUNCT)
           .map(read -> read.stream().map(StepFunction::process).distinct().toList())
           .ifPresent(processes -> disjuncts.add(new Disjunct(part, processes)));
     }

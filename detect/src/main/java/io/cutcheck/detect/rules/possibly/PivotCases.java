@@ -1,6 +1,5 @@
 package io.cutcheck.detect.rules.possibly;
 
-import io.cutcheck.detect.formula.Footprint;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.Linearizer;
@@ -47,7 +46,7 @@ final class PivotCases {
     for (Formula part : FormulaFactory.conjuncts(conjunction)) {
       boolean elsewhere =
           !(part instanceof Formula.Local)
-              && Footprint.of(part, MOST_PARTS_OF_A_COMPARISON)
+              && Subformulas.localValues(part, MOST_PARTS_OF_A_COMPARISON)
                   .filter(read -> read.stream().noneMatch(steps -> steps.process() == process))
                   .isPresent();
       (elsewhere ? aside : near).add(part);
@@ -65,8 +64,7 @@ final class PivotCases {
       if (!countIfPair(part, comparisons) && part instanceof Formula.Compare compare) {
         for (Term.Addend addend : TermFactory.addends(compare.left())) {
           if (!Linearizer.isLinear(addend)) {
-            Term term = addend.term();
-            countIfPair(new Formula.Compare(Relation.EQUAL, term, TermFactory.ZERO), comparisons);
+            countIfPair(addend.term(), comparisons);
           }
         }
       }
@@ -79,9 +77,9 @@ final class PivotCases {
             .filter(pivot -> pivot.examples.size() <= EngineLimits.PIVOT_CASES);
   }
 
-  private static boolean countIfPair(Formula part, int[] comparisons) {
+  private static boolean countIfPair(Object part, int[] comparisons) {
     int[] processes =
-        Footprint.of(part, MOST_PARTS_OF_A_COMPARISON).orElse(List.of()).stream()
+        Subformulas.localValues(part, MOST_PARTS_OF_A_COMPARISON).orElse(List.of()).stream()
             .mapToInt(StepFunction::process)
             .distinct()
             .toArray();

@@ -1,21 +1,19 @@
 package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.GroupClocks;
-import io.cutcheck.detect.order.RadixSort;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Staircase;
 import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -174,29 +172,13 @@ final class StaircaseBuilder {
   }
 
   /** The staircase as a linear sum. */
-  static List<Term.Addend> asAddends(Staircase staircase, Events events) {
+  static Term asSum(Staircase staircase, Linearizer linearizer) {
     long[] levels = staircase.levels();
-    long[] byEvent = new long[staircase.events().length];
-    Arrays.setAll(byEvent, i -> (long) staircase.events()[i] << Integer.SIZE | i);
-    int[] sorted = RadixSort.lowHalvesByHigh(byEvent, events.count());
-    long atStart = staircase.rising() ? levels[0] : levels[levels.length - 1];
-    List<Term.Addend> addends =
-        new ArrayList<>(List.of(new Term.Addend(1, new Term.Constant(atStart))));
-    StepFunction.Builder builder = new StepFunction.Builder();
-    int next = 0;
-    for (int process : staircase.processes()) {
-      builder.start(process, sorted.length);
-      long total = 0;
-      while (next < sorted.length && staircase.events()[sorted[next]] < events.first(process + 1)) {
-        int event = staircase.events()[sorted[next]];
-        for (; next < sorted.length && staircase.events()[sorted[next]] == event; next++) {
-          long height = levels[sorted[next] + 1] - levels[sorted[next]];
-          total += staircase.rising() ? height : -height;
-        }
-        builder.set(events.numberOf(event), total);
-      }
-      addends.add(new Term.Addend(1, TermFactory.of(builder.build())));
+    LongArrayList heights = new LongArrayList(levels.length);
+    for (int step = 1; step < levels.length; step++) {
+      heights.add((levels[step] - levels[step - 1]) * (staircase.rising() ? 1 : -1));
     }
-    return addends;
+    long atStart = staircase.rising() ? levels[0] : levels[levels.length - 1];
+    return linearizer.ofChanges(atStart, IntArrayList.wrap(staircase.events()), heights);
   }
 }

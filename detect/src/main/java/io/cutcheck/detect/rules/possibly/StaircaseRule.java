@@ -44,7 +44,7 @@ public final class StaircaseRule implements Rule<ConjunctionGoal> {
       if (addend.term() instanceof Term.Extreme extreme) {
         Staircase staircase = new StaircaseBuilder(extreme, factor, context).build();
         staircases.add(staircase);
-        above.addAll(StaircaseBuilder.asAddends(staircase, context.trace().events()));
+        above.add(new Term.Addend(1, StaircaseBuilder.asSum(staircase, context.linearizer())));
         guess.add(new Term.Addend(factor, extreme.options().getFirst().value()));
       } else {
         above.add(new Term.Addend(factor, addend.term()));
