@@ -1,8 +1,8 @@
 package io.cutcheck.detect.bind;
 
+import io.cutcheck.detect.formula.ComparisonRewriter;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
-import io.cutcheck.detect.formula.Normaliser;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
@@ -178,7 +178,7 @@ final class Accumulator {
     // An inner aggregate is often the same for many members, such as all those of one zone.
     Set<Formula> seen = Collections.newSetFromMap(new IdentityHashMap<>(1));
     for (Term.Option other : others) {
-      if (Normaliser.isPlain(other.guard()) || seen.add(other.guard())) {
+      if (ComparisonRewriter.isPlain(other.guard()) || seen.add(other.guard())) {
         parts.add(other.guard());
       }
     }

@@ -104,15 +104,6 @@ final class ExpressionTranslator {
       case Expr.And and -> junction(true, and.operands());
       case Expr.Or or -> junction(false, or.operands());
 
-      case Expr.Comparison(
-              Relation relation,
-              Expr.Abs(Expr operand, _),
-              Expr.IntegerLiteral(long bound, _),
-              _)
-          when bound >= 0 && !OuterReads.hasAggregate(operand) -> {
-        Supplier<Term> inner = term(operand);
-        yield () -> AbsoluteComparisons.ofMagnitude(formulas, relation, inner.get(), bound);
-      }
       case Expr.Comparison comparison -> {
         Supplier<Term> left = operand(comparison.left(), comparison.right());
         Supplier<Term> right = operand(comparison.right(), comparison.left());

@@ -4,9 +4,7 @@ import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.range.Range;
 import io.cutcheck.query.Relation;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -20,75 +18,22 @@ public final class Normaliser {
   /** What it costs to rewrite one part of a formula. */
   public static final int STEPS_PER_REWRITE = 1_000;
 
-  private static final int PLAIN_DEPTH = 3;
-  private static final int MOST_PLAIN_PARTS = 8;
   private static final long WORK_PER_ADDEND = 50;
   private static final int MOST_LIFTED_ADDENDS = 4;
   private static final double MOST_LIFTED_SIZE = 1_200_000;
 
   private final FormulaFactory formulas;
   private final TermFactory terms;
-  private final Map<Formula, Formula> done = new IdentityHashMap<>();
+  private final ComparisonRewriter rewriter;
 
   public Normaliser(FormulaFactory formulas) {
     this.formulas = formulas;
     this.terms = formulas.terms();
+    this.rewriter = new ComparisonRewriter(formulas, this::comparison);
   }
 
   public Formula normalise(Formula formula) {
-    if (isPlain(formula)) {
-      return formula;
-    }
-    Formula result = done.get(formula);
-    if (result == null) {
-      result =
-          switch (formula) {
-            case Formula.Compare compare -> comparison(compare);
-            case Formula.All(List<Formula> parts) -> joined(true, parts, formula);
-            case Formula.Any(List<Formula> parts) -> joined(false, parts, formula);
-            case Formula.Truth _, Formula.Local _ -> formula;
-          };
-      done.put(formula, result);
-    }
-    return result;
-  }
-
-  /**
-   * Whether the formula is small and has nothing to rewrite, as most bodies of aggregates over
-   * pairs are. Larger ones may be shared, and must be visited only once.
-   */
-  public static boolean isPlain(Formula formula) {
-    return isPlain(formula, PLAIN_DEPTH);
-  }
-
-  private static boolean isPlain(Formula formula, int depth) {
-    return switch (formula) {
-      case Formula.Truth _, Formula.Local _ -> true;
-      case Formula.Compare(_, Term left, Term right) ->
-          left instanceof StepFunction && right instanceof StepFunction;
-      case Formula.All(List<Formula> parts) -> depth > 0 && arePlain(parts, depth - 1);
-      case Formula.Any(List<Formula> parts) -> depth > 0 && arePlain(parts, depth - 1);
-    };
-  }
-
-  private static boolean arePlain(List<Formula> parts, int depth) {
-    for (Formula part : parts) {
-      if (parts.size() > MOST_PLAIN_PARTS || !isPlain(part, depth)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private Formula joined(boolean all, List<Formula> parts, Formula whole) {
-    formulas.meter().charge(WORK_PER_ADDEND * parts.size());
-    List<Formula> normalised = each(parts, this::normalise);
-    for (int i = 0; i < parts.size(); i++) {
-      if (normalised.get(i) != parts.get(i)) {
-        return formulas.join(all, normalised);
-      }
-    }
-    return whole;
+    return rewriter.in(formula);
   }
 
   private Formula comparison(Formula.Compare compare) {

@@ -110,12 +110,6 @@ public final class TermFactory {
     return sum(0, List.of(new Addend(1, left), new Addend(-1, right)));
   }
 
-  /** As {@link #minus}, but with nothing built on the way. */
-  public Term subtractedFrom(long constant, StepFunction steps) {
-    Term negated = locals.apply(LocalOperation.MULTIPLY, steps, new Constant(-1));
-    return locals.apply(LocalOperation.ADD, negated, new Constant(constant));
-  }
-
   public Term times(long factor, Term term) {
     return sum(0, List.of(new Addend(factor, term)));
   }

@@ -25,14 +25,11 @@ import io.cutcheck.detect.rules.join.WeakerJoinRule;
 import io.cutcheck.detect.rules.laws.InvariantRule;
 import io.cutcheck.detect.rules.laws.LawRule;
 import io.cutcheck.detect.rules.laws.WrittenGoal;
-import io.cutcheck.detect.rules.possibly.AnyIntervalGoal;
 import io.cutcheck.detect.rules.possibly.AnyIntervalRule;
-import io.cutcheck.detect.rules.possibly.ConjunctionGoal;
+import io.cutcheck.detect.rules.possibly.CaseSplitRule;
 import io.cutcheck.detect.rules.possibly.ConstantRule;
 import io.cutcheck.detect.rules.possibly.CuttingPlanesRule;
 import io.cutcheck.detect.rules.possibly.DirectMessagesRule;
-import io.cutcheck.detect.rules.possibly.DisjunctionRule;
-import io.cutcheck.detect.rules.possibly.DistributionRule;
 import io.cutcheck.detect.rules.possibly.EliminationRule;
 import io.cutcheck.detect.rules.possibly.ExactSumRule;
 import io.cutcheck.detect.rules.possibly.ExclusiveAddendsRule;
@@ -65,8 +62,7 @@ public final class RuleTable {
   private static final Class<JoinGoal> JOIN = JoinGoal.class;
   private static final Class<WholeFormulaGoal> WHOLE = WholeFormulaGoal.class;
   private static final Class<PossiblyGoal> POSSIBLY = PossiblyGoal.class;
-  private static final Class<AnyIntervalGoal> INTERVALS = AnyIntervalGoal.class;
-  private static final Class<ConjunctionGoal> CONJUNCTION = ConjunctionGoal.class;
+
   private static final Class<RemainderGoal> REMAINDER = RemainderGoal.class;
   private static final Class<DefinitelyGoal> DEFINITELY = DefinitelyGoal.class;
   private static final Class<BeforeSearchGoal> BEFORE_SEARCH = BeforeSearchGoal.class;
@@ -127,65 +123,56 @@ public final class RuleTable {
               "bounds",
               new ConstantRule(),
               "looks at which values occur in this run, in whatever order"),
-          step(
-              POSSIBLY,
-              "cases",
-              new DisjunctionRule(),
-              "sorts the disjuncts by what can decide them"),
           method(
-              INTERVALS,
+              POSSIBLY,
               "local",
               new AnyIntervalRule(),
               "looks at each state of each process, and at each message, alone"),
+          step(POSSIBLY, "cases", CaseSplitRule.OF_DISJUNCTION, "takes each disjunct in turn"),
           method(
-              CONJUNCTION,
+              POSSIBLY,
               "direct",
               new DirectMessagesRule(),
               "bounds the sum by the messages to and from one process"),
           method(
-              CONJUNCTION,
+              POSSIBLY,
               "linear",
               new EliminationRule(),
               "moves each process past the states that can't be part of a true cut"),
-          step(
-              CONJUNCTION,
-              "conjuncts",
-              new FewerConjunctsRule(),
-              "tries one or two conjuncts alone"),
+          step(POSSIBLY, "conjuncts", new FewerConjunctsRule(), "tries one or two conjuncts alone"),
           method(
-              CONJUNCTION,
+              POSSIBLY,
               "staircase",
               new StaircaseRule(),
               "bounds each maximum or minimum in a sum by the events that its levels need"),
           method(
-              CONJUNCTION,
+              POSSIBLY,
               "pivot",
               new PivotRule(),
               "takes in turn each value of a process that many others are compared with"),
           method(
-              CONJUNCTION,
+              POSSIBLY,
               "chain",
               new ExclusiveAddendsRule(),
               "checks that each interval ends before the next begins"),
+          method(POSSIBLY, "sum", new SumRule(), "bounds the sum at all consistent cuts by a flow"),
           method(
-              CONJUNCTION, "sum", new SumRule(), "bounds the sum at all consistent cuts by a flow"),
-          method(
-              CONJUNCTION,
+              POSSIBLY,
               "sum",
               new ExactSumRule(),
               "looks for the exact sum between a cut above it and one below"),
           method(
-              CONJUNCTION,
+              POSSIBLY,
               "slice",
               new SliceRule(),
               "keeps only the cuts at which the regular part is true"),
           step(
-              CONJUNCTION,
+              POSSIBLY,
               "distribute",
-              new DistributionRule(),
+              CaseSplitRule.OF_CONJUNCT,
               "takes each choice of an inner \"or\" in turn"),
           method(
-              CONJUNCTION,
+              POSSIBLY,
               "blend",
               new CuttingPlanesRule(),
               "weighs several sums against each other, and bounds their blends by flows"),

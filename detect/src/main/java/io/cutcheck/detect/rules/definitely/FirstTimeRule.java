@@ -53,9 +53,9 @@ public final class FirstTimeRule implements Rule<DefinitelyGoal> {
     Formula goal = formulas.all(byTruth.get(false));
     Formula missed =
         formulas.and(justMet(goal, context), context.negation(formulas.all(byTruth.get(true))));
-    Conclusion conclusion = context.solve(PossiblyGoal.of(order, missed));
+    Conclusion conclusion = context.solve(new PossiblyGoal(order, missed, context));
     if (!(conclusion instanceof Conclusion.Refuted)) {
-      conclusion = context.solve(PossiblyGoal.of(order, formulas.and(goal, missed)));
+      conclusion = context.solve(new PossiblyGoal(order, formulas.and(goal, missed), context));
     }
     if (conclusion instanceof Conclusion.Refuted(Derivation neverMissed)
         && context.solve(new DefinitelyGoal(order, goal, context))

@@ -1,9 +1,9 @@
 package io.cutcheck.detect.rules.laws;
 
+import io.cutcheck.detect.formula.ComparisonRewriter;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaEvaluator;
 import io.cutcheck.detect.formula.Linearizer;
-import io.cutcheck.detect.formula.Normaliser;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.formula.Term;
@@ -95,7 +95,7 @@ final class LawCandidates {
       case Term.Product(Term left, Term right) ->
           left instanceof StepFunction && right instanceof StepFunction;
       case Formula.Compare(_, Term left, Term.Constant _) -> isOfLocals(left);
-      case Formula formula -> Normaliser.isPlain(formula);
+      case Formula formula -> ComparisonRewriter.isPlain(formula);
       default -> false;
     };
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.rules.possibly;
 
+import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.interval.Intervals;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
@@ -8,14 +9,18 @@ import io.cutcheck.query.proof.Derivation;
 import java.util.Optional;
 
 /**
- * An interval holds at some cut exactly if its start ranks before its end, and then at the least
- * cut that has its start. Cost: the number of intervals, and one pass for the witness.
+ * Takes a disjunction of local conditions and of messages in flight. Such an interval holds at some
+ * cut exactly if its start ranks before its end, and then at the least cut that has its start.
+ * Cost: the number of intervals, and one pass for the witness.
  */
-public final class AnyIntervalRule implements Rule<AnyIntervalGoal> {
+public final class AnyIntervalRule implements Rule<PossiblyGoal> {
   @Override
-  public Optional<Conclusion> apply(AnyIntervalGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
+    if (!Intervals.isUnion(goal.formula())) {
+      return Optional.empty();
+    }
     Intervals intervals = new Intervals(goal.order());
-    goal.conditions().forEach(intervals::add);
+    FormulaFactory.disjuncts(goal.formula()).forEach(intervals::add);
     context.meter().charge(intervals.size());
     return Optional.of(
         intervals

@@ -17,9 +17,9 @@ import java.util.Optional;
  * product, by {@link BranchAndCut}. The problem is NP-hard, so it has a limit. Cost: usually a flow
  * or two for each window of the run.
  */
-public final class CuttingPlanesRule implements Rule<ConjunctionGoal> {
+public final class CuttingPlanesRule implements Rule<PossiblyGoal> {
   @Override
-  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
     return goal.linear().isPresent()
         ? Optional.empty()
         : functionOf(goal.formula(), goal.order(), context)

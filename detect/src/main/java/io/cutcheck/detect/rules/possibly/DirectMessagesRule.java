@@ -27,9 +27,9 @@ import java.util.Optional;
  * this is sound. Cost: that process's events and the sum's changes, however long the run. An inbox
  * is bounded from its messages, without first being spread over its senders.
  */
-public final class DirectMessagesRule implements Rule<ConjunctionGoal> {
+public final class DirectMessagesRule implements Rule<PossiblyGoal> {
   @Override
-  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
     return FormulaFactory.conjuncts(goal.formula()).stream()
         .map(conjunct -> refuteInbox(conjunct, context))
         .flatMap(Optional::stream)
@@ -53,7 +53,7 @@ public final class DirectMessagesRule implements Rule<ConjunctionGoal> {
         : Optional.empty();
   }
 
-  private static Optional<Conclusion> refuteSum(ConjunctionGoal goal, PlanningContext context) {
+  private static Optional<Conclusion> refuteSum(PossiblyGoal goal, PlanningContext context) {
     LinearConstraint sum = goal.linear().filter(it -> !it.exact()).orElse(null);
     if (sum == null) {
       return Optional.empty();

@@ -14,9 +14,9 @@ import java.util.function.Predicate;
  * post-linear parts (Chase and Garg 1998). If there is none, the conjunction is refuted; if the
  * other parts hold there too, it is a witness. Cost: one pass each way.
  */
-public final class EliminationRule implements Rule<ConjunctionGoal> {
+public final class EliminationRule implements Rule<PossiblyGoal> {
   @Override
-  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
     Optional<Conclusion> conclusion =
         goal.conjuncts().hasLinearParts()
             ? judge(goal.leastCut(), goal, context)
@@ -35,7 +35,7 @@ public final class EliminationRule implements Rule<ConjunctionGoal> {
    * Whether some other part compares only sums that can't get to their bounds from the least cut
    * on. So it is with a conservation law that holds once all processes have passed some point.
    */
-  private static boolean isOutOfReach(ConjunctionGoal goal, PlanningContext context) {
+  private static boolean isOutOfReach(PossiblyGoal goal, PlanningContext context) {
     int[] least = goal.leastCut().orElseThrow();
     Predicate<Formula> fallsShort =
         part ->
@@ -48,7 +48,7 @@ public final class EliminationRule implements Rule<ConjunctionGoal> {
   }
 
   private static Optional<Conclusion> judge(
-      Optional<int[]> cut, ConjunctionGoal goal, PlanningContext context) {
+      Optional<int[]> cut, PossiblyGoal goal, PlanningContext context) {
     return cut.isEmpty()
         ? Optional.of(Conclusion.refuted(Derivation.ELIMINATION))
         : cut.filter(it -> context.isTrue(goal.formula(), it)).map(Conclusion::witness);

@@ -16,11 +16,11 @@ import java.util.Optional;
  * it must meet the number if no event changes it by more than 1 (Mittal and Garg 2001), and often
  * does otherwise. Cost: two inequalities and a few passes.
  */
-public final class ExactSumRule implements Rule<ConjunctionGoal> {
+public final class ExactSumRule implements Rule<PossiblyGoal> {
   private static final int PASSES = 8;
 
   @Override
-  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
     Optional<LinearConstraint> equation = goal.linear().filter(LinearConstraint::exact);
     if (equation.isEmpty()
         || !(goal.formula() instanceof Formula.Compare(_, Term sum, Term.Constant(long bound)))) {
@@ -28,8 +28,7 @@ public final class ExactSumRule implements Rule<ConjunctionGoal> {
     }
     List<int[]> cuts = new ArrayList<>();
     for (int sign : new int[] {1, -1}) {
-      Conclusion half =
-          context.solve(goal.possibly().about(context.normaliser().reaches(sign, sum, bound)));
+      Conclusion half = context.solve(goal.about(context.normaliser().reaches(sign, sum, bound)));
       if (half instanceof Conclusion.Refuted) {
         return Optional.of(half);
       }

@@ -22,11 +22,11 @@ import java.util.Optional;
  * values at once. If their intervals never overlap, the sum is refuted without a flow. Cost: at
  * most one pass.
  */
-public final class ExclusiveAddendsRule implements Rule<ConjunctionGoal> {
+public final class ExclusiveAddendsRule implements Rule<PossiblyGoal> {
   private static final int EVENTS_PER_RARE_INTERVAL = 64;
 
   @Override
-  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
     if (goal.linear().filter(sum -> !sum.exact()).isEmpty()
         || !(goal.formula()
             instanceof Formula.Compare(Relation relation, Term sum, Term.Constant(long bound)))) {

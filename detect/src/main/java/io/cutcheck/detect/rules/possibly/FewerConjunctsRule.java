@@ -1,55 +1,38 @@
 package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.FormulaFactory;
-import io.cutcheck.detect.interval.Intervals;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 
 /**
- * Tries each of the first few irregular conjuncts alone, and each two that are unions of intervals.
- * One that is never true refutes the whole, and its witness may do for the whole.
+ * Tries each of the first few irregular conjuncts alone. One that is never true refutes the whole,
+ * and its witness may do for the whole.
  */
-public final class FewerConjunctsRule implements Rule<ConjunctionGoal> {
+public final class FewerConjunctsRule implements Rule<PossiblyGoal> {
   @Override
-  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
-    if (!(goal.formula() instanceof Formula.All(List<Formula> all))) {
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
+    if (!(goal.formula() instanceof Formula.All)) {
       return Optional.empty();
     }
-    List<Formula> parts =
-        goal.conjuncts().irregularParts().stream()
-            .limit(EngineLimits.CONJUNCTS_TRIED_ALONE)
-            .toList();
-    List<Formula> weaker = new ArrayList<>(parts);
-    List<Formula> intervals = parts.stream().filter(Intervals::isUnion).toList();
-    for (int i = 0; i < intervals.size() && all.size() > 2; i++) {
-      for (Formula other : intervals.subList(0, i)) {
-        weaker.add(context.formulas().and(other, intervals.get(i)));
-      }
-    }
-    PossiblyGoal whole = goal.possibly().withoutPivots();
-    for (Formula part : weaker) {
-      Conclusion conclusion = whole.memo().conjunctsAlone.get(part);
+    List<Formula> parts = goal.conjuncts().irregularParts();
+    for (Formula part :
+        parts.subList(0, Math.min(parts.size(), EngineLimits.CONJUNCTS_TRIED_ALONE))) {
+      Conclusion conclusion = goal.memo.conjunctsAlone.get(part);
       if (conclusion == null) {
-        conclusion = context.solve(whole.about(part));
-        whole.memo().conjunctsAlone.put(part, conclusion);
+        conclusion = context.solve(goal.withoutPivots().about(part));
+        goal.memo.conjunctsAlone.put(part, conclusion);
       }
-      if (whole.isSettledBy(conclusion, context)) {
-        return Optional.of(conclusion.under(keeping(FormulaFactory.conjuncts(part), context)));
+      if (goal.isSettledBy(conclusion)) {
+        return Optional.of(
+            conclusion.under(
+                rest -> new Derivation.Conjuncts(List.of(context.processesOf(part)), rest)));
       }
     }
     return Optional.empty();
-  }
-
-  /** The step that drops all but these conjuncts. */
-  private static UnaryOperator<Derivation> keeping(List<Formula> kept, PlanningContext context) {
-    return rest -> new Derivation.Conjuncts(kept.stream().map(context::processesOf).toList(), rest);
   }
 }

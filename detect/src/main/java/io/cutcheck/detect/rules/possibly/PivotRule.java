@@ -18,16 +18,16 @@ import java.util.Optional;
  * cases cover every state in which the conjunction can be true, so the split is exact. Cost: a
  * subgoal for each value. It gives up at the first that stays open, as the others are like it.
  */
-public final class PivotRule implements Rule<ConjunctionGoal> {
+public final class PivotRule implements Rule<PossiblyGoal> {
   @Override
-  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
-    PossiblyGoal.Memo memo = goal.possibly().memo();
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
+    PossiblyGoal.Memo memo = goal.memo;
     long most = context.stepsOfPasses(EngineLimits.PIVOT_PASSES);
     List<Formula> parts =
         goal.formula() instanceof Formula.Compare
             ? List.of(goal.formula())
             : goal.conjuncts().irregularParts();
-    if (!goal.possibly().mayPivot()
+    if (!goal.mayPivot
         || memo.stepsOnPivots > most
         || !(PivotCases.of(goal.formula(), parts, context).orElse(null)
             instanceof PivotCases pivot)) {
@@ -36,7 +36,7 @@ public final class PivotRule implements Rule<ConjunctionGoal> {
     List<Derivation> refutations = new ArrayList<>();
     for (int number = 0; number < pivot.cases(); number++) {
       long before = context.meter().used();
-      Conclusion conclusion = solveCase(pivot, number, goal.possibly().withoutPivots(), context);
+      Conclusion conclusion = solveCase(pivot, number, goal.withoutPivots(), context);
       memo.stepsOnPivots += context.meter().used() - before;
       if (!(conclusion instanceof Conclusion.Refuted refuted) || memo.stepsOnPivots > most) {
         return Optional.of(conclusion).filter(Conclusion.Witness.class::isInstance);
@@ -51,7 +51,7 @@ public final class PivotRule implements Rule<ConjunctionGoal> {
     FormulaFactory formulas = context.formulas();
     Formula near = pivot.inCase(number);
     Conclusion conclusion = context.solve(whole.about(near));
-    return conclusion instanceof Conclusion.Witness && !whole.isSettledBy(conclusion, context)
+    return conclusion instanceof Conclusion.Witness && !whole.isSettledBy(conclusion)
         ? context.solve(whole.about(formulas.and(near, formulas.all(pivot.aside()))))
         : conclusion;
   }

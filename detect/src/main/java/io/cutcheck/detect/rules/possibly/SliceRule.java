@@ -13,12 +13,12 @@ import java.util.Optional;
  * The cuts at which a conjunction's regular parts hold are the cuts of an order with more edges,
  * the slice (Mittal and Garg 2005). The other parts are decided on that. Cost: some ten passes.
  */
-public final class SliceRule implements Rule<ConjunctionGoal> {
+public final class SliceRule implements Rule<PossiblyGoal> {
   /** What it costs to build a slice. */
   public static final int PASSES = 10;
 
   @Override
-  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
     ClassifiedConjuncts conjuncts = goal.conjuncts();
     if (!conjuncts.hasRegularParts()) {
       return Optional.empty();
@@ -29,6 +29,6 @@ public final class SliceRule implements Rule<ConjunctionGoal> {
     }
     EventOrder slice = conjuncts.slice(goal.leastCut().get()).orElseThrow();
     Formula others = context.formulas().all(conjuncts.irregularParts());
-    return Optional.of(context.solve(PossiblyGoal.of(slice, others).withoutPivots()));
+    return Optional.of(context.solve(new PossiblyGoal(slice, others, context).withoutPivots()));
   }
 }

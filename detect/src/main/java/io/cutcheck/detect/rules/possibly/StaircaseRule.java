@@ -20,11 +20,11 @@ import java.util.Optional;
  * bound is tight where values only rise, or only fall, and replicas learn them from each other.
  * Cost: vector clocks within each group, and a flow.
  */
-public final class StaircaseRule implements Rule<ConjunctionGoal> {
+public final class StaircaseRule implements Rule<PossiblyGoal> {
   private static final double GREATEST_MAGNITUDE = 0x1p58;
 
   @Override
-  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
     if (!(goal.formula()
             instanceof Formula.Compare(Relation relation, Term.Sum sum, Term.Constant(long bound)))
         || relation != Relation.AT_LEAST && relation != Relation.AT_MOST
@@ -53,21 +53,20 @@ public final class StaircaseRule implements Rule<ConjunctionGoal> {
     }
     long needed = sign * (bound - sum.constant());
     Optional<Conclusion> upper = reach(goal, above, needed, context);
-    if (upper.isEmpty() || goal.possibly().isSettledBy(upper.get(), context)) {
+    if (upper.isEmpty() || goal.isSettledBy(upper.get())) {
       return upper.map(it -> it.under(rest -> new Derivation.Staircases(staircases, rest)));
     }
     // A witness may still be found by letting one process stand for each group.
     return reach(goal, guess, needed, context)
-        .filter(it -> it instanceof Conclusion.Witness && goal.possibly().isSettledBy(it, context));
+        .filter(it -> it instanceof Conclusion.Witness && goal.isSettledBy(it));
   }
 
   private static Optional<Conclusion> reach(
-      ConjunctionGoal goal, List<Term.Addend> addends, long needed, PlanningContext context) {
+      PossiblyGoal goal, List<Term.Addend> addends, long needed, PlanningContext context) {
     Formula linear =
         context.formulas().compare(Relation.AT_LEAST, context.terms().sum(0, addends), needed);
     return Optional.of(
-            context.solve(
-                goal.possibly().withoutPivots().about(context.normaliser().normalise(linear))))
+            context.solve(goal.withoutPivots().about(context.normaliser().normalise(linear))))
         .filter(conclusion -> !(conclusion instanceof Conclusion.Open));
   }
 }

@@ -35,7 +35,7 @@ public final class SumRangeRule implements Rule<RemainderGoal> {
         .limit(EngineLimits.SPANNED_SUMS)
         .forEach(sum -> ranges.measure((Term) sum));
     Formula folded = ranges.fold(goal.formula());
-    PossiblyGoal simpler = PossiblyGoal.of(goal.order(), folded);
+    PossiblyGoal simpler = new PossiblyGoal(goal.order(), folded, context);
     Optional<Term> narrow = ranges.firstWithAtMost(MOST_VALUES_SPLIT);
     if (narrow.isEmpty() && folded == goal.formula()) {
       return Optional.empty();

@@ -17,9 +17,9 @@ import java.util.Optional;
  * and Garg 1998), so an inequality is decided exactly. Cost: three passes, and a flow in each
  * window where the sum comes near its bound.
  */
-public final class SumRule implements Rule<ConjunctionGoal> {
+public final class SumRule implements Rule<PossiblyGoal> {
   @Override
-  public Optional<Conclusion> apply(ConjunctionGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
     return goal.linear()
         .filter(constraint -> !constraint.exact())
         .flatMap(constraint -> decide(goal.order(), constraint, context));

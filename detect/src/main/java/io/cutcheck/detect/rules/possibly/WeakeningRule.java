@@ -1,27 +1,85 @@
 package io.cutcheck.detect.rules.possibly;
 
+import io.cutcheck.detect.formula.ComparisonRewriter;
 import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.InFlightSum;
+import io.cutcheck.detect.formula.Linearizer;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.Term.Addend;
+import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.interval.Intervals;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.query.Relation;
 import io.cutcheck.query.proof.Derivation;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /**
- * Tries what follows from a count of conditions on several processes each: see {@link
- * CountWeakener}. If the weaker formula is never true, nor is the original. Its witness is tested
- * on the original.
+ * Weakens the inequalities that count conditions on several processes each, such as "two leaders
+ * with this term". Each condition is replaced by one of its conjuncts, about one process or about
+ * messages. If the weaker formula is never true, nor is the original. Its witness is tested on the
+ * original.
  */
 public final class WeakeningRule implements Rule<WholeFormulaGoal> {
+  private static final double GREATEST_MAGNITUDE = 0x1p58;
+
   @Override
   public Optional<Conclusion> apply(WholeFormulaGoal goal, PlanningContext context) {
-    Formula weaker = new CountWeakener(context).of(goal.formula());
+    Formula weaker =
+        new ComparisonRewriter(context.formulas(), it -> weakened(it, context)).in(goal.formula());
     if (weaker == goal.formula()) {
       return Optional.empty();
     }
-    PossiblyGoal original = PossiblyGoal.of(goal.order(), goal.formula());
+    PossiblyGoal original = new PossiblyGoal(goal.order(), goal.formula(), context);
     return Optional.of(context.solve(original.about(weaker)))
-        .filter(conclusion -> original.isSettledBy(conclusion, context))
+        .filter(conclusion -> original.isSettledBy(conclusion))
         .map(conclusion -> conclusion.under(Derivation.CountWeakening::new));
+  }
+
+  private static Formula weakened(Formula.Compare comparison, PlanningContext context) {
+    TermFactory terms = context.terms();
+    if (!(comparison.left() instanceof Term.Sum sum
+            && comparison.right() instanceof Term.Constant(long bound))
+        || sum.addends().stream().allMatch(Linearizer::isLinear)
+        || !terms.areModest(sum, comparison.right())) {
+      return comparison;
+    }
+    int sign = comparison.relation() == Relation.AT_MOST ? -1 : 1;
+    List<Addend> addends = new ArrayList<>();
+    for (Addend addend : sum.addends()) {
+      if (Linearizer.isLinear(addend)) {
+        addends.add(addend);
+      } else if (addend.term()
+              instanceof Term.Choice(Formula condition, Term.Constant then, Term.Constant otherwise)
+          && sign * addend.factor() * (then.value() - otherwise.value()) > 0
+          && atLeastOneIf(condition) instanceof Term count) {
+        addends.add(new Addend(addend.factor() * (then.value() - otherwise.value()), count));
+        addends.add(new Addend(addend.factor(), otherwise));
+      } else {
+        return comparison;
+      }
+    }
+    double magnitude =
+        addends.stream()
+            .mapToDouble(a -> Math.abs((double) a.factor()) * terms.rangeOf(a.term()).magnitude())
+            .sum();
+    return magnitude < GREATEST_MAGNITUDE
+            && Math.abs(bound) + Math.abs(sum.constant()) < GREATEST_MAGNITUDE
+        ? context.normaliser().reaches(sign, terms.sum(sum.constant(), addends), bound)
+        : comparison;
+  }
+
+  /** A linear term that is never negative, and at least 1 where the condition holds; or null. */
+  private static Term atLeastOneIf(Formula condition) {
+    for (Formula part : FormulaFactory.conjuncts(condition)) {
+      if (Intervals.canHold(part)) {
+        return part instanceof Formula.Local local ? local.holds() : InFlightSum.someIn(part);
+      }
+    }
+    return null;
   }
 }

@@ -9,7 +9,7 @@ import java.util.Optional;
 public final class WholeFormulaRule implements Rule<WholeFormulaGoal> {
   @Override
   public Optional<Conclusion> apply(WholeFormulaGoal goal, PlanningContext context) {
-    Conclusion conclusion = context.solve(PossiblyGoal.of(goal.order(), goal.formula()));
+    Conclusion conclusion = context.solve(new PossiblyGoal(goal.order(), goal.formula(), context));
     return Optional.of(
         conclusion instanceof Conclusion.Open open
             ? context
