@@ -43,19 +43,10 @@ public record ValueHistory(
   }
 
   private static int lastChange(Variable variable, int process, int state) {
-    int first = variable.first(process);
-    int low = first;
-    for (int high = variable.first(process + 1); low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (variable.state(middle) <= state) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low == first || low == first + 1 && variable.value(first) == 0
+    int last = variable.assignmentIn(process, state);
+    return last < 0 || last == variable.first(process) && variable.value(last) == 0
         ? 0
-        : variable.state(low - 1);
+        : variable.state(last);
   }
 
   public static ValueHistory ofEntry(Trace trace, int process, String name, String text) {

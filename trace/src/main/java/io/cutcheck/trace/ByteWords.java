@@ -82,10 +82,11 @@ final class ByteWords {
     }
   }
 
+  /** The NH function of UMAC (Black et al. 1999), which needs no product of over 64 bits. */
   static long hash(long first, long second) {
     long a = first ^ SEED_A;
     long b = second ^ SEED_B;
-    return (Math.multiplyHigh(a, b) ^ a * b) * 0x9e3779b97f4a7c15L;
+    return ((a & 0xffffffffL) * (a >>> 32) + (b & 0xffffffffL) * (b >>> 32)) * 0x9e3779b97f4a7c15L;
   }
 
   /** The high bits are the best mixed. */

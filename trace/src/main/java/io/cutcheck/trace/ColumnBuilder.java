@@ -1,51 +1,152 @@
 package io.cutcheck.trace;
 
-/** The values of one variable or field in a {@link PartialTrace}. */
-final class ColumnBuilder {
-  final int number;
+/**
+ * One column of a {@link PartialTrace}: an append-only list of entries, each a position (a state,
+ * an event or a message) and a value. Positions never fall.
+ *
+ * <p>Nearly all entries take four bytes, as differences from the entry before: a zero bit, the gap
+ * in position, and the change in value. The others have a one bit, and then both numbers in full.
+ */
+final class ColumnBuilder extends RecordBuffer {
+  private static final int GAP_BITS = 9;
+  private static final int GAP_MASK = (1 << GAP_BITS) - 1;
+  private static final int FULL_BYTES = Integer.BYTES + Long.BYTES;
+  private static final int BATCH = 512;
+
+  final PartialTrace part;
   final String name;
-  final ValueType type;
-  final boolean isField;
 
-  /** Where the name was given its type. */
-  final SourceLine firstValue;
+  /** For a map's values, null until it has one. */
+  ValueType type;
 
-  /** A variable's states, or a field's messages, with their values. */
-  final EntryBuffer entries;
-
-  /** For a variable, the number of entries of each process of the partial trace. */
-  final int[] countByProcess;
+  /** Where the column was given its type. */
+  SourceLine firstValue;
 
   /** For {@link LineParser}, the object that named the column last, which shows a repeated key. */
   long lastObject;
 
-  /** For {@link FastLineParser}, the event or message that did. */
+  /** For {@link FastLineParser}, the state or message that did. */
   int lastOwner = -1;
 
-  /** The process count is 0 for a field, which is not indexed by process. */
-  ColumnBuilder(
-      int number,
-      String name,
-      ValueType type,
-      int processCount,
-      SourceLine firstValue,
-      SlabAllocator allocator) {
-    this.number = number;
+  private int size;
+  private int lastPosition = -1;
+  private long lastValue;
+  private long least = Long.MAX_VALUE;
+  private long greatest = Long.MIN_VALUE;
+
+  ColumnBuilder(PartialTrace part, String name, ValueType type) {
+    super(part.allocator);
+    this.part = part;
     this.name = name;
     this.type = type;
-    this.isField = processCount == 0;
-    this.firstValue = firstValue;
-    this.entries = new EntryBuffer(allocator);
-    this.countByProcess = new int[processCount];
   }
 
-  /** Adds an assignment, unless it repeats the process's last. Tells whether it did. */
-  boolean assign(int process, int state, long value) {
-    if (value == entries.lastValue() && countByProcess[process] > 0) {
-      return false;
+  void add(int position, long value) {
+    reserve(FULL_BYTES);
+    int gap = position - lastPosition;
+    long change = value - lastValue;
+    int entry = ((int) change << GAP_BITS | gap) << 1;
+    if (gap <= GAP_MASK && entry >> GAP_BITS + 1 == change) {
+      ByteWords.putWord(bytes, end, entry);
+      end += Integer.BYTES;
+    } else {
+      ByteWords.putWord(bytes, end, position << 1 | 1);
+      ByteWords.putWord(bytes, end + Integer.BYTES, value);
+      end += FULL_BYTES;
     }
-    countByProcess[process]++;
-    entries.add(state, value);
-    return true;
+    lastPosition = position;
+    lastValue = value;
+    least = Math.min(least, value);
+    greatest = Math.max(greatest, value);
+    size++;
+  }
+
+  /** Whether the last entry has this value, and a position from the given one on. */
+  boolean endsWith(long value, int since) {
+    return value == lastValue && lastPosition >= since;
+  }
+
+  int size() {
+    return size;
+  }
+
+  long least() {
+    return least;
+  }
+
+  long greatest() {
+    return greatest;
+  }
+
+  /** Takes entries a few hundred at a time, in arrays that are reused. */
+  interface BatchReader {
+    /** The index is that of the batch's first entry. */
+    void read(int index, int[] positions, long[] values, int count);
+  }
+
+  /**
+   * Passes on the entries in order. Strings get the codes that they have in the whole run.
+   *
+   * @param firstIndex what the first entry counts as
+   * @param offset is added to each position
+   */
+  void read(int firstIndex, int offset, BatchReader reader) {
+    var batch = new Batch(Math.min(size, BATCH), offset - 1);
+    int index = firstIndex;
+    for (SlabAllocator.Block block : blocks()) {
+      for (int at = block.from(); at < block.to(); index += batch.count) {
+        at = batch.decode(block.bytes(), at, block.to(), offset);
+        if (type == ValueType.STRING) {
+          batch.translate(part.stringCodes);
+        }
+        reader.read(index, batch.positions, batch.values, batch.count);
+      }
+    }
+  }
+
+  private static final class Batch {
+    final int[] positions;
+    final long[] values;
+    int count;
+    private int lastPosition;
+    private long lastValue;
+
+    Batch(int capacity, int positionBefore) {
+      positions = new int[capacity];
+      values = new long[capacity];
+      lastPosition = positionBefore;
+    }
+
+    /** Returns the place after the last entry that fits. */
+    int decode(byte[] bytes, int from, int to, int offset) {
+      int at = from;
+      int position = lastPosition;
+      long value = lastValue;
+      int filled = 0;
+      for (; at < to && filled < positions.length; filled++) {
+        int entry = (int) ByteWords.word(bytes, at);
+        if ((entry & 1) == 0) {
+          position += entry >>> 1 & GAP_MASK;
+          value += entry >> GAP_BITS + 1;
+          at += Integer.BYTES;
+        } else {
+          position = offset + (entry >>> 1);
+          value = ByteWords.word(bytes, at + Integer.BYTES);
+          at += FULL_BYTES;
+        }
+        positions[filled] = position;
+        values[filled] = value;
+      }
+      count = filled;
+      lastPosition = position;
+      lastValue = value;
+      return at;
+    }
+
+    void translate(int[] codes) {
+      for (int i = 0; i < count; i++) {
+        values[i] = codes[(int) values[i]];
+      }
+    }
   }
 }

@@ -1,70 +1,115 @@
 package io.cutcheck.trace;
 
-import java.util.ArrayList;
+import io.cutcheck.trace.ColumnBuilder.BatchReader;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
-/** Joins the pieces that the partial traces hold of one variable or field. */
-final class ColumnMerger {
-  private record Piece(ColumnBuilder column, PartOffsets offsets) {}
-
-  private final List<Piece> pieces = new ArrayList<>();
-  private int size;
-
-  /** Pieces are added in process order. */
-  void add(ColumnBuilder column, PartOffsets offsets) {
-    pieces.add(new Piece(column, offsets));
-    size += column.entries.size();
+/**
+ * Joins the pieces that the partial traces hold of one column.
+ *
+ * @param pieces in process order
+ * @param stringCount how many of the run's strings are values; its keys come after those
+ */
+record ColumnMerger(List<ColumnBuilder> pieces, Events events, int stringCount) {
+  /** For a column whose positions are {@linkplain PartialTrace#state states}. */
+  Variable toVariable() {
+    int[] states = new int[size()];
+    PackedLongs values = newValues(states.length, false);
+    read(
+        part -> part.firstEvent + part.firstProcess,
+        (index, positions, batch, count) -> {
+          System.arraycopy(positions, 0, states, index, count);
+          setAll(values, index, batch, count);
+        });
+    int[] first = new int[events.processCount() + 1];
+    for (int process = 0; process < events.processCount(); process++) {
+      first[process + 1] = renumber(states, first[process], process);
+    }
+    return new Variable(any().name, any().type, first, states, values);
   }
 
-  Variable toVariable(int processCount, int stringCount) {
-    int[] first = new int[processCount + 1];
-    int[] states = new int[size];
-    PackedLongs values = newValues(stringCount);
-    int at = 0;
-    for (Piece piece : pieces) {
-      piece.offsets.copyCounts(piece.column.countByProcess, first);
-      for (var batch = piece.column.entries.batches(); batch.next(); at += batch.count) {
-        batch.copyPositions(states, at, 0);
-        copyValues(piece, batch, values, at);
-      }
+  /** Numbers the process's states from its own start. Returns the index after its last. */
+  private int renumber(int[] states, int from, int process) {
+    int start = events.first(process) + process;
+    int last = start + events.countOf(process);
+    int at = from;
+    while (at < states.length && states[at] <= last) {
+      states[at++] -= start;
     }
-    return new Variable(any().name, any().type, PrefixSums.of(first), states, values);
+    return at;
   }
 
-  Field toField(int messageCount, int stringCount) {
-    var messages = new RankedSet(size, messageCount);
-    PackedLongs values = newValues(stringCount);
-    int at = 0;
-    for (Piece piece : pieces) {
-      for (var batch = piece.column.entries.batches(); batch.next(); at += batch.count) {
-        messages.add(batch, piece.offsets.firstMessage());
-        copyValues(piece, batch, values, at);
-      }
-    }
+  /** For a column whose positions are messages. */
+  Field toField(int messageCount) {
+    var messages = new RankedSet(size(), messageCount);
+    PackedLongs values = newValues(size(), false);
+    read(
+        part -> part.firstMessage,
+        (index, positions, batch, count) -> {
+          messages.add(index, positions, count);
+          setAll(values, index, batch, count);
+        });
     return new Field(any().name, any().type, messages, values);
   }
 
-  private ColumnBuilder any() {
-    return pieces.getFirst().column;
+  private static void setAll(PackedLongs values, int index, long[] batch, int count) {
+    for (int i = 0; i < count; i++) {
+      values.set(index + i, batch[i]);
+    }
   }
 
-  private PackedLongs newValues(int stringCount) {
+  /**
+   * For a column whose positions are events: the value of each, with a bit in {@code present} for
+   * those that have an entry. The others get 0 or, if there is such an array, the value before.
+   */
+  PackedLongs byEvent(long[] present) {
+    PackedLongs values = newValues(events.count(), present == null);
+    read(
+        part -> part.firstEvent,
+        (_, positions, batch, count) -> {
+          for (int i = 0; i < count; i++) {
+            values.set(positions[i], batch[i]);
+          }
+          for (int i = 0; present != null && i < count; i++) {
+            present[positions[i] >>> 6] |= 1L << positions[i];
+          }
+        });
+    if (present != null && size() > 0 && size() < events.count()) {
+      for (int event = 1; event < events.count(); event++) {
+        if ((present[event >>> 6] & 1L << event) == 0) {
+          values.set(event, values.get(event - 1));
+        }
+      }
+    }
+    return values;
+  }
+
+  private void read(ToIntFunction<PartialTrace> offset, BatchReader reader) {
+    int index = 0;
+    for (ColumnBuilder piece : pieces) {
+      piece.read(index, offset.applyAsInt(piece.part), reader);
+      index += piece.size();
+    }
+  }
+
+  private PackedLongs newValues(int length, boolean withZero) {
     if (any().type == ValueType.STRING) {
-      return new PackedLongs(size, 0, stringCount - 1);
+      return new PackedLongs(length, 0, size() == 0 ? 0 : stringCount - 1);
     }
-    long least = Long.MAX_VALUE;
-    long greatest = Long.MIN_VALUE;
-    for (Piece piece : pieces) {
-      least = Math.min(least, piece.column.entries.least());
-      greatest = Math.max(greatest, piece.column.entries.greatest());
+    long least = withZero ? 0 : Long.MAX_VALUE;
+    long greatest = withZero ? 0 : Long.MIN_VALUE;
+    for (ColumnBuilder piece : pieces) {
+      least = Math.min(least, piece.least());
+      greatest = Math.max(greatest, piece.greatest());
     }
-    return new PackedLongs(size, least, greatest);
+    return new PackedLongs(length, least, greatest);
   }
 
-  private static void copyValues(Piece piece, EntryBuffer.Batches batch, PackedLongs into, int at) {
-    if (piece.column.type == ValueType.STRING) {
-      batch.translate(piece.offsets.stringCodes());
-    }
-    into.setAll(at, batch.values, batch.count);
+  private int size() {
+    return pieces.stream().mapToInt(ColumnBuilder::size).sum();
+  }
+
+  private ColumnBuilder any() {
+    return pieces.getFirst();
   }
 }

@@ -26,6 +26,9 @@ final class FastLineParser {
   private int valuesDone;
   private long number;
 
+  /** The state that the line makes. */
+  private int state;
+
   /** The key that was read last. */
   private int key;
 
@@ -44,6 +47,7 @@ final class FastLineParser {
   }
 
   private int read(byte[] line, int from) {
+    state = partial.state(partial.number());
     int done = 0;
     int at = from;
     boolean sampled = (partial.event() & SAMPLING_MASK) == 0;
@@ -85,8 +89,8 @@ final class FastLineParser {
           case ShapeStep.STRING -> store(step, partial.codeOf(text));
           case ShapeStep.LABEL -> label();
           case ShapeStep.TO -> destination();
-          case ShapeStep.FIRST_KEY -> startPatch(step.map) && key(step.map);
-          case ShapeStep.NEXT_KEY -> key(step.map);
+          case ShapeStep.FIRST_KEY -> startPatch(step.map) && key(true);
+          case ShapeStep.NEXT_KEY -> key(false);
           default -> id(step.value);
         };
     return taken ? end : STUCK;
@@ -113,19 +117,19 @@ final class FastLineParser {
   /** False for a name that is repeated in its object. */
   private boolean store(ShapeStep step, long value) {
     ColumnBuilder column = step.column;
-    if (column == null) {
-      step.map.put(key, value);
+    if (step.map != null) {
+      step.map.put(state, key, value);
       return true;
     }
-    int owner = column.isField ? partial.message(step.addressed) : partial.event();
+    int owner = step.isField ? partial.message(step.addressed) : state;
     if (column.lastOwner == owner) {
       return false;
     }
     column.lastOwner = owner;
-    if (column.isField) {
-      partial.setField(column, owner, value);
+    if (step.isField) {
+      partial.add(column, owner, value);
     } else {
-      partial.assign(column, partial.number(), value);
+      partial.assign(column, state, value);
     }
     return true;
   }
@@ -157,26 +161,26 @@ final class FastLineParser {
   }
 
   private boolean startPatch(MapBuilder map) {
-    if (map.lastOwner == partial.event()) {
+    if (map.values.lastOwner == state) {
       return false;
     }
-    map.lastOwner = partial.event();
-    partial.startPatch(map, partial.number());
+    map.values.lastOwner = state;
+    map.noteOwner();
     return true;
   }
 
-  private boolean key(MapBuilder map) {
-    key = map.key(text);
+  private boolean key(boolean isFirst) {
+    key = partial.keyOf(text, isFirst);
     return key >= 0;
   }
 
   private boolean fixedText(ShapeStep step) {
     if (step.value == ShapeStep.REMOVE_KEY) {
-      step.map.remove(key);
+      step.map.remove(state, key);
     } else if (!startPatch(step.map)) {
       return false;
     } else if (step.value == ShapeStep.CLEAR_MAP) {
-      step.map.clear();
+      step.map.clear(state);
     }
     return true;
   }

@@ -13,11 +13,8 @@ final class LineParser {
     END
   }
 
-  /** A state is the keys seen, the line's current key and the message's current key. */
-  static final int STATE_BITS = 13 + 4 + 4;
-
   private static final ShapeStep.Meaning END_OF_EVENT =
-      new ShapeStep.Meaning(ShapeStep.END_OF_EVENT, null, null, false);
+      new ShapeStep.Meaning(ShapeStep.END_OF_EVENT, null, null, false, false);
 
   private final JsonCursor json = new JsonCursor();
   private final PartialTrace partial;
@@ -194,8 +191,8 @@ final class LineParser {
       if (!endValue(ShapeStep.valueOf(type), column, null)) {
         continue;
       }
-      if (column.isField) {
-        partial.setField(column, partial.message(LogKey.TO.isIn(seen)), value);
+      if (columns == partial.fields) {
+        partial.add(column, partial.message(LogKey.TO.isIn(seen)), value);
       } else {
         partial.assign(column, state(), value);
       }
@@ -204,7 +201,7 @@ final class LineParser {
 
   /** The state that the line makes. */
   private int state() {
-    return lineKey == LogKey.INIT ? 0 : partial.number();
+    return partial.state(lineKey == LogKey.INIT ? 0 : partial.number());
   }
 
   private long value(ValueType type) {
@@ -219,20 +216,20 @@ final class LineParser {
   private void patch(JsonString name, boolean isNull) {
     MapBuilder map = partial.map(name);
     ColumnBuilder plain = partial.variables.find(name);
-    if (map.lastObject == objects || plain != null && plain.lastObject == objects) {
-      throw BadLogException.repeatedKey(map.name);
+    if (map.values.lastObject == objects || plain != null && plain.lastObject == objects) {
+      throw BadLogException.repeatedKey(map.values.name);
     }
-    map.lastObject = objects;
-    partial.startPatch(map, state());
+    map.values.lastObject = objects;
+    map.noteOwner();
     if (isNull) {
-      map.firstNull = map.firstNull == null ? partial.sourceLine() : map.firstNull;
-      map.clear();
+      map.firstNull = map.firstNull == null ? partial.line() : map.firstNull;
+      map.clear(state());
       endFixedText(ShapeStep.CLEAR_MAP, map);
       return;
     }
-    map.firstObject = map.firstObject == null ? partial.sourceLine() : map.firstObject;
+    map.firstObject = map.firstObject == null ? partial.line() : map.firstObject;
     if (plain != null) {
-      conflict("the variable", map.name, "a map", a(plain.type), plain.firstValue);
+      conflict("the variable", map.values.name, "a map", a(plain.type), plain.firstValue);
     }
     if (!json.openObject("a map")) {
       endFixedText(ShapeStep.EMPTY_PATCH, map);
@@ -247,27 +244,32 @@ final class LineParser {
   private void entry(MapBuilder map, int role) {
     startValue();
     JsonString text = json.string("a key");
-    int key = map.key(text);
+    int key = partial.keyOf(text, role == ShapeStep.FIRST_KEY);
     if (key < 0) {
       throw BadLogException.repeatedKey(text.toString());
     }
-    endValue(role, null, map);
+    endValue(role, map.values, map);
     json.colon();
     if (json.takeNull()) {
-      map.remove(key);
+      map.remove(state(), key);
       endFixedText(ShapeStep.REMOVE_KEY, map);
       return;
     }
     startValue();
     ValueType type = json.typeOfNext();
-    if (map.type == null) {
-      map.type = type;
-      map.firstValue = partial.sourceLine();
-    } else if (map.type != type) {
-      conflict("a value of the map", map.name, a(type), a(map.type), map.firstValue);
+    if (map.values.type == null) {
+      map.values.type = type;
+      map.values.firstValue = partial.line();
+    } else if (map.values.type != type) {
+      conflict(
+          "a value of the map",
+          map.values.name,
+          a(type),
+          a(map.values.type),
+          map.values.firstValue);
     }
-    map.put(key, value(type));
-    endValue(ShapeStep.valueOf(type), null, map);
+    map.put(state(), key, value(type));
+    endValue(ShapeStep.valueOf(type), map.values, map);
   }
 
   private ColumnBuilder column(NameTable<ColumnBuilder> columns, JsonString name, ValueType type) {
@@ -275,15 +277,15 @@ final class LineParser {
     if (column == null) {
       column = partial.addColumn(columns, name, type);
     }
-    MapBuilder map = column.isField ? null : partial.maps.find(name);
-    if (column.lastObject == objects || map != null && map.lastObject == objects) {
+    MapBuilder map = columns == partial.fields ? null : partial.maps.find(name);
+    if (column.lastObject == objects || map != null && map.values.lastObject == objects) {
       throw BadLogException.repeatedKey(column.name);
     }
     column.lastObject = objects;
     if (map != null && map.firstObject != null) {
       conflict("the variable", column.name, a(type), "a map", map.firstObject);
     } else if (column.type != type) {
-      String kind = column.isField ? "the field" : "the variable";
+      String kind = columns == partial.fields ? "the field" : "the variable";
       conflict(kind, column.name, a(type), a(column.type), column.firstValue);
     }
     return column;
@@ -313,13 +315,15 @@ final class LineParser {
 
   private void endFixedText(int value, MapBuilder map) {
     valueStart = json.position();
-    endValue(value, null, map);
+    endValue(value, map.values, map);
   }
 
   /** Tells whether the value has yet to be added to the partial trace. */
   private boolean endValue(int value, ColumnBuilder column, MapBuilder map) {
+    // The parser's state is the keys seen, the line's current key and the message's.
     int state = seen << 8 | lineKey.ordinal() << 4 | messageKey.ordinal();
-    var meaning = new ShapeStep.Meaning(value, column, map, LogKey.TO.isIn(seen));
+    var meaning =
+        new ShapeStep.Meaning(value, column, map, lineKey == LogKey.SEND, LogKey.TO.isIn(seen));
     shapes.learn(meaning, valueStart, json.position(), state);
     return --valuesToPass < 0;
   }

@@ -14,21 +14,24 @@ final class LinkProblems {
   /** Where a message's id can be looked up, which is slow, and is put off until it is reported. */
   record Id(IdPartitions ids, int number) {}
 
-  private final Events events;
-  private final LineNumbers lineNumbers;
+  private final LineNumbers lines;
   private final StringTable processes;
   private final TreeMap<Long, Supplier<Problem>> sends = new TreeMap<>();
   private final TreeMap<Long, Supplier<Problem>> receipts = new TreeMap<>();
   private final TreeMap<Long, Supplier<Problem>> redeliveries = new TreeMap<>();
 
-  LinkProblems(Events events, LineNumbers lineNumbers, StringTable processes) {
-    this.events = events;
-    this.lineNumbers = lineNumbers;
+  LinkProblems(LineNumbers lines, StringTable processes) {
+    this.lines = lines;
     this.processes = processes;
   }
 
   void sentTwice(int event, Id id, int earlier) {
-    add(sends, event, id, Code.DUPLICATE_SEND, () -> ", which is also sent at " + place(earlier));
+    add(
+        sends,
+        event,
+        id,
+        Code.DUPLICATE_SEND,
+        () -> ", which is also sent at " + lines.of(earlier));
   }
 
   void neverSent(int event, Id id) {
@@ -37,14 +40,16 @@ final class LinkProblems {
 
   void sentElsewhere(int event, Id id, int send, int destination) {
     Supplier<String> why =
-        () -> ", which " + place(send) + " sends to " + processes.get(destination);
+        () -> ", which " + lines.of(send) + " sends to " + processes.get(destination);
     add(receipts, event, id, Code.WRONG_RECEIVER, why);
   }
 
   void receivedTwice(int event, Id id, int earlier) {
     Supplier<String> why =
         () ->
-            ", as " + place(earlier) + " already does; log a duplicate delivery as \"recv_again\"";
+            ", as "
+                + lines.of(earlier)
+                + " already does; log a duplicate delivery as \"recv_again\"";
     add(receipts, event, id, Code.DUPLICATE_RECEIVE, why);
   }
 
@@ -75,14 +80,10 @@ final class LinkProblems {
         () -> {
           String verb = code == Code.DUPLICATE_SEND ? "sends " : "receives ";
           String message = verb + BadLogException.quote(id.ids.textOf(id.number)) + why.get();
-          return new Problem(code, message, place(event).file(), place(event).line());
+          return new Problem(code, message, lines.of(event).file(), lines.of(event).line());
         });
     if (earliest.size() > Problem.MOST) {
       earliest.pollLastEntry();
     }
-  }
-
-  private SourceLine place(int event) {
-    return new SourceLine(lineNumbers.fileOf(events.processOf(event)), lineNumbers.lineOf(event));
   }
 }

@@ -40,8 +40,9 @@ final class LogReader {
       while (buffer.next()) {
         readChunk(buffer.bytes(), buffer.end());
       }
+      partial.endProcess();
     } catch (BadLogException fault) {
-      return new Result(fault.at(log.file(), partial.line()), 0, false);
+      return new Result(fault.at(log.file(), partial.line().line()), 0, false);
     }
     int events = partial.number() - 1;
     if (endLine > 0 && parser.declaredEvents() != events) {
@@ -86,7 +87,7 @@ final class LogReader {
     LineParser.Kind kind = parser.parse(bytes, at, valuesDone, !hasInit && partial.number() == 1);
 
     hasInit |= kind == LineParser.Kind.INIT;
-    endLine = kind == LineParser.Kind.END ? partial.line() : endLine;
+    endLine = kind == LineParser.Kind.END ? partial.line().line() : endLine;
     if (kind == LineParser.Kind.EVENT) {
       partial.endEvent();
     } else {

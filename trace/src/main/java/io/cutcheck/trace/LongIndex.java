@@ -1,6 +1,6 @@
 package io.cutcheck.trace;
 
-import java.util.function.IntPredicate;
+import java.util.BitSet;
 
 /**
  * Finds a long's position in an array of distinct longs, in constant time: by a direct table if the
@@ -16,8 +16,8 @@ final class LongIndex {
   /** A slot holds a position plus one. */
   private final int[] slots;
 
-  /** Indexes the positions that pass the filter. */
-  LongIndex(long[] values, IntPredicate filter) {
+  /** Indexes all but the positions that are left out. */
+  LongIndex(long[] values, BitSet leftOut) {
     this.values = values;
     long low = Long.MAX_VALUE;
     long high = Long.MIN_VALUE;
@@ -30,7 +30,7 @@ final class LongIndex {
     direct = values.length > 0 && Long.compareUnsigned(high - low, hashed) < 0;
     slots = new int[direct ? (int) (high - low) + 1 : hashed];
     for (int position = 0; position < values.length; position++) {
-      if (filter.test(position)) {
+      if (!leftOut.get(position)) {
         slots[direct ? (int) (values[position] - low) : slotOf(values[position])] = position + 1;
       }
     }

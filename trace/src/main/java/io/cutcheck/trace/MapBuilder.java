@@ -3,182 +3,122 @@ package io.cutcheck.trace;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** The changes to one map in a {@link PartialTrace}, and its contents in the current process. */
+/**
+ * The changes to one map in a {@link PartialTrace}. The writes of the current process wait in a
+ * list, and are replayed together to drop those that change nothing. That is several times faster
+ * than looking up each as it is parsed, since the processor can overlap the cache misses.
+ */
 final class MapBuilder {
-  // What is known of a key lies side by side, so that it costs one cache miss.
-  private static final int LAST_PATCH = 0;
-  private static final int VALUE = 1;
-  private static final int HOLDER = 2; // the process that has the key plus one, or 0
-  private static final int RANK = 3; // among the keys that have had a value, plus one; or 0
-  private static final int KEY_WORDS = 4;
+  /** For each change its state and its new value, which is 0 for a removal. */
+  final ColumnBuilder values;
 
-  final int number;
-  final String name;
+  /** For each change its number in the {@link KeyTable}, or the complement for a removal. */
+  final ColumnBuilder keys;
 
-  /** Where the name first stands with {@code null}, with an object, and with a value; or null. */
+  /** The processes of the whole run whose logs name the map, if only as an empty one. */
+  final BitSet owners = new BitSet();
+
+  /** Where the name first stands with {@code null}, and with an object; or null. */
   SourceLine firstNull;
 
   SourceLine firstObject;
-  SourceLine firstValue;
 
-  /** Null until a key gets a value. */
-  ValueType type;
+  private final PartialTrace part;
 
-  /** These show a repeated name, as in {@link ColumnBuilder}. */
-  long lastObject;
+  /** Two words for each waiting write: its state above its key, as in keys, and then its value. */
+  private long[] writes = new long[2 * 8];
 
-  int lastOwner = -1;
+  private int end;
 
-  /** Every key that was named, if only to remove it. */
-  final StringTable keys = new StringTable();
+  /** The writes before here are known to be changes, and are paid for. */
+  private int replayed;
 
-  /** For each change its state, with twice its key's rank, plus one for a removal. */
-  final EntryBuffer changes;
+  private boolean named;
 
-  /** For each change that is no removal, the new value. */
-  final EntryBuffer values;
-
-  final int[] countByProcess;
-
-  /** The processes whose logs name the map, if only as an empty one. */
-  final BitSet owners = new BitSet();
-
-  private final MemoryAccount memory;
-  private long[] byKey = new long[KEY_WORDS * 8];
-  private int[] keyByRank = new int[8];
-  private int rankCount;
-
-  /** A cache of keys plus one. Log indexes and counters find theirs here without a hash. */
-  private int[] keyByInteger = {};
-
-  /** The keys that the current process has added since it last emptied the map. */
-  private int[] added = new int[8];
-
-  private int addedCount;
-  private long patch;
-  private int process;
-  private int state;
-
-  MapBuilder(
-      int number, String name, int processCount, MemoryAccount memory, SlabAllocator allocator) {
-    this.number = number;
-    this.name = name;
-    this.memory = memory;
-    this.changes = new EntryBuffer(allocator);
-    this.values = new EntryBuffer(allocator);
-    this.countByProcess = new int[processCount];
+  MapBuilder(PartialTrace part, String name) {
+    this.part = part;
+    this.values = new ColumnBuilder(part, name, null);
+    this.keys = new ColumnBuilder(part, name, ValueType.INTEGER);
   }
 
-  /** The calls that follow make this state of this process. */
-  void startPatch(int newProcess, int newState) {
-    addedCount = newProcess == process ? addedCount : 0;
-    process = newProcess;
-    owners.set(newProcess);
-    state = newState;
-    patch++;
+  /** The current process's log names the map. */
+  void noteOwner() {
+    named = true;
   }
 
-  /** The key's number in {@link #keys}, or -1 if this patch has named it already. */
-  int key(JsonString text) {
-    int integer = smallInteger(text);
-    int key = integer < keyByInteger.length ? keyByInteger[integer] - 1 : -1;
-    if (key < 0) {
-      key = lookUp(text, integer);
+  void put(int state, int key, long value) {
+    if (end == writes.length) {
+      replay();
+      writes = 2 * end > writes.length ? Arrays.copyOf(writes, 2 * writes.length) : writes;
     }
-    if (byKey[KEY_WORDS * key + LAST_PATCH] == patch) {
-      return -1;
-    }
-    byKey[KEY_WORDS * key + LAST_PATCH] = patch;
-    return key;
+    writes[end++] = (long) state << 32 | key & 0xffffffffL;
+    writes[end++] = value;
   }
 
-  /** The number that up to seven plain digits spell; for any other text, the greatest int. */
-  private static int smallInteger(JsonString text) {
-    long word = ByteWords.word(text.bytes, text.from);
-    boolean plain =
-        text.length > 0
-            && text.length < 8
-            && ByteWords.leadingDigits(word) >= text.length
-            && (byte) word != '0';
-    return plain ? (int) ByteWords.decimal(word, text.length) : Integer.MAX_VALUE;
+  void remove(int state, int key) {
+    put(state, ~key, 0);
   }
 
-  private int lookUp(JsonString text, int integer) {
-    int found = keys.find(text);
-    int key = found == StringTable.ABSENT ? addKey(text) : found;
-    if (integer < keyByInteger.length) {
-      keyByInteger[integer] = key + 1;
-    }
-    return key;
-  }
-
-  private int addKey(JsonString text) {
-    memory.spend(MemoryAccount.MAP_KEY + (long) MemoryAccount.TEXT_BYTE * text.length);
-    int key = keys.add(text.bytes, text.from, text.length);
-    if (KEY_WORDS * key == byKey.length) {
-      byKey = Arrays.copyOf(byKey, 2 * byKey.length);
-      keyByRank = Arrays.copyOf(keyByRank, 2 * key);
-      keyByInteger = Arrays.copyOf(keyByInteger, 8 * key);
-    }
-    return key;
-  }
-
-  void put(int key, long value) {
-    int at = KEY_WORDS * key;
-    if (byKey[at + HOLDER] != process + 1) {
-      insert(key);
-    } else if (byKey[at + VALUE] == value) {
-      return;
-    }
-    byKey[at + VALUE] = value;
-    record(at, 0);
-    values.add(0, value);
-  }
-
-  private void insert(int key) {
-    int at = KEY_WORDS * key;
-    byKey[at + HOLDER] = process + 1;
-    if (byKey[at + RANK] == 0) {
-      keyByRank[rankCount++] = key;
-      byKey[at + RANK] = rankCount;
-    }
-    if (addedCount == added.length) {
-      added = Arrays.copyOf(added, 2 * addedCount);
-    }
-    added[addedCount++] = key;
-  }
-
-  void remove(int key) {
-    int at = KEY_WORDS * key;
-    if (byKey[at + HOLDER] == process + 1) {
-      byKey[at + HOLDER] = 0;
-      record(at, 1);
+  /** Removes every key that is present. */
+  void clear(int state) {
+    int count = flush();
+    long[] contents = part.keys.contents;
+    for (int at = 0; at < count; at += 2) {
+      int key = (int) writes[at];
+      if (key >= 0 && contents[2 * key] == part.keys.replay) {
+        contents[2 * key] = 0;
+        part.memory.spend(MemoryAccount.MAP_CHANGE);
+        record(state, ~key, 0);
+      }
     }
   }
 
-  void clear() {
-    for (int i = 0; i < addedCount; i++) {
-      remove(added[i]);
+  void endProcess(int process) {
+    if (named) {
+      owners.set(process);
+      named = false;
+      flush();
     }
-    addedCount = 0;
   }
 
-  private void record(int at, int removal) {
-    memory.spend(MemoryAccount.MAP_CHANGE);
-    countByProcess[process]++;
-    changes.add(state, 2 * (byKey[at + RANK] - 1) + removal);
+  /** Moves the changes to the columns. Returns how many words they were, which stay readable. */
+  private int flush() {
+    replay();
+    int count = end;
+    for (int at = 0; at < count; at += 2) {
+      record((int) (writes[at] >>> 32), (int) writes[at], writes[at + 1]);
+    }
+    end = 0;
+    replayed = 0;
+    return count;
   }
 
-  /** Frees what only parsing needs, which is most of what a key costs, for the merge. */
-  void endParsing() {
-    byKey = null;
-    keyByInteger = null;
-    added = null;
-    keys.dropIndex();
+  private void record(int state, int key, long value) {
+    values.add(state, value);
+    keys.add(state, key);
   }
 
-  /** The keys that have had a value, in the order in which they got their first. */
-  int[] keysByRank() {
-    return Arrays.copyOf(keyByRank, rankCount);
+  /** Starts from an empty map, and keeps the writes that change it. */
+  private void replay() {
+    long[] contents = part.keys.contents;
+    long present = ++part.keys.replay;
+    int kept = 0;
+    for (int at = 0; at < end; at += 2) {
+      int key = (int) writes[at];
+      long value = writes[at + 1];
+      int slot = 2 * (key ^ key >> 31);
+      long presence = key < 0 ? 0 : present;
+      boolean wasPresent = contents[slot] == present;
+      if (key < 0 ? wasPresent : !wasPresent || contents[slot + 1] != value) {
+        contents[slot] = presence;
+        contents[slot + 1] = value;
+        writes[kept++] = writes[at];
+        writes[kept++] = value;
+      }
+    }
+    int added = (kept - replayed) / 2;
+    end = kept;
+    replayed = kept;
+    part.memory.spend((long) MemoryAccount.MAP_CHANGE * added);
   }
 }

@@ -6,48 +6,33 @@ import java.util.BitSet;
  * The keys of one map, numbered from 0, each with its string code and, if it is one, its integer.
  */
 final class MapKeys {
-  private final long[] codes;
-  private final long[] integers;
-  private final boolean allIntegers;
-  private final LongIndex byCode;
-  private final LongIndex byInteger;
+  final long[] codes;
+  final long[] integers;
+  final BitSet notIntegers;
 
-  MapKeys(long[] codes, Strings strings) {
+  // Made when first needed. An index is immutable, so threads that race only make it twice.
+  private LongIndex byCode;
+  private LongIndex byInteger;
+
+  MapKeys(long[] codes, long[] integers, BitSet notIntegers) {
     this.codes = codes;
-    this.integers = new long[codes.length];
-    var isInteger = new BitSet();
-    for (int key = 0; key < codes.length; key++) {
-      if (strings.table.isInteger((int) codes[key])) {
-        integers[key] = strings.table.integer((int) codes[key]);
-        isInteger.set(key);
-      }
-    }
-    allIntegers = isInteger.cardinality() == codes.length;
-    byCode = new LongIndex(codes, _ -> true);
-    byInteger = new LongIndex(integers, isInteger::get);
-  }
-
-  int count() {
-    return codes.length;
-  }
-
-  boolean allIntegers() {
-    return allIntegers;
-  }
-
-  long code(int key) {
-    return codes[key];
-  }
-
-  long integer(int key) {
-    return integers[key];
+    this.integers = integers;
+    this.notIntegers = notIntegers;
   }
 
   int ofCode(long code) {
-    return byCode.positionOf(code);
+    LongIndex index = byCode;
+    if (index == null) {
+      byCode = index = new LongIndex(codes, new BitSet());
+    }
+    return index.positionOf(code);
   }
 
   int ofInteger(long integer) {
-    return byInteger.positionOf(integer);
+    LongIndex index = byInteger;
+    if (index == null) {
+      byInteger = index = new LongIndex(integers, notIntegers);
+    }
+    return index.positionOf(integer);
   }
 }

@@ -1,107 +1,85 @@
 package io.cutcheck.trace;
 
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
-/** Joins the pieces that the partial traces hold of one map. Its steps are called in order. */
+/** Joins the pieces that the partial traces hold of each map. Several threads may use it. */
 final class MapMerger {
-  private record Piece(MapBuilder map, PartOffsets offsets) {}
+  private final List<PartialTrace> parts;
+  private final Strings strings;
 
-  private final List<Piece> pieces = new ArrayList<>();
+  /** By part, the run's number for each of the part's keys. */
+  private final int[][] keyNumbers;
 
-  /** By piece, the run's key for each of the piece's ranks. */
-  private final List<int[]> keysOfPieces = new ArrayList<>();
+  // By the run's number for a key.
+  private final int[] codes;
+  private final long[] integers;
+  private final BitSet notIntegers = new BitSet();
 
-  private final StringTable keyTexts = new StringTable();
-  private final BitSet owners = new BitSet();
-  private long[] keyCodes;
+  /** Arrays of zeros, one for each key. A run may have many small maps, so they are used again. */
+  private final Queue<int[]> spareTables = new ConcurrentLinkedQueue<>();
 
-  /** Pieces are added in process order. */
-  void add(MapBuilder map, PartOffsets offsets) {
-    map.endParsing();
-    map.owners.stream().forEach(process -> owners.set(offsets.firstProcess() + process));
-    if (map.type != null) {
-      pieces.add(new Piece(map, offsets));
-    }
-  }
-
-  /** Whether no key ever has a value. The run then counts as not having the map. */
-  boolean isEmpty() {
-    return pieces.isEmpty();
-  }
-
-  void numberKeys() {
-    for (Piece piece : pieces) {
-      int[] keys = piece.map.keysByRank();
-      for (int rank = 0; rank < keys.length; rank++) {
-        keys[rank] = keyTexts.intern(piece.map.keys, keys[rank]);
+  /** Adds the keys' texts to the run's strings. */
+  MapMerger(List<PartialTrace> parts, Strings strings) {
+    this.parts = parts;
+    this.strings = strings;
+    KeyTable all = parts.getFirst().keys;
+    keyNumbers =
+        parts.stream().map(part -> part.keys.texts.map(all::numberOf)).toArray(int[][]::new);
+    codes = all.texts.map(strings.table::intern);
+    integers = new long[codes.length];
+    for (int key = 0; key < codes.length; key++) {
+      if (all.texts.isInteger(key)) {
+        integers[key] = all.texts.integer(key);
+      } else {
+        notIntegers.set(key);
       }
-      keysOfPieces.add(keys);
     }
-    keyTexts.dropIndex();
   }
 
-  /** Adds the keys' texts to the run's strings. Only this step can't run beside other maps'. */
-  void internKeys(StringTable strings) {
-    keyCodes = new long[keyTexts.size()];
+  /** The values have been merged as if they were a variable's. */
+  MapVariable merge(List<MapBuilder> pieces, Variable values) {
+    int[] keyOf = spareTables.poll() instanceof int[] spare ? spare : new int[codes.length];
+    int[] changedKeys = new int[values.size()];
+    var keys = new IntArrayList();
+    var owners = new BitSet();
+    int first = 0;
+    for (MapBuilder piece : pieces) {
+      int[] numbers = keyNumbers[parts.indexOf(piece.keys.part)];
+      piece.keys.read(
+          first,
+          0,
+          (index, _, batch, count) -> {
+            for (int i = 0; i < count; i++) {
+              int removal = (int) (batch[i] >> 31);
+              int number = numbers[(int) batch[i] ^ removal];
+              if (keyOf[number] == 0) {
+                keys.add(number);
+                keyOf[number] = keys.size();
+              }
+              changedKeys[index + i] = keyOf[number] - 1 ^ removal;
+            }
+          });
+      first += piece.keys.size();
+      owners.or(piece.owners);
+    }
+    long[] keyCodes = new long[keys.size()];
+    long[] keyIntegers = new long[keys.size()];
+    var texts = new BitSet();
     for (int key = 0; key < keyCodes.length; key++) {
-      keyCodes[key] = strings.intern(keyTexts, key);
-    }
-  }
-
-  /** The string count leaves out the keys, which no value refers to. */
-  MapVariable toVariable(int processCount, Strings strings, int stringCount) {
-    int[] first = new int[processCount + 1];
-    long least = Long.MAX_VALUE;
-    long greatest = Long.MIN_VALUE;
-    for (Piece piece : pieces) {
-      piece.offsets.copyCounts(piece.map.countByProcess, first);
-      least = Math.min(least, piece.map.values.least());
-      greatest = Math.max(greatest, piece.map.values.greatest());
-    }
-    int size = PrefixSums.of(first)[processCount];
-    MapBuilder any = pieces.getFirst().map;
-    int[] states = new int[size];
-    int[] keys = new int[size];
-    var values =
-        any.type == ValueType.STRING
-            ? new PackedLongs(size, 0, stringCount - 1)
-            : new PackedLongs(size, least, greatest);
-    for (int index = 0; index < pieces.size(); index++) {
-      Piece piece = pieces.get(index);
-      int start = first[piece.offsets.firstProcess()];
-      copyChanges(piece, keysOfPieces.get(index), states, keys, start);
-      copyValues(piece, keys, values, start);
-    }
-    var mapKeys = new MapKeys(keyCodes, strings);
-    return new MapVariable(
-        any.name, any.type, mapKeys, strings, owners, first, states, keys, values);
-  }
-
-  private static void copyChanges(Piece piece, int[] byRank, int[] states, int[] keys, int start) {
-    int at = start;
-    for (var batch = piece.map.changes.batches(); batch.next(); at += batch.count) {
-      batch.copyPositions(states, at, 0);
-      for (int i = 0; i < batch.count; i++) {
-        int change = (int) batch.values[i];
-        keys[at + i] = byRank[change >>> 1] ^ -(change & 1);
+      int number = keys.getInt(key);
+      keyCodes[key] = codes[number];
+      keyIntegers[key] = integers[number];
+      if (notIntegers.get(number)) {
+        texts.set(key);
       }
+      keyOf[number] = 0;
     }
-  }
-
-  private static void copyValues(Piece piece, int[] keys, PackedLongs values, int start) {
-    int at = start;
-    for (var batch = piece.map.values.batches(); batch.next(); ) {
-      if (piece.map.type == ValueType.STRING) {
-        batch.translate(piece.offsets.stringCodes());
-      }
-      for (int i = 0; i < batch.count; i++) {
-        while (keys[at] < 0) {
-          at++;
-        }
-        values.set(at++, batch.values[i]);
-      }
-    }
+    spareTables.add(keyOf);
+    var mapKeys = new MapKeys(keyCodes, keyIntegers, texts);
+    return new MapVariable(values, changedKeys, mapKeys, strings, owners);
   }
 }

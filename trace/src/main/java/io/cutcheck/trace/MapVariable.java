@@ -33,25 +33,17 @@ public final class MapVariable {
   private volatile KeyIndex keyIndex;
   private Variable sizes;
 
-  MapVariable(
-      String name,
-      ValueType type,
-      MapKeys keys,
-      Strings strings,
-      BitSet owners,
-      int[] first,
-      int[] states,
-      int[] changedKeys,
-      PackedLongs values) {
-    this.name = name;
-    this.type = type;
+  /** The variable has the state and the value of each change. */
+  MapVariable(Variable changes, int[] changedKeys, MapKeys keys, Strings strings, BitSet owners) {
+    this.name = changes.name();
+    this.type = changes.type();
+    this.first = changes.first;
+    this.states = changes.states;
+    this.values = changes.values;
+    this.changedKeys = changedKeys;
     this.keys = keys;
     this.strings = strings;
     this.owners = owners;
-    this.first = first;
-    this.states = states;
-    this.changedKeys = changedKeys;
-    this.values = values;
   }
 
   public String name() {
@@ -65,26 +57,26 @@ public final class MapVariable {
 
   /** Whether every key is the plain decimal text of a 64-bit integer. */
   public boolean hasIntegerKeys() {
-    return keys.allIntegers();
+    return keys.notIntegers.isEmpty();
   }
 
   /** How many keys the map ever has, on any process; at least one. */
   public int keyCount() {
-    return keys.count();
+    return keys.codes.length;
   }
 
   /** The code of the key's text in {@link Trace#strings}. */
   public long keyCode(int key) {
-    return keys.code(key);
+    return keys.codes[key];
   }
 
   /** The integer that the key spells, or 0 if it spells none. */
   public long keyInteger(int key) {
-    return keys.integer(key);
+    return keys.integers[key];
   }
 
   public String keyText(int key) {
-    return strings.get(keys.code(key));
+    return strings.get(keys.codes[key]);
   }
 
   /** The key whose text has this code, or {@link #ABSENT}. */
@@ -137,7 +129,7 @@ public final class MapVariable {
 
   /** The key's new value; 0 for a removal. */
   public long value(int change) {
-    return isRemoval(change) ? 0 : values.get(change);
+    return values.get(change);
   }
 
   public boolean isRemoval(int change) {
@@ -216,7 +208,7 @@ public final class MapVariable {
   private Variable countKeys() {
     int[] firstAssignment = new int[first.length];
     int[] assignedStates = new int[states.length];
-    long[] counts = new long[states.length];
+    var counts = new PackedLongs(states.length, 0, keyCount());
     int[] presentIn = new int[keyCount()]; // the process that has the key, plus one
     int assignments = 0;
     for (int process = 0; process + 1 < first.length; process++) {
@@ -228,7 +220,7 @@ public final class MapVariable {
         boolean endsState = change + 1 == first[process + 1] || states[change + 1] > states[change];
         if (endsState && size != assigned) {
           assignedStates[assignments] = states[change];
-          counts[assignments++] = size;
+          counts.set(assignments++, size);
           assigned = size;
         }
       }
@@ -239,7 +231,7 @@ public final class MapVariable {
         ValueType.INTEGER,
         firstAssignment,
         Arrays.copyOf(assignedStates, assignments),
-        PackedLongs.of(Arrays.copyOf(counts, assignments)));
+        counts);
   }
 
   private KeyIndex keyIndex() {

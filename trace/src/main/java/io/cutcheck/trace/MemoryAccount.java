@@ -11,11 +11,11 @@ final class MemoryAccount {
   static final int EVENT = 32;
   static final int MESSAGE_END = 24;
   static final int VALUE = 12;
-  static final int MAP_CHANGE = 20;
+  static final int MAP_CHANGE = 40;
   static final int OVERSIZED_TIMESTAMP = 160;
   static final int NAME = 768;
   static final int STRING = 128;
-  static final int MAP_KEY = 176;
+  static final int MAP_KEY = 240;
   static final int TEXT_BYTE = 3;
 
   private static final int DRAWN_AT_ONCE = 1 << 18;

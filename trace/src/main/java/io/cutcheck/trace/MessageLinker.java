@@ -46,7 +46,7 @@ final class MessageLinker {
     sendsReceived = new int[receipts.length];
     redelivered = new int[firstRedelivery[parts.size()]];
     redeliveries = new long[redelivered.length];
-    problems = new LinkProblems(events, lineNumbers, parts.getFirst().processes);
+    problems = new LinkProblems(lineNumbers, parts.getFirst().processes);
   }
 
   Messages link(ParallelTasks tasks) throws RejectedRun {
@@ -78,16 +78,21 @@ final class MessageLinker {
   }
 
   private void layOutSends(int part) {
-    int message = firstMessage[part];
-    for (var batch = parts.get(part).routes.batches(); batch.next(); message += batch.count) {
-      batch.copyPositions(sendEvents, message, firstEvent(part));
-      for (int i = 0; i < batch.count; i++) {
-        destinations[message + i] = (char) batch.values[i];
-        firstSent[sendEvents[message + i] + 1]++;
-      }
-    }
+    parts
+        .get(part)
+        .routes
+        .read(
+            firstMessage[part],
+            firstEvent(part),
+            (message, senders, to, count) -> {
+              System.arraycopy(senders, 0, sendEvents, message, count);
+              for (int i = 0; i < count; i++) {
+                destinations[message + i] = (char) to[i];
+                firstSent[senders[i] + 1]++;
+              }
+            });
     accumulate(firstSent, part, firstMessage[part]);
-    Arrays.fill(receiveEvents, firstMessage[part], message, Messages.LOST);
+    Arrays.fill(receiveEvents, firstMessage[part], firstMessage[part + 1], Messages.LOST);
   }
 
   /** Turns the counts of the part's events into running totals. */
@@ -132,27 +137,37 @@ final class MessageLinker {
    */
   private void checkDeliveries(int part) {
     Deliveries first = parts.get(part).receipts;
-    int number = 0;
-    for (var batch = first.events().batches(); batch.next(); ) {
-      for (int i = 0; i < batch.count; i++, number++) {
-        receive(firstEvent(part) + batch.positions[i], firstSlot[part] + number, first, number);
-      }
-    }
+    first
+        .events()
+        .read(
+            0,
+            firstEvent(part),
+            (number, receivers, _, count) -> {
+              for (int i = 0; i < count; i++) {
+                receive(receivers[i], firstSlot[part] + number + i, first, number + i);
+              }
+            });
     accumulate(firstReceipt, part, firstSlot[part]);
-
     Deliveries again = parts.get(part).redeliveries;
-    number = 0;
-    for (var batch = again.events().batches(); batch.next(); ) {
-      for (int i = 0; i < batch.count; i++, number++) {
-        int event = firstEvent(part) + batch.positions[i];
-        int message = redelivered[firstRedelivery[part] + number];
-        redeliveries[firstRedelivery[part] + number] = (long) message << 32 | event;
-        if (!isFor(message, event)
-            || receiveEvents[message] == Messages.LOST
-            || receiveEvents[message] >= event) {
-          problems.neverReceivedBefore(event, new LinkProblems.Id(again.ids(), number));
-        }
-      }
+    again
+        .events()
+        .read(
+            0,
+            firstEvent(part),
+            (number, receivers, _, count) -> {
+              for (int i = 0; i < count; i++) {
+                receiveAgain(receivers[i], firstRedelivery[part] + number + i, again, number + i);
+              }
+            });
+  }
+
+  private void receiveAgain(int event, int slot, Deliveries deliveries, int number) {
+    int message = redelivered[slot];
+    redeliveries[slot] = (long) message << 32 | event;
+    if (!isFor(message, event)
+        || receiveEvents[message] == Messages.LOST
+        || receiveEvents[message] >= event) {
+      problems.neverReceivedBefore(event, new LinkProblems.Id(deliveries.ids(), number));
     }
   }
 
@@ -182,6 +197,6 @@ final class MessageLinker {
   }
 
   private int firstEvent(int part) {
-    return events.first(parts.get(part).firstProcess);
+    return parts.get(part).firstEvent;
   }
 }

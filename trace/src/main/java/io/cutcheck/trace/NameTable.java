@@ -2,6 +2,7 @@ package io.cutcheck.trace;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Things by name, in the order in which they were added, found without making a string. */
 final class NameTable<T> {
@@ -15,9 +16,15 @@ final class NameTable<T> {
   }
 
   T add(JsonString name, T thing) {
-    names.add(name.bytes, name.from, name.length);
+    names.intern(name);
     things.add(thing);
     return thing;
+  }
+
+  void forEach(BiConsumer<String, T> action) {
+    for (int number = 0; number < things.size(); number++) {
+      action.accept(names.get(number), things.get(number));
+    }
   }
 
   List<T> all() {

@@ -1,78 +1,39 @@
 package io.cutcheck.trace;
 
-/** An immutable array of longs, stored as offsets from the least in 1, 2, 4 or 8 bytes each. */
+/**
+ * An immutable array of longs, stored as offsets from the least. The bits of each are a power of
+ * two, or none, so that no offset spans two words and reading one takes no branch.
+ */
 final class PackedLongs {
   private final long base;
-  private final int size;
-
-  // Exactly one of these is not null.
-  private final byte[] bytes;
-  private final char[] chars;
-  private final int[] ints;
-  private final long[] longs;
+  private final long mask;
+  private final int logOfBits;
+  private final int logOfPerWord;
+  private final long[] words;
 
   /**
-   * Room for values from least to greatest, which {@link #set} fills in before anyone reads. Until
-   * then each is the least.
+   * Room for values from least to greatest, each of which may be {@link #set} once before anyone
+   * reads. Until then it is the least.
    */
   PackedLongs(int size, long least, long greatest) {
-    int bits = size == 0 ? 0 : Long.SIZE - Long.numberOfLeadingZeros(greatest - least);
-    this.base = least;
-    this.size = size;
-    bytes = bits <= 8 ? new byte[size] : null;
-    chars = bits > 8 && bits <= 16 ? new char[size] : null;
-    ints = bits > 16 && bits <= 32 ? new int[size] : null;
-    longs = bits > 32 ? new long[size] : null;
-  }
-
-  static PackedLongs of(long[] values) {
-    long least = Long.MAX_VALUE;
-    long greatest = Long.MIN_VALUE;
-    for (long value : values) {
-      least = Math.min(least, value);
-      greatest = Math.max(greatest, value);
-    }
-    var packed = new PackedLongs(values.length, least, greatest);
-    for (int i = 0; i < values.length; i++) {
-      packed.set(i, values[i]);
-    }
-    return packed;
+    int bits = least >= greatest ? 0 : Long.SIZE - Long.numberOfLeadingZeros(greatest - least);
+    base = least;
+    logOfBits = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(bits, 1) - 1);
+    logOfPerWord = bits == 0 ? Integer.SIZE - 1 : 6 - logOfBits;
+    mask = bits == 0 ? 0 : -1L >>> -bits;
+    words = new long[(size >>> logOfPerWord) + 1];
   }
 
   void set(int index, long value) {
-    if (bytes != null) {
-      bytes[index] = (byte) (value - base);
-    } else if (chars != null) {
-      chars[index] = (char) (value - base);
-    } else if (ints != null) {
-      ints[index] = (int) (value - base);
-    } else {
-      longs[index] = value - base;
-    }
+    words[index >>> logOfPerWord] |= value - base << (index << logOfBits);
   }
 
-  /** Sets a run of values, from the start of the given array. */
-  void setAll(int from, long[] values, int count) {
-    for (int i = 0; i < count; i++) {
-      set(from + i, values[i]);
-    }
-  }
-
+  /** A shift takes its distance modulo 64, which is the place within the word. */
   long get(int index) {
-    if (bytes != null) {
-      return base + (bytes[index] & 0xff);
-    }
-    if (chars != null) {
-      return base + chars[index];
-    }
-    return ints != null ? base + (ints[index] & 0xffffffffL) : base + longs[index];
-  }
-
-  int size() {
-    return size;
+    return base + (words[index >>> logOfPerWord] >>> (index << logOfBits) & mask);
   }
 
   long memoryBytes() {
-    return (long) size * (bytes != null ? 1 : chars != null ? 2 : ints != null ? 4 : 8);
+    return 8L * words.length;
   }
 }

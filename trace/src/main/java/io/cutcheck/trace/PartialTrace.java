@@ -3,12 +3,13 @@ package io.cutcheck.trace;
 import java.util.List;
 
 /**
- * What one thread has parsed from the logs of some consecutive processes. Its processes, events,
- * messages and strings are numbered from 0, and its messages are not linked yet. {@link
- * TraceAssembler} joins the partial traces of a run.
+ * What one thread has parsed from the logs of some consecutive processes. Its processes, states,
+ * events, messages, keys and strings are numbered from 0, and its messages are not linked yet.
+ * {@link TraceAssembler} joins the partial traces of a run.
  */
 final class PartialTrace {
-  private final SlabAllocator allocator = new SlabAllocator();
+  final SlabAllocator allocator = new SlabAllocator();
+  final MemoryAccount memory;
 
   /** The names of all the run's processes. */
   final StringTable processes;
@@ -16,38 +17,44 @@ final class PartialTrace {
   /** The number in the whole run of this part's first process. */
   final int firstProcess;
 
+  // The same for its first event and message, and for each string. The assembler sets them.
+  int firstEvent;
+  int firstMessage;
+  int[] stringCodes;
+
   final int[] eventsByProcess;
   final NameTable<ColumnBuilder> variables = new NameTable<>();
   final NameTable<ColumnBuilder> fields = new NameTable<>();
   final NameTable<MapBuilder> maps = new NameTable<>();
+  final KeyTable keys = new KeyTable();
   final StringTable strings = StringTable.of(List.of(""));
-  final LineNumbers.Builder lineNumbers = new LineNumbers.Builder(allocator);
-  final TimestampsBuilder timestamps;
+  final TimestampsBuilder timestamps = new TimestampsBuilder(this);
+  final ColumnBuilder labels = new ColumnBuilder(this, "label", ValueType.STRING);
 
-  /** Events with the codes of their labels. */
-  final EntryBuffer labels = new EntryBuffer(allocator);
+  /** As {@link LineNumbers} has them. */
+  final ColumnBuilder otherLines = new ColumnBuilder(this, "other lines", ValueType.INTEGER);
 
   /** For each message, its send event and its destination. */
-  final EntryBuffer routes = new EntryBuffer(allocator);
+  final ColumnBuilder routes = new ColumnBuilder(this, "to", ValueType.INTEGER);
 
   final IdPartitions sentIds = new IdPartitions(allocator);
-  final Deliveries receipts = new Deliveries(allocator);
-  final Deliveries redeliveries = new Deliveries(allocator);
+  final Deliveries receipts = new Deliveries(this);
+  final Deliveries redeliveries = new Deliveries(this);
 
   /** The ids in {@code recv}, or those in {@code recv_again}, and the event of each. */
-  record Deliveries(IdPartitions ids, EntryBuffer events) {
-    Deliveries(SlabAllocator allocator) {
-      this(new IdPartitions(allocator), new EntryBuffer(allocator));
+  record Deliveries(IdPartitions ids, ColumnBuilder events) {
+    Deliveries(PartialTrace part) {
+      this(new IdPartitions(part.allocator), new ColumnBuilder(part, "recv", ValueType.INTEGER));
     }
   }
 
-  private final MemoryAccount memory;
   private final int eventLimit;
   private int process = -1;
   private int eventCount;
+  private int initialState;
   private int number;
   private String file;
-  private long otherLines;
+  private long skippedLines;
 
   PartialTrace(
       StringTable processes,
@@ -60,15 +67,18 @@ final class PartialTrace {
     this.eventsByProcess = new int[processCount];
     this.eventLimit = eventLimit;
     this.memory = memory;
-    this.timestamps = new TimestampsBuilder(memory, allocator);
   }
 
   void startProcess(String logFile) {
     process++;
     file = logFile;
+    initialState = eventCount + process;
     number = 1;
-    otherLines = 0;
-    lineNumbers.add(eventCount, 1);
+    skippedLines = 0;
+  }
+
+  void endProcess() {
+    maps.all().forEach(map -> map.endProcess(firstProcess + process));
   }
 
   /** The number, in its log, of the event that is being read. */
@@ -81,19 +91,20 @@ final class PartialTrace {
     return eventCount;
   }
 
-  /** The line that is being read. */
-  long line() {
-    return number + otherLines;
+  /** The current process's state of this number, as a position among the states of all. */
+  int state(int ownNumber) {
+    return initialState + ownNumber;
   }
 
-  SourceLine sourceLine() {
-    return new SourceLine(file, line());
+  /** The line that is being read. */
+  SourceLine line() {
+    return new SourceLine(file, number + skippedLines);
   }
 
   /** Passes lines that are no events. */
   void skipLines(int count) {
-    otherLines += count;
-    lineNumbers.add(eventCount, line());
+    skippedLines += count;
+    otherLines.add(state(number - 1), skippedLines);
   }
 
   void endEvent() {
@@ -106,13 +117,10 @@ final class PartialTrace {
   }
 
   ColumnBuilder addColumn(NameTable<ColumnBuilder> columns, JsonString name, ValueType type) {
-    boolean isField = columns == fields;
-    payForName(name, isField ? 0 : processes.size());
-    int processCount = isField ? 0 : eventsByProcess.length;
-    return columns.add(
-        name,
-        new ColumnBuilder(
-            columns.all().size(), name.toString(), type, processCount, sourceLine(), allocator));
+    payForName(name, columns == fields ? 0 : processes.size());
+    var column = new ColumnBuilder(this, name.toString(), type);
+    column.firstValue = line();
+    return columns.add(name, column);
   }
 
   /** The map of this name, which is added if the name is new. */
@@ -123,9 +131,7 @@ final class PartialTrace {
     }
     memory.spend(2 * MemoryAccount.NAME);
     payForName(name, processes.size());
-    int processCount = eventsByProcess.length;
-    return maps.add(
-        name, new MapBuilder(maps.all().size(), name.toString(), processCount, memory, allocator));
+    return maps.add(name, new MapBuilder(this, name.toString()));
   }
 
   private void payForName(JsonString name, int processCount) {
@@ -133,19 +139,16 @@ final class PartialTrace {
         MemoryAccount.NAME + 8L * processCount + (long) MemoryAccount.TEXT_BYTE * name.length);
   }
 
-  void startPatch(MapBuilder map, int state) {
-    map.startPatch(process, state);
-  }
-
+  /** Adds an assignment, unless it repeats the process's last. */
   void assign(ColumnBuilder variable, int state, long value) {
-    if (variable.assign(process, state, value)) {
-      memory.spend(MemoryAccount.VALUE);
+    if (!variable.endsWith(value, initialState)) {
+      add(variable, state, value);
     }
   }
 
-  void setField(ColumnBuilder field, int message, long value) {
+  void add(ColumnBuilder column, int position, long value) {
     memory.spend(MemoryAccount.VALUE);
-    field.entries.add(message, value);
+    column.add(position, value);
   }
 
   /** The message that is being read. It is counted at its {@code to}, which may be any key. */
@@ -174,11 +177,23 @@ final class PartialTrace {
 
   int codeOf(JsonString text) {
     int code = strings.find(text);
-    return code == StringTable.ABSENT ? addString(text) : code;
+    if (code != StringTable.ABSENT) {
+      return code;
+    }
+    memory.spend(MemoryAccount.STRING + (long) MemoryAccount.TEXT_BYTE * text.length);
+    return strings.intern(text);
   }
 
-  private int addString(JsonString text) {
-    memory.spend(MemoryAccount.STRING + (long) MemoryAccount.TEXT_BYTE * text.length);
-    return strings.add(text.bytes, text.from, text.length);
+  /** The key's number in {@link #keys}, or -1 if it is not its patch's first and is repeated. */
+  int keyOf(JsonString text, boolean isFirst) {
+    int known = keys.texts.size();
+    int key = keys.numberOf(text);
+    if (key == known) {
+      memory.spend(MemoryAccount.MAP_KEY + (long) MemoryAccount.TEXT_BYTE * text.length);
+    }
+    if (isFirst) {
+      keys.startPatch(key);
+    }
+    return isFirst || keys.addToPatch(key) ? key : -1;
   }
 }

@@ -17,8 +17,6 @@ final class RankedSet {
   /** For a dense set, made only when it is asked for. */
   private volatile int[] members;
 
-  private int added;
-
   /** Room for the members, which {@link #add} fills in before anyone reads. */
   RankedSet(int size, int bound) {
     this.size = size;
@@ -27,18 +25,16 @@ final class RankedSet {
     members = dense ? null : new int[size];
   }
 
-  /** Adds the batch's positions plus the offset. They must be greater than all before. */
-  void add(EntryBuffer.Batches batch, int offset) {
+  /** Adds members in ascending order, from the given rank on. */
+  void add(int rank, int[] batch, int count) {
     if (words == null) {
-      batch.copyPositions(members, added, offset);
-    } else {
-      for (int i = 0; i < batch.count; i++) {
-        int member = offset + batch.positions[i];
-        long word = words[member >>> 5];
-        words[member >>> 5] = (word == 0 ? (long) (added + i) << 32 : word) | 1L << (member & 31);
-      }
+      System.arraycopy(batch, 0, members, rank, count);
+      return;
     }
-    added += batch.count;
+    for (int i = 0; i < count; i++) {
+      long word = words[batch[i] >>> 5];
+      words[batch[i] >>> 5] = (word == 0 ? (long) (rank + i) << 32 : word) | 1L << (batch[i] & 31);
+    }
   }
 
   int size() {

@@ -1,12 +1,12 @@
 package io.cutcheck.trace;
 
+import static io.cutcheck.trace.TraceAssembler.piecesByName;
+
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -62,9 +62,8 @@ final class RunReader {
     if (!sealed) {
       warnings.add(UNSEALED);
     }
-    List<PartialTrace> parts = groups.stream().map(group -> group.partial).toList();
     try {
-      return new TraceAssembler(parts, logs, tasks).assemble(sealed, warnings);
+      return new TraceAssembler(partsOf(groups), logs).assemble(tasks, sealed, warnings);
     } catch (BadLogException tooMuchText) {
       throw new RejectedRun(List.of(tooMuchText.at(null, 0)));
     }
@@ -85,30 +84,23 @@ final class RunReader {
 
   /** Whether the groups agree on every name's type, and keep the limit on events between them. */
   private boolean fitTogether(List<LogGroup> groups) {
-    var variables = new HashMap<String, Object>();
-    var fields = new HashMap<String, Object>();
-    var mapValues = new HashMap<String, Object>();
-    boolean agree = true;
-    long events = 0;
-    for (LogGroup group : groups) {
-      events += group.partial.event();
-      for (ColumnBuilder variable : group.partial.variables.all()) {
-        agree &= declare(variables, variable.name, variable.type);
-      }
-      for (ColumnBuilder field : group.partial.fields.all()) {
-        agree &= declare(fields, field.name, field.type);
-      }
-      for (MapBuilder map : group.partial.maps.all()) {
-        agree &= declare(variables, map.name, "map");
-        agree &= map.type == null || declare(mapValues, map.name, map.type);
-      }
-    }
-    return agree && events <= limits.events();
+    List<PartialTrace> parts = partsOf(groups);
+    var variables = piecesByName(parts, part -> part.variables);
+    var maps = piecesByName(parts, part -> part.maps);
+    return parts.stream().mapToLong(PartialTrace::event).sum() <= limits.events()
+        && Collections.disjoint(variables.keySet(), maps.keySet())
+        && variables.values().stream().allMatch(RunReader::haveOneType)
+        && piecesByName(parts, part -> part.fields).values().stream()
+            .allMatch(RunReader::haveOneType)
+        && maps.values().stream().map(TraceAssembler::valuesOf).allMatch(RunReader::haveOneType);
   }
 
-  private static boolean declare(Map<String, Object> types, String name, Object type) {
-    Object earlier = types.putIfAbsent(name, type);
-    return earlier == null || earlier.equals(type);
+  private static boolean haveOneType(List<ColumnBuilder> pieces) {
+    return pieces.stream().allMatch(piece -> piece.type == pieces.getFirst().type);
+  }
+
+  private static List<PartialTrace> partsOf(List<LogGroup> groups) {
+    return groups.stream().map(group -> group.partial).toList();
   }
 
   private List<Problem> problemsOf(List<LogGroup> groups) {
@@ -131,26 +123,21 @@ final class RunReader {
 
   /** Only the whole run shows whether a name that stands with {@code null} is a map. */
   private static List<Problem> strayNulls(List<LogGroup> groups) {
-    var all = new ArrayList<MapBuilder>();
-    var trueMaps = new HashSet<String>();
-    for (LogGroup group : groups) {
-      for (MapBuilder map : group.partial.maps.all()) {
-        all.add(map);
-        if (map.firstObject != null) {
-          trueMaps.add(map.name);
-        }
-      }
-    }
     var problems = new ArrayList<Problem>();
-    for (MapBuilder map : all) {
-      if (!trueMaps.contains(map.name)) {
-        String message =
-            BadLogException.quote(map.name)
-                + " is null, but is nowhere in the run a map: give a plain variable its type's"
-                + " zero, or make it a map with {} in \"init\"";
-        problems.add(
-            BadLogException.malformed(message).at(map.firstNull.file(), map.firstNull.line()));
-      }
+    var byName = piecesByName(partsOf(groups), part -> part.maps);
+    for (LogGroup group : groups) {
+      group.partial.maps.forEach(
+          (name, map) -> {
+            if (byName.get(name).stream().allMatch(piece -> piece.firstObject == null)) {
+              String message =
+                  BadLogException.quote(name)
+                      + " is null, but is nowhere in the run a map: give a plain variable its"
+                      + " type's zero, or make it a map with {} in \"init\"";
+              problems.add(
+                  BadLogException.malformed(message)
+                      .at(map.firstNull.file(), map.firstNull.line()));
+            }
+          });
     }
     return problems;
   }

@@ -17,12 +17,16 @@ import java.util.Map;
 final class ShapeLearner {
   private static final int MOST_PLACES = 1 << 13;
   private static final int MOST_ALTERNATIVES = 48;
+
+  /** The name is part of the state because it is the best guide to the name that comes next. */
+  private record State(int keys, ColumnBuilder name, int placeInMap) {}
+
   private static final ShapeStep.Meaning MORE_TEXT =
-      new ShapeStep.Meaning(ShapeStep.NOTHING, null, null, false);
+      new ShapeStep.Meaning(ShapeStep.NOTHING, null, null, false, false);
 
   final ShapeStep.Place start = new ShapeStep.Place();
 
-  private final Map<Long, ShapeStep.Place> byState = new HashMap<>();
+  private final Map<State, ShapeStep.Place> byState = new HashMap<>();
   private int placeCount = 1;
   private byte[] line;
 
@@ -61,23 +65,18 @@ final class ShapeLearner {
     position = to;
   }
 
-  /** The name is part of the state because it is the best guide to the name that comes next. */
-  private static long stateAfter(ShapeStep.Meaning meaning, int keys) {
-    long name =
-        meaning.column() != null
-            ? 2L * meaning.column().number + 1
-            : meaning.map() != null ? 2L * meaning.map().number + 2 : 0;
+  private static State stateAfter(ShapeStep.Meaning meaning, int keys) {
     int position =
         switch (meaning.value()) {
           case ShapeStep.FIRST_KEY, ShapeStep.NEXT_KEY -> 1;
           case ShapeStep.EMPTY_PATCH, ShapeStep.CLEAR_MAP -> 2;
           default -> 0;
         };
-    return (4 * name + position) << LineParser.STATE_BITS | keys;
+    return new State(keys, meaning.column(), position);
   }
 
   /** Moves along a step, which is added if it is new. With no state, it leads to a new place. */
-  private void follow(int length, ShapeStep.Meaning meaning, Long state) {
+  private void follow(int length, ShapeStep.Meaning meaning, State state) {
     ShapeStep step = ShapeStep.find(place.first, line, position);
     while (step != null && (step.length != length || step.value != meaning.value())) {
       step = ShapeStep.find(step.alternative, line, position);
@@ -91,7 +90,7 @@ final class ShapeLearner {
     position += length;
   }
 
-  private ShapeStep.Place placeFor(Long state) {
+  private ShapeStep.Place placeFor(State state) {
     ShapeStep.Place known = byState.get(state);
     if (known == null) {
       known = new ShapeStep.Place();

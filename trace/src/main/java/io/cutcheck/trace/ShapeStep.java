@@ -51,11 +51,12 @@ final class ShapeStep {
   /**
    * What a value is, and where it goes.
    *
-   * @param column its variable or field, or null
+   * @param column its variable or field, the values of its map, or null
    * @param map its map, or null
    * @param addressed whether the message's {@code to} comes before it
    */
-  record Meaning(int value, ColumnBuilder column, MapBuilder map, boolean addressed) {}
+  record Meaning(
+      int value, ColumnBuilder column, MapBuilder map, boolean isField, boolean addressed) {}
 
   final int length;
 
@@ -63,6 +64,7 @@ final class ShapeStep {
   final int value;
   final ColumnBuilder column;
   final MapBuilder map;
+  final boolean isField;
   final boolean addressed;
 
   final Place next;
@@ -80,6 +82,7 @@ final class ShapeStep {
     this.value = meaning.value;
     this.column = meaning.column;
     this.map = meaning.map;
+    this.isField = meaning.isField;
     this.addressed = meaning.addressed;
     this.next = next;
     mask0 = ByteWords.mask(Math.min(length, 8));

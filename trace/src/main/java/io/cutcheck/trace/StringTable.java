@@ -1,8 +1,7 @@
 package io.cutcheck.trace;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Arrays;
+import java.util.function.ToIntFunction;
 
 /**
  * Interns texts: numbers distinct ones from 0, in the order in which they are added, without making
@@ -27,8 +26,7 @@ final class StringTable {
   static StringTable of(Iterable<String> texts) {
     var table = new StringTable();
     for (String text : texts) {
-      byte[] bytes = text.getBytes(UTF_8);
-      table.add(Arrays.copyOf(bytes, bytes.length + ByteWords.SLACK), 0, bytes.length);
+      table.intern(JsonString.of(text));
     }
     return table;
   }
@@ -37,19 +35,29 @@ final class StringTable {
     return size;
   }
 
+  /** The text's number. It is added if it is absent. */
+  int intern(JsonString text) {
+    int number = find(text);
+    return number != ABSENT ? number : add(text.bytes, text.from, text.length);
+  }
+
+  /** What the function gives for each text, in order. It must add no text to this table. */
+  int[] map(ToIntFunction<JsonString> function) {
+    int[] results = new int[size];
+    var text = new JsonString();
+    text.bytes = texts;
+    for (int number = 0; number < results.length; number++) {
+      text.from = starts[number];
+      text.length = starts[number + 1] - text.from;
+      results[number] = function.applyAsInt(text);
+    }
+    return results;
+  }
+
   int find(JsonString text) {
-    return find(text.bytes, text.from, text.length);
-  }
-
-  /** The number here of another table's text, which is added if it is absent. */
-  int intern(StringTable other, int numberThere) {
-    int from = other.starts[numberThere];
-    int length = other.starts[numberThere + 1] - from;
-    int number = find(other.texts, from, length);
-    return number != ABSENT ? number : add(other.texts, from, length);
-  }
-
-  private int find(byte[] bytes, int from, int length) {
+    byte[] bytes = text.bytes;
+    int from = text.from;
+    int length = text.length;
     long first = firstWord(bytes, from, length);
     long second = secondWord(bytes, from, length);
     long hash =
@@ -64,8 +72,7 @@ final class StringTable {
     }
   }
 
-  /** Adds a text that is absent. */
-  int add(byte[] bytes, int from, int length) {
+  private int add(byte[] bytes, int from, int length) {
     if (2 * size == heads.length) {
       grow();
     }
@@ -83,12 +90,6 @@ final class StringTable {
     heads[2 * size + 1] = secondWord(bytes, from, length);
     place(size);
     return size++;
-  }
-
-  /** Frees all but the texts. Nothing can be found or added afterwards. */
-  void dropIndex() {
-    heads = null;
-    slots = null;
   }
 
   String get(int number) {

@@ -28,14 +28,14 @@ public final class Timestamps {
   private final Events events;
   private final BitSet own;
 
-  /** By event, the floor of its process's last timestamp so far. Null if the run has none. */
+  /** By event, the floor of its process's last timestamp so far. */
   private final PackedLongs floors;
 
   /** By process, the first state that has a timestamp. */
   private final int[] firstTimed;
 
-  /** By event, in units of 1 / {@link #ONE}. Null if all are 0. */
-  private final long[] fractions;
+  /** By event, in units of 1 / {@link #ONE}. */
+  private final PackedLongs fractions;
 
   private final Map<Integer, BigDecimal> oversized;
   private final Oddities oddities;
@@ -44,7 +44,7 @@ public final class Timestamps {
       Events events,
       BitSet own,
       PackedLongs floors,
-      long[] fractions,
+      PackedLongs fractions,
       Map<Integer, BigDecimal> oversized,
       Oddities oddities) {
     this.events = events;
@@ -111,9 +111,9 @@ public final class Timestamps {
       return kept;
     }
     BigDecimal floor = BigDecimal.valueOf(floors.get(event));
-    return fraction(event) == 0
+    return fractions.get(event) == 0
         ? floor
-        : floor.add(BigDecimal.valueOf(fraction(event), PLACES)).stripTrailingZeros();
+        : floor.add(BigDecimal.valueOf(fractions.get(event), PLACES)).stripTrailingZeros();
   }
 
   /** Compares two events' own timestamps exactly. */
@@ -122,7 +122,7 @@ public final class Timestamps {
       return exact(event).compareTo(exact(other));
     }
     int byFloor = Long.compare(floors.get(event), floors.get(other));
-    return byFloor != 0 ? byFloor : Long.compare(fraction(event), fraction(other));
+    return byFloor != 0 ? byFloor : Long.compare(fractions.get(event), fractions.get(other));
   }
 
   /** The exact order for a skew that is not negative, and has at most {@link #MOST_DIGITS}. */
@@ -144,10 +144,10 @@ public final class Timestamps {
       }
       long from = floors.get(earlier);
       long to = floors.get(later);
-      long sum = fraction(earlier) + part;
+      long sum = fractions.get(earlier) + part;
       int byFloor = Long.compareUnsigned(to - from, sum >= ONE ? whole + 1 : whole);
       return to >= from
-          && (byFloor > 0 || byFloor == 0 && (sum >= ONE ? sum - ONE : sum) < fraction(later));
+          && (byFloor > 0 || byFloor == 0 && (sum >= ONE ? sum - ONE : sum) < fractions.get(later));
     };
   }
 
@@ -155,14 +155,10 @@ public final class Timestamps {
     return !oversized.isEmpty() && (oversized.containsKey(event) || oversized.containsKey(other));
   }
 
-  private long fraction(int event) {
-    return fractions == null ? 0 : fractions[event];
-  }
-
   long memoryBytes() {
     return own.length() / 8
-        + (floors == null ? 0 : floors.memoryBytes())
-        + (fractions == null ? 0 : 8L * fractions.length)
+        + floors.memoryBytes()
+        + fractions.memoryBytes()
         + (long) MemoryAccount.OVERSIZED_TIMESTAMP * oversized.size();
   }
 }

@@ -9,9 +9,9 @@ import java.util.function.ToIntFunction;
 
 /** The timestamps of a {@link PartialTrace}, by event. */
 final class TimestampsBuilder {
-  private final MemoryAccount memory;
-  private final EntryBuffer floors;
-  private final EntryBuffer fractions;
+  private final PartialTrace part;
+  private final ColumnBuilder floors;
+  private final ColumnBuilder fractions;
   private final Map<Integer, BigDecimal> oversized = new HashMap<>();
 
   // The first event of each kind, or -1.
@@ -19,10 +19,10 @@ final class TimestampsBuilder {
   private int fractional = -1;
   private int incomparable = -1;
 
-  TimestampsBuilder(MemoryAccount memory, SlabAllocator allocator) {
-    this.memory = memory;
-    this.floors = new EntryBuffer(allocator);
-    this.fractions = new EntryBuffer(allocator);
+  TimestampsBuilder(PartialTrace part) {
+    this.part = part;
+    this.floors = new ColumnBuilder(part, "ts", ValueType.INTEGER);
+    this.fractions = new ColumnBuilder(part, "fractions of ts", ValueType.INTEGER);
   }
 
   void add(int event, long integer) {
@@ -32,11 +32,10 @@ final class TimestampsBuilder {
   void add(int event, DecimalNumber number) {
     add(event, number.floor());
     if (number.fraction() != 0) {
-      memory.spend(MemoryAccount.VALUE);
-      fractions.add(event, number.fraction());
+      part.add(fractions, event, number.fraction());
     }
     if (number.whole() != null) {
-      memory.spend(MemoryAccount.OVERSIZED_TIMESTAMP + number.whole().precision());
+      part.memory.spend(MemoryAccount.OVERSIZED_TIMESTAMP + number.whole().precision());
       oversized.put(event, number.whole());
     } else if (!number.isSplitExactly() && incomparable < 0) {
       incomparable = event;
@@ -46,68 +45,29 @@ final class TimestampsBuilder {
   }
 
   /** The timestamps of the whole run. */
-  static Timestamps merge(List<PartialTrace> parts, Events events) {
-    long least = Long.MAX_VALUE;
-    long greatest = Long.MIN_VALUE;
-    boolean hasFractions = false;
-    for (PartialTrace part : parts) {
-      least = Math.min(least, part.timestamps.floors.least());
-      greatest = Math.max(greatest, part.timestamps.floors.greatest());
-      hasFractions |= part.timestamps.fractions.size() > 0;
-    }
-    PackedLongs floors = least > greatest ? null : new PackedLongs(events.count(), least, greatest);
+  static Timestamps merge(List<TimestampsBuilder> pieces, Events events) {
     long[] own = new long[events.count() / Long.SIZE + 1];
-    long[] fractions = hasFractions ? new long[events.count()] : null;
+    PackedLongs floors =
+        new ColumnMerger(pieces.stream().map(it -> it.floors).toList(), events, 0).byEvent(own);
+    PackedLongs fractions =
+        new ColumnMerger(pieces.stream().map(it -> it.fractions).toList(), events, 0).byEvent(null);
     var oversized = new HashMap<Integer, BigDecimal>();
-    for (PartialTrace part : parts) {
-      int first = events.first(part.firstProcess);
-      part.timestamps.copyFloors(floors, own, first, first + part.event());
-      part.timestamps.copyFractions(fractions, first);
-      part.timestamps.oversized.forEach((event, ts) -> oversized.put(first + event, ts));
+    for (TimestampsBuilder piece : pieces) {
+      piece.oversized.forEach((event, ts) -> oversized.put(piece.part.firstEvent + event, ts));
     }
     var oddities =
         new Timestamps.Oddities(
-            firstOf(parts, events, part -> part.beyond64Bits),
-            firstOf(parts, events, part -> part.fractional),
-            firstOf(parts, events, part -> part.incomparable));
+            firstOf(pieces, it -> it.beyond64Bits),
+            firstOf(pieces, it -> it.fractional),
+            firstOf(pieces, it -> it.incomparable));
     return new Timestamps(events, BitSet.valueOf(own), floors, fractions, oversized, oddities);
   }
 
-  /** An event with no timestamp gets the one before it. */
-  private void copyFloors(PackedLongs into, long[] own, int first, int end) {
-    int next = end;
-    long last = 0;
-    for (var batch = floors.batches(); batch.next(); ) {
-      for (int i = 0; i < batch.count; i++) {
-        int event = first + batch.positions[i];
-        for (; next < event; next++) {
-          into.set(next, last);
-        }
-        last = batch.values[i];
-        into.set(event, last);
-        own[event >>> 6] |= 1L << event;
-        next = event + 1;
-      }
-    }
-    for (; next < end; next++) {
-      into.set(next, last);
-    }
-  }
-
-  private void copyFractions(long[] into, int first) {
-    for (var batch = fractions.batches(); batch.next(); ) {
-      for (int i = 0; i < batch.count; i++) {
-        into[first + batch.positions[i]] = batch.values[i];
-      }
-    }
-  }
-
   private static int firstOf(
-      List<PartialTrace> parts, Events events, ToIntFunction<TimestampsBuilder> kind) {
-    for (PartialTrace part : parts) {
-      int event = kind.applyAsInt(part.timestamps);
-      if (event >= 0) {
-        return events.first(part.firstProcess) + event;
+      List<TimestampsBuilder> pieces, ToIntFunction<TimestampsBuilder> kind) {
+    for (TimestampsBuilder piece : pieces) {
+      if (kind.applyAsInt(piece) >= 0) {
+        return piece.part.firstEvent + kind.applyAsInt(piece);
       }
     }
     return -1;

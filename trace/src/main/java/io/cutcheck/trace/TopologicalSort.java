@@ -166,8 +166,8 @@ final class TopologicalSort {
             new Problem.Event(
                 processNames.get(process),
                 events.numberOf(event),
-                lineNumbers.fileOf(process),
-                lineNumbers.lineOf(event)));
+                lineNumbers.of(event).file(),
+                lineNumbers.of(event).line()));
       }
     }
     var path = new StringJoiner(" -> ", "these events each come before the next, in a cycle: ", "");

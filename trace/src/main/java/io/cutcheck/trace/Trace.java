@@ -160,12 +160,12 @@ public final class Trace {
 
   /** The name of the process's log file. */
   public String fileOf(int process) {
-    return lineNumbers.fileOf(process);
+    return lineNumbers.files().get(process);
   }
 
   /** The event's line in its log, from 1. */
   public long lineOf(int event) {
-    return lineNumbers.lineOf(event);
+    return lineNumbers.of(event).line();
   }
 
   public boolean sealed() {
@@ -178,7 +178,7 @@ public final class Trace {
 
   /** The heap that the trace takes, nearly; the same on every machine. */
   public long memoryBytes() {
-    long bytes = 18L * events.count() + messages.memoryBytes() + 64L * processNames.size();
+    long bytes = 18L * events.count() + messages.memoryBytes() + 128L * processNames.size();
     for (Variable variable : variables.values()) {
       bytes += 200 + 2L * variable.name().length() + variable.memoryBytes();
     }
@@ -189,6 +189,6 @@ public final class Trace {
       bytes += 500 + 2L * map.name().length() + map.memoryBytes();
     }
     bytes += labels.memoryBytes() + timestamps.memoryBytes();
-    return bytes + strings.memoryBytes() + lineNumbers.memoryBytes();
+    return bytes + strings.memoryBytes() + lineNumbers.otherLines().memoryBytes();
   }
 }

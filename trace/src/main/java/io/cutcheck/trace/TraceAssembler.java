@@ -1,11 +1,12 @@
 package io.cutcheck.trace;
 
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /**
  * Makes a trace from the partial traces of a run. Whatever is numbered gets its number in process
@@ -14,81 +15,56 @@ import java.util.concurrent.ConcurrentHashMap;
 final class TraceAssembler {
   private final List<PartialTrace> parts;
   private final List<RunFiles.Log> logs;
-  private final ParallelTasks tasks;
   private final Events events;
-  private final StringTable strings;
-  private final List<PartOffsets> offsets = new ArrayList<>();
-
-  private final Map<String, ColumnMerger> variablePieces = new TreeMap<>();
-  private final Map<String, ColumnMerger> fieldPieces = new TreeMap<>();
-  private final Map<String, MapMerger> mapPieces = new TreeMap<>();
-
-  // The tasks' results.
-  private final Map<String, Variable> variables = new ConcurrentHashMap<>();
-  private final Map<String, Field> fields = new ConcurrentHashMap<>();
-  private final Map<String, MapVariable> maps = new ConcurrentHashMap<>();
+  private final Strings strings;
+  private final int valueCount;
+  private final List<Runnable> work = new ArrayList<>();
   private Labels labels;
   private Timestamps timestamps;
 
-  TraceAssembler(List<PartialTrace> parts, List<RunFiles.Log> logs, ParallelTasks tasks) {
+  TraceAssembler(List<PartialTrace> parts, List<RunFiles.Log> logs) {
     this.parts = parts;
     this.logs = logs;
-    this.tasks = tasks;
-    strings = parts.getFirst().strings;
+    strings = new Strings(parts.getFirst().strings);
     int[] firstEvent = new int[logs.size() + 1];
-    int firstMessage = 0;
+    int messages = 0;
     for (PartialTrace part : parts) {
-      int[] codes = new int[part.strings.size()];
-      for (int code = 0; code < codes.length; code++) {
-        codes[code] = part.strings == strings ? code : strings.intern(part.strings, code);
+      part.stringCodes = part.strings.map(strings.table::intern);
+      part.firstEvent = firstEvent[part.firstProcess];
+      part.firstMessage = messages;
+      messages += part.routes.size();
+      int process = part.firstProcess;
+      for (int count : part.eventsByProcess) {
+        firstEvent[process + 1] = firstEvent[process] + count;
+        process++;
       }
-      offsets.add(new PartOffsets(part.firstProcess, firstMessage, codes));
-      offsets.getLast().copyCounts(part.eventsByProcess, firstEvent);
-      collectPieces(part, offsets.getLast());
-      firstMessage += part.routes.size();
     }
-    events = new Events(PrefixSums.of(firstEvent));
+    valueCount = strings.size();
+    events = new Events(firstEvent);
   }
 
-  private void collectPieces(PartialTrace part, PartOffsets at) {
-    for (ColumnBuilder column : part.variables.all()) {
-      variablePieces.computeIfAbsent(column.name, _ -> new ColumnMerger()).add(column, at);
-    }
-    for (ColumnBuilder column : part.fields.all()) {
-      fieldPieces.computeIfAbsent(column.name, _ -> new ColumnMerger()).add(column, at);
-    }
-    for (MapBuilder map : part.maps.all()) {
-      mapPieces.computeIfAbsent(map.name, _ -> new MapMerger()).add(map, at);
-    }
-  }
-
-  Trace assemble(boolean sealed, List<String> warnings) throws RejectedRun {
+  Trace assemble(ParallelTasks tasks, boolean sealed, List<String> warnings) throws RejectedRun {
     List<String> processNames = logs.stream().map(RunFiles.Log::process).toList();
     var lineNumbers =
-        LineNumbers.merge(parts, events, logs.stream().map(RunFiles.Log::file).toList());
+        new LineNumbers(
+            logs.stream().map(RunFiles.Log::file).toList(),
+            events,
+            merger(ofEachPart(part -> part.otherLines)).toVariable());
     Messages messages = new MessageLinker(parts, events, lineNumbers).link(tasks);
-
-    int stringCount = strings.size();
-    mapPieces.values().removeIf(MapMerger::isEmpty);
-    tasks.run(mapPieces.values().stream().<Runnable>map(map -> map::numberKeys).toList());
-    mapPieces.values().forEach(map -> map.internKeys(strings));
-    var allStrings = new Strings(strings);
+    var mapMerger = new MapMerger(parts, strings);
 
     // The sort can't be divided, so it starts first, and the columns are merged meanwhile.
     var sort = new TopologicalSort(events, messages);
-    var work = new ArrayList<Runnable>();
     work.add(sort::run);
-    work.add(() -> timestamps = TimestampsBuilder.merge(parts, events));
-    work.add(() -> labels = mergeLabels(stringCount));
-    mapPieces.forEach(
-        (name, map) ->
-            work.add(() -> maps.put(name, map.toVariable(logs.size(), allStrings, stringCount))));
-    fieldPieces.forEach(
-        (name, field) ->
-            work.add(() -> fields.put(name, field.toField(messages.count(), stringCount))));
-    variablePieces.forEach(
-        (name, variable) ->
-            work.add(() -> variables.put(name, variable.toVariable(logs.size(), stringCount))));
+    work.add(() -> timestamps = TimestampsBuilder.merge(ofEachPart(it -> it.timestamps), events));
+    work.add(() -> labels = new Labels(events, merger(ofEachPart(it -> it.labels)).byEvent(null)));
+    var mapPieces = piecesByName(parts, part -> part.maps);
+    mapPieces.values().removeIf(pieces -> valuesOf(pieces).isEmpty());
+    var maps = later(mapPieces, it -> mapMerger.merge(it, merger(valuesOf(it)).toVariable()));
+    var fields =
+        later(piecesByName(parts, part -> part.fields), it -> merger(it).toField(messages.count()));
+    var variables =
+        later(piecesByName(parts, part -> part.variables), it -> merger(it).toVariable());
     tasks.run(work);
 
     return new Trace(
@@ -101,27 +77,41 @@ final class TraceAssembler {
         new TreeMap<>(maps),
         labels,
         timestamps,
-        allStrings,
+        strings,
         lineNumbers,
         sealed,
         warnings);
   }
 
-  private Labels mergeLabels(int stringCount) {
-    int labelled = parts.stream().mapToInt(part -> part.labels.size()).sum();
-    var codes = new PackedLongs(events.count(), 0, labelled == 0 ? 0 : stringCount - 1);
-    long[] occurring = new long[stringCount / Long.SIZE + 1];
-    occurring[0] = labelled < events.count() ? 1 : 0;
-    for (int part = 0; part < parts.size(); part++) {
-      int first = events.first(parts.get(part).firstProcess);
-      for (var batch = parts.get(part).labels.batches(); batch.next(); ) {
-        batch.translate(offsets.get(part).stringCodes());
-        for (int i = 0; i < batch.count; i++) {
-          codes.set(first + batch.positions[i], batch.values[i]);
-          occurring[(int) batch.values[i] >>> 6] |= 1L << batch.values[i];
-        }
-      }
+  /** For each name, what the parts have under it, in process order. */
+  static <T> SortedMap<String, List<T>> piecesByName(
+      List<PartialTrace> parts, Function<PartialTrace, NameTable<T>> table) {
+    var pieces = new TreeMap<String, List<T>>();
+    for (PartialTrace part : parts) {
+      table
+          .apply(part)
+          .forEach((name, it) -> pieces.computeIfAbsent(name, _ -> new ArrayList<>()).add(it));
     }
-    return new Labels(events, codes, BitSet.valueOf(occurring));
+    return pieces;
+  }
+
+  /** Those of a map's pieces that have a value. A run counts as not having a map without any. */
+  static List<ColumnBuilder> valuesOf(List<MapBuilder> pieces) {
+    return pieces.stream().map(map -> map.values).filter(values -> values.type != null).toList();
+  }
+
+  /** Adds a task for each name. The result fills as they run. */
+  private <P, T> SortedMap<String, T> later(Map<String, P> pieces, Function<P, T> merge) {
+    SortedMap<String, T> merged = Collections.synchronizedSortedMap(new TreeMap<>());
+    pieces.forEach((name, ofName) -> work.add(() -> merged.put(name, merge.apply(ofName))));
+    return merged;
+  }
+
+  private <T> List<T> ofEachPart(Function<PartialTrace, T> piece) {
+    return parts.stream().map(piece).toList();
+  }
+
+  private ColumnMerger merger(List<ColumnBuilder> pieces) {
+    return new ColumnMerger(pieces, events, valueCount);
   }
 }

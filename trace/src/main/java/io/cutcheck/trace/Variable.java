@@ -1,7 +1,5 @@
 package io.cutcheck.trace;
 
-import java.util.Arrays;
-
 /**
  * The assignments to one variable: each process's first, and each later one that changes the value.
  * They are numbered across the run, process by process; those of process {@code p} are {@code
@@ -10,9 +8,9 @@ import java.util.Arrays;
 public final class Variable {
   private final String name;
   private final ValueType type;
-  private final int[] first;
-  private final int[] states;
-  private final PackedLongs values;
+  final int[] first;
+  final int[] states;
+  final PackedLongs values;
 
   Variable(String name, ValueType type, int[] first, int[] states, PackedLongs values) {
     this.name = name;
@@ -44,11 +42,28 @@ public final class Variable {
     return values.get(assignment);
   }
 
+  /** The process's last assignment up to this state, or -1. */
+  public int assignmentIn(int process, int state) {
+    int low = first[process];
+    for (int high = first[process + 1]; low < high; ) {
+      int middle = low + high >>> 1;
+      if (states[middle] <= state) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low > first[process] ? low - 1 : -1;
+  }
+
   /** The value once the process has done so many events. */
   public long valueAt(int process, int state) {
-    int found = Arrays.binarySearch(states, first[process], first[process + 1], state);
-    int last = found >= 0 ? found : -found - 2;
-    return last < first[process] ? 0 : values.get(last);
+    int last = assignmentIn(process, state);
+    return last < 0 ? 0 : values.get(last);
+  }
+
+  int size() {
+    return states.length;
   }
 
   long memoryBytes() {

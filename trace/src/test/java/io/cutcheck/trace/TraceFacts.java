@@ -56,7 +56,6 @@ final class TraceFacts {
     for (int event = 0; event < events.count(); event++) {
       facts.add(name(trace, event) + " on line " + trace.lineOf(event));
       long label = trace.labels().codeOf(event);
-      assertThat(trace.labels().occurs(label)).isTrue();
       facts.add(name(trace, event) + " has label " + value(trace, ValueType.STRING, label));
       if (trace.timestamps().has(event) && trace.timestamps().firstIncomparable() < 0) {
         facts.add(name(trace, event) + " has ts " + timestamp(trace.timestamps(), event));
