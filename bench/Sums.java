@@ -1,4 +1,5 @@
 import io.cutcheck.detect.closure.MaximumClosure;
+import io.cutcheck.detect.closure.WeightedSum;
 import io.cutcheck.detect.order.Implications;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.meter.Meter;
@@ -37,10 +38,12 @@ final class Sums {
       Map<String, long[]> weights = weights(trace);
       weights.forEach((name, weight) -> measure(name, order, weight));
       measure("sliced credits", slice(order), weights.get("credits"));
+      measure("cyclic flags", synchronous(order), weights.get("flags"));
     }
   }
 
-  private static void measure(String name, EventOrder order, long[] weights) {
+  private static void measure(String name, EventOrder order, long[] changes) {
+    WeightedSum weights = WeightedSum.ofChanges(changes, order.events());
     long maximum = maximum(order, weights);
     long above = maximum + maximum / 10 + 1;
     System.out.printf(
@@ -54,22 +57,14 @@ final class Sums {
         millis(() -> maximum(order, weights)));
   }
 
-  /** What the open events of the heaviest cut weigh. */
-  private static long maximum(EventOrder order, long[] weights) {
-    int[] least = order.least();
-    int[] cut = new MaximumClosure(order, weights).heaviestCut(Meter.unlimited());
-    long sum = 0;
-    for (int process = 0; process < cut.length; process++) {
-      int first = order.events().first(process);
-      sum += Arrays.stream(weights, first + least[process], first + cut[process]).sum();
-    }
-    return sum;
+  private static long maximum(EventOrder order, WeightedSum weights) {
+    return new MaximumClosure(order, weights, Meter.unlimited()).maximum().weight();
   }
 
-  private static long decide(EventOrder order, long[] weights, long bound, boolean expected) {
+  private static long decide(EventOrder order, WeightedSum weights, long bound, boolean expected) {
     return millis(
         () -> {
-          var result = new MaximumClosure(order, weights).reach(bound, Meter.unlimited());
+          var result = new MaximumClosure(order, weights, Meter.unlimited()).reach(bound);
           if (result instanceof MaximumClosure.Reached != expected) {
             throw new AssertionError("wrong answer for " + bound);
           }
@@ -133,6 +128,18 @@ final class Sums {
       }
     }
     return weights;
+  }
+
+  /** Allows none of one message in 64 to be in flight, which ties long cycles of events together. */
+  private static EventOrder synchronous(EventOrder order) {
+    Messages messages = order.trace().messages();
+    Implications implications = new Implications(order.events());
+    for (int message = 0; message < messages.count(); message += 64) {
+      if (messages.receiveEvent(message) != Messages.LOST) {
+        implications.add(messages.sendEvent(message), messages.receiveEvent(message));
+      }
+    }
+    return order.slice(implications).orElseThrow();
   }
 
   /** Rules out one local state in four, at random. */

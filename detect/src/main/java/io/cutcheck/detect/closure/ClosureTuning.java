@@ -3,7 +3,7 @@ package io.cutcheck.detect.closure;
 /**
  * Sizes that change the time taken, and which of several witnesses is found, but no verdict.
  *
- * @param glanceEvents how much of the sweep is tried for a witness before anything is built
+ * @param sweepSamples at about how many cuts the sweep is tried for a witness
  * @param boxEvents the size up to which a box may always grow
  * @param windowStep how many new nodes each window takes in
  * @param windowOverlap how many nodes it keeps of the one before
@@ -11,11 +11,11 @@ package io.cutcheck.detect.closure;
  * @param sparseness a sum is sparse if at most one event in so many changes it
  */
 record ClosureTuning(
-    int glanceEvents,
+    int sweepSamples,
     int boxEvents,
     int windowStep,
     int windowOverlap,
     int repairStepsPerNode,
     int sparseness) {
-  static final ClosureTuning DEFAULT = new ClosureTuning(1 << 16, 1 << 14, 4096, 2048, 8, 4);
+  static final ClosureTuning DEFAULT = new ClosureTuning(1 << 15, 1 << 14, 4096, 2048, 8, 4);
 }

@@ -1,129 +1,147 @@
 package io.cutcheck.detect.closure;
 
 import io.cutcheck.detect.order.Edges;
+import io.cutcheck.detect.order.RadixSort;
 import io.cutcheck.detect.order.RankedBitSet;
+import io.cutcheck.query.proof.Flow;
 import io.cutcheck.trace.Events;
 import java.util.Arrays;
 
 /**
- * Builds the {@link FlowNetwork} of a box, with a node for each group and for each other of its
- * {@link Segments}. Nodes are numbered by rank, so that neighbours lie close in memory.
+ * The {@link FlowNetwork} with a node for each of a box's {@link Segments}. Nodes are numbered by
+ * rank, so that neighbours lie close in memory. Each has an arc to the one before it on its
+ * process, and one for each <em>link</em>: an edge that brings it later news of another process
+ * than it had.
  */
 final class Contraction {
   final FlowNetwork network;
 
-  /** For each arc, the edge that it stands for, or -1 for a step back along a process. */
-  final int[] origin;
-
-  /** For each arc, the event that its edge leaves. */
-  final int[] source;
-
+  private final Segments segments;
   private final EventBox box;
   private final Events events;
-  private final int[] firstSegment;
-  private final int[] segmentStart;
-  private final RankedBitSet.Numbering segmentOf;
-  private final int[] nodeOfSegment;
+  private final Edges needs;
+  private final int[] nodeOf;
 
-  Contraction(EventBox box, long[] weightOfEvent) {
-    this.box = box;
-    events = box.order().events();
-    Segments segments = new Segments(box, weightOfEvent);
-    firstSegment = segments.first;
-    segmentStart = segments.start;
-    int[] rankOf = box.order().ranks();
-    RankedBitSet starts = new RankedBitSet(events.count());
-    RankedBitSet ranks = new RankedBitSet(box.order().openCount());
-    for (int segment = 0; segment < segments.count; segment++) {
-      starts.add(segments.start[segment]);
-      ranks.add(rankOf[segments.anchor[segment]]);
+  // The links, in the order of the segments that they leave: their edges and the segments needed.
+  private final int[] firstLink;
+  private final int[] linkEdge;
+  private final int[] linkHead;
+
+  Contraction(Segments segments) {
+    this.segments = segments;
+    box = segments.box;
+    events = box.order.events();
+    needs = box.order.needs();
+    nodeOf = new int[segments.count];
+    firstLink = new int[segments.count + 1];
+    linkEdge = new int[box.edgeCount()];
+    linkHead = new int[linkEdge.length];
+    RankedBitSet.Numbering segmentAt = segmentsByPlace();
+    int[] latestLink = new int[box.from.length];
+    Arrays.fill(latestLink, -1);
+    for (int process = 0; process < box.from.length; process++) {
+      addLinks(process, segmentAt, latestLink);
     }
-    segmentOf = starts.numbering();
-    RankedBitSet.Numbering nodeOfRank = ranks.numbering();
-    nodeOfSegment = new int[segments.count];
-    Arrays.setAll(nodeOfSegment, segment -> nodeOfRank.floor(rankOf[segments.anchor[segment]]));
-    origin = new int[edgeCount() + segments.count];
-    source = new int[origin.length];
-    network = link(segments, nodeOfRank.count());
-  }
-
-  int nodeOf(int eventInBox) {
-    return nodeOfSegment[segmentOf.floor(eventInBox)];
+    network = numberedByRank();
   }
 
   /** The cut that a closed set of nodes stands for. */
   int[] cutOf(boolean[] closed) {
-    int[] cut = new int[box.processCount()];
+    int[] cut = new int[box.from.length];
     for (int process = 0; process < cut.length; process++) {
-      int segment = firstSegment[process];
-      while (segment < firstSegment[process + 1] && closed[nodeOfSegment[segment]]) {
+      int segment = segments.first[process];
+      while (segment < segments.first[process + 1] && closed[nodeOf[segment]]) {
         segment++;
       }
-      int end = segment < firstSegment[process + 1] ? segmentStart[segment] : box.to(process);
+      int end = segment < segments.first[process + 1] ? segments.start[segment] : box.to[process];
       cut[process] = end - events.first(process);
     }
     return cut;
   }
 
-  private int edgeCount() {
-    Edges needs = box.order().needs();
-    int count = 0;
-    for (int process = 0; process < box.processCount(); process++) {
-      count += needs.first(box.to(process)) - needs.first(box.from(process));
-    }
-    return count;
-  }
-
-  private int[] segmentsByNode(int nodes) {
-    int[] next = new int[nodes + 1];
-    for (int node : nodeOfSegment) {
-      next[node + 1]++;
-    }
-    for (int node = 0; node < nodes; node++) {
-      next[node + 1] += next[node];
-    }
-    int[] sorted = new int[nodeOfSegment.length];
-    for (int segment = 0; segment < sorted.length; segment++) {
-      sorted[next[nodeOfSegment[segment]]++] = segment;
-    }
-    return sorted;
-  }
-
-  private FlowNetwork link(Segments segments, int nodes) {
-    Edges needs = box.order().needs();
-    long[] weight = new long[nodes];
-    int[] firstOut = new int[nodes + 1];
-    int[] head = new int[origin.length];
-    int[] lastTail = new int[nodes]; // Keeps out loops and parallel arcs.
-    int arcs = 0;
-    for (int segment : segmentsByNode(nodes)) {
-      int node = nodeOfSegment[segment];
-      int start = segments.start[segment];
-      weight[node] += segments.weight[segment];
-      lastTail[node] = node;
-      int before = start > box.from(events.processOf(start)) ? nodeOfSegment[segment - 1] : node;
-      if (lastTail[before] != node) {
-        lastTail[before] = node;
-        origin[arcs] = -1;
-        source[arcs] = start;
-        head[arcs++] = before;
-      }
-      int end = needs.first(segments.anchor[segment] + 1);
-      for (int edge = needs.first(start), event = start; edge < end; edge++) {
-        while (needs.first(event + 1) <= edge) {
-          event++;
+  /**
+   * The network's flow, on the edges that its links stand for. Flow along a process is left out:
+   * the checker lets each process take its best state instead.
+   */
+  Flow flow() {
+    int[] from = new int[firstLink[segments.count]];
+    int[] to = new int[from.length];
+    long[] amounts = new long[from.length];
+    int used = 0;
+    for (int segment = 0; segment < segments.count; segment++) {
+      int arc = network.firstOut[nodeOf[segment]];
+      for (int link = firstLink[segment]; link < firstLink[segment + 1]; link++, arc++) {
+        if (network.flow[arc] > 0) {
+          from[used] = needs.source(linkEdge[link], segments.anchor[segment]);
+          to[used] = needs.target(linkEdge[link]);
+          amounts[used++] = network.flow[arc];
         }
+      }
+    }
+    return new Flow(
+        Arrays.copyOf(from, used), Arrays.copyOf(to, used), Arrays.copyOf(amounts, used));
+  }
+
+  private RankedBitSet.Numbering segmentsByPlace() {
+    RankedBitSet starts = new RankedBitSet(box.size);
+    for (int process = 0; process < box.from.length; process++) {
+      for (int at = segments.first[process]; at < segments.first[process + 1]; at++) {
+        starts.add(segments.start[at] + box.shift[process]);
+      }
+    }
+    return starts.numbering();
+  }
+
+  /** For each other process, {@code latestLink} has the last link that leads there. */
+  private void addLinks(int process, RankedBitSet.Numbering segmentAt, int[] latestLink) {
+    int firstOfProcess = firstLink[segments.first[process]];
+    int links = firstOfProcess;
+    int edge = needs.first(segments.deaf.get(process) ? box.to[process] : box.from[process]);
+    for (int segment = segments.first[process]; segment < segments.first[process + 1]; segment++) {
+      for (int end = needs.first(segments.anchor[segment] + 1); edge < end; edge++) {
         int target = needs.target(edge);
-        int other = box.holdsNeeded(target) ? nodeOf(target) : node;
-        if (lastTail[other] != node) {
-          lastTail[other] = node;
-          origin[arcs] = edge;
-          source[arcs] = event;
-          head[arcs++] = other;
+        int sender = events.processOf(target);
+        if (sender == process || target < box.from[sender]) {
+          continue;
+        }
+        int head = segmentAt.floor(target + box.shift[sender]);
+        int link = latestLink[sender];
+        if (head > (link >= firstOfProcess ? linkHead[link] : segments.first[sender] - 1)) {
+          link = link >= firstLink[segment] ? link : links++;
+          latestLink[sender] = link;
+          linkEdge[link] = edge;
+          linkHead[link] = head;
         }
       }
+      firstLink[segment + 1] = links;
+    }
+  }
+
+  private FlowNetwork numberedByRank() {
+    int[] ranks = box.order.ranks();
+    long[] keys = new long[segments.count];
+    for (int segment = 0; segment < keys.length; segment++) {
+      keys[segment] = (long) ranks[segments.anchor[segment]] << Integer.SIZE | segment;
+    }
+    int[] byRank = RadixSort.lowHalvesByHigh(keys, box.order.openCount());
+    for (int node = 0; node < byRank.length; node++) {
+      nodeOf[byRank[node]] = node;
+    }
+    long[] weight = new long[byRank.length];
+    int[] firstOut = new int[byRank.length + 1];
+    int[] head = new int[firstLink[segments.count] + segments.count];
+    int arcs = 0;
+    for (int node = 0; node < byRank.length; node++) {
+      int segment = byRank[node];
+      for (int link = firstLink[segment]; link < firstLink[segment + 1]; link++) {
+        head[arcs++] = nodeOf[linkHead[link]];
+      }
+      if (segment > segments.first[events.processOf(segments.start[segment])]) {
+        head[arcs++] = nodeOf[segment - 1];
+      }
+      weight[node] = segments.weight[segment];
       firstOut[node + 1] = arcs;
     }
-    return new FlowNetwork(nodes, weight, firstOut, head);
+    return new FlowNetwork(byRank.length, weight, firstOut, head);
   }
 }

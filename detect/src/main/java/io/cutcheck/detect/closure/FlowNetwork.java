@@ -1,8 +1,8 @@
 package io.cutcheck.detect.closure;
 
 /**
- * An acyclic graph with a flow on it. Nodes are numbered in topological order, and an arc of
- * unlimited capacity leads from a node to an earlier one that it needs.
+ * A graph with a flow on it. An arc of unlimited capacity leads from a node to one that it needs.
+ * Nodes are numbered in topological order, but for the cycles of a slice.
  *
  * <p>A node's excess is its weight plus inflow less outflow. No flow leaves a closed set, so its
  * weight is at most the sum of its excesses: <em>any</em> flow bounds every cut by {@link

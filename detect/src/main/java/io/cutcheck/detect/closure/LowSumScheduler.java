@@ -1,5 +1,6 @@
 package io.cutcheck.detect.closure;
 
+import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.meter.Meter;
@@ -53,10 +54,10 @@ public final class LowSumScheduler {
     this.marks = new int[schedule.length];
   }
 
-  /** The events of a whole run, in an order in which no first few weigh as much as the bound. */
-  public static Optional<int[]> below(
-      EventOrder order, long[] weightOfEvent, long bound, Meter meter) {
-    LowSumScheduler scheduler = new LowSumScheduler(order, weightOfEvent, meter);
+  /** The events of a whole run, in an order in which the sum never reaches its bound. */
+  public static Optional<int[]> below(EventOrder order, LinearConstraint sum, Meter meter) {
+    LowSumScheduler scheduler = new LowSumScheduler(order, sum.weights(order.events()), meter);
+    long bound = sum.bound() - sum.sumAt(order.least());
     return bound > 0 && scheduler.lower(bound) ? Optional.of(scheduler.schedule) : Optional.empty();
   }
 

@@ -1,21 +1,26 @@
 package io.cutcheck.detect.closure;
 
+import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.Galloping;
+import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.proof.Flow;
 import io.cutcheck.query.proof.SumBound;
+import io.cutcheck.trace.Events;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * Finds how much the open events of a cut can weigh: the maximum-weight closure problem (Picard
- * 1976; Chase and Garg 1998).
+ * Finds how much a cut can weigh: the maximum-weight closure problem (Picard 1976; Chase and Garg
+ * 1998). An instance serves one question.
  *
- * <p>The order's own sweep gives a lower bound and the {@link TickCeiling} an upper one. Flows are
- * solved only for a bound between the two, and only in the windows where it could be reached, or on
- * a {@link SparseNetwork} if those are too many. Safe to share between threads. Some work is kept
- * for the next question, but neither an answer nor the steps that are charged for it depend on
- * earlier questions.
+ * <p>The order's own sweep gives a lower bound and the {@link TickCeiling} an upper one. Each
+ * stretch of ticks where the ceiling reaches the bound is a <em>window</em>: a box of cuts, and a
+ * small flow problem of its own. Windows overlap by the events that are open at a single tick. One
+ * ends only where the next starts at least that many events later, so together they hold at most
+ * about twice the order. Where they would hold much of it, {@link SparseSegments} are tried first.
  */
 public final class MaximumClosure {
   /** Whether some cut reaches a bound. */
@@ -25,67 +30,64 @@ public final class MaximumClosure {
   public record Reached(int[] cut) implements Result {}
 
   /** None does. The ceiling shows it outside these windows of the ticks that the chain gives. */
-  public record NotReached(int[] chain, List<SumBound.Window> windows) implements Result {}
+  public record NotReached(int[] chain, List<SumBound.Window> windows) implements Result {
+    /**
+     * The evidence that this multiple of a sum, which is the one solved, weighs at most so much.
+     */
+    public SumBound bounding(long id, long factor, long most) {
+      return new SumBound(List.of(new SumBound.Multiple(id, factor)), most, chain, windows);
+    }
+  }
+
+  /** A cut that weighs most, and the evidence that none weighs more. */
+  public record Maximum(int[] cut, long weight, NotReached beyond) {}
+
+  private record Window(int firstTick, int lastTick) {}
 
   /** With more ticks than one in so many at the bound, the windows cover much of the run. */
   private static final int TICKS_PER_HIGH_TICK = 4;
 
+  private static final int SIZE_TO_OVERLAP = 6;
+  private static final int STEPS_PER_CHANGE = 4;
+  private static final long[] ONCE = {1};
+
   private final EventOrder order;
-  private final long[] weightOfEvent;
+  private final WeightedSum sum;
   private final ClosureTuning tuning;
-  private final AtomicReference<WindowSolver.Solved> lastSolved = new AtomicReference<>();
+  private final Meter meter;
+  private final MixMaximiser maximiser;
   private TickCeiling ceiling;
 
-  /**
-   * The weights are kept, not copied: don't change them afterwards. Their magnitudes must add up to
-   * less than 2^62.
-   */
-  public MaximumClosure(EventOrder order, long[] weightOfEvent) {
-    this(order, weightOfEvent, ClosureTuning.DEFAULT);
+  public MaximumClosure(EventOrder order, WeightedSum sum, Meter meter) {
+    this(order, sum, ClosureTuning.DEFAULT, meter);
   }
 
-  MaximumClosure(EventOrder order, long[] weightOfEvent, ClosureTuning tuning) {
+  MaximumClosure(EventOrder order, WeightedSum sum, ClosureTuning tuning, Meter meter) {
     this.order = order;
-    this.weightOfEvent = weightOfEvent;
+    this.sum = sum;
     this.tuning = tuning;
+    this.meter = meter;
+    this.maximiser = new MixMaximiser(order, List.of(sum), tuning, meter);
   }
 
-  public Result reach(long bound, Meter meter) {
-    Optional<int[]> cut = firstInSweep(bound, Math.min(tuning.glanceEvents(), order.openCount()));
-    if (cut.isPresent()) {
-      return new Reached(cut.get());
-    }
-    WindowSolver solver = solver(meter);
-    if (bound <= ceiling().at(ceiling().highestTick())) {
-      meter.charge(order.openCount());
-      cut = firstInSweep(bound, order.openCount());
-    }
-    if (cut.isPresent()) {
-      return new Reached(cut.get());
-    }
-    return refuteSparsely(bound, meter).orElseGet(() -> solver.reach(bound));
+  public Result reach(long bound) {
+    return firstInSweep(bound)
+        .or(() -> refuteSparsely(bound))
+        .orElseGet(() -> firstInWindows(bound));
   }
 
-  /** Worth a try where windows would cover much of the run, and few events weigh anything. */
-  private Optional<Result> refuteSparsely(long bound, Meter meter) {
-    if (order.hasGroups()
-        || ceiling().ticksReaching(bound) <= order.timeline().lastTick() / TICKS_PER_HIGH_TICK
-        || ceiling().weightyEvents() > order.openCount() / tuning.sparseness()) {
-      return Optional.empty();
+  public Maximum maximum() {
+    int[] best = goodGuess();
+    long weight = sum.weightAt(best);
+    List<SumBound.Window> flows = new ArrayList<>();
+    for (Window next = window(0, weight + 1);
+        next != null;
+        next = window(next.lastTick + 1, weight + 1)) {
+      int[] heavier = solve(next, weight + 1, flows).orElse(best);
+      weight = sum.weightAt(heavier);
+      best = heavier;
     }
-    meter.charge(2L * order.openCount());
-    SparseNetwork sparse = new SparseNetwork(order, weightOfEvent);
-    SlidingWindowFlow.solve(sparse.network, bound, tuning, meter);
-    if (sparse.network.surplus() >= bound) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new NotReached(new int[0], List.of(new SumBound.Window(0, 0, sparse.flow()))));
-  }
-
-  /** The least of the cuts that weigh most. */
-  public int[] heaviestCut(Meter meter) {
-    return solver(meter).heaviestCut().clone();
+    return new Maximum(best, weight, new NotReached(order.timeline().chain(), flows));
   }
 
   /** Up to so many ticks of the order's timeline, far apart, at which no cut can weigh much. */
@@ -93,32 +95,115 @@ public final class MaximumClosure {
     return ceiling().lowestTicks(count);
   }
 
-  private WindowSolver solver(Meter meter) {
-    meter.charge(2L * order.openCount());
-    return new WindowSolver(order, weightOfEvent, tuning, ceiling(), lastSolved, meter);
-  }
-
-  private synchronized TickCeiling ceiling() {
-    if (ceiling == null) {
-      ceiling = new TickCeiling(order, weightOfEvent);
+  /** Weighs evenly spaced cuts of the sweep, which needs no pass over it. */
+  private Optional<Result> firstInSweep(long bound) {
+    meter.charge((long) STEPS_PER_CHANGE * sum.changes() + tuning.sweepSamples());
+    Events events = order.events();
+    int[] ranks = order.ranks();
+    int[] cut = order.least();
+    int[] greatest = order.greatest();
+    int shift = Integer.SIZE - Integer.numberOfLeadingZeros(ranks.length / tuning.sweepSamples());
+    long[] gains = new long[(order.openCount() >> shift) + 1];
+    for (int process = 0; process < cut.length; process++) {
+      StepFunction part = sum.part(process);
+      int beforeFirst = events.first(process) - 1;
+      for (int step = part.stepAt(cut[process]); part.end(step) <= greatest[process]; step++) {
+        gains[ranks[beforeFirst + part.start(step + 1)] >> shift] +=
+            part.value(step + 1) - part.value(step);
+      }
     }
-    return ceiling;
-  }
-
-  /** The first cut of the sweep that reaches the bound, if that takes at most so many events. */
-  private Optional<int[]> firstInSweep(long bound, int events) {
-    long weight = 0;
-    int done = 0;
-    while (weight < bound || (done > 0 && !order.endsGroup(done - 1))) {
-      if (done == events) {
+    int taken = 0;
+    for (long weight = sum.weightAt(cut); weight < bound; weight += gains[taken++]) {
+      if (taken == gains.length) {
         return Optional.empty();
       }
-      weight += weightOfEvent[order.eventAt(done++)];
     }
-    int[] cut = order.least();
-    for (int rank = 0; rank < done; rank++) {
-      cut[order.events().processOf(order.eventAt(rank))]++;
+    for (int process = 0; process < cut.length; process++) {
+      int first = events.first(process);
+      int end = first + greatest[process];
+      cut[process] = Galloping.firstAbove(ranks, (taken << shift) - 1, first, end, -1) - first;
     }
-    return Optional.of(EventBox.of(order).trim(cut, weightOfEvent));
+    return Optional.of(new Reached(cut));
+  }
+
+  /** Worth a try where windows would cover much of the run, and few events weigh anything. */
+  private Optional<Result> refuteSparsely(long bound) {
+    if (sum.changes() > order.events().count() / tuning.sparseness()
+        || ceiling().ticksReaching(bound) <= order.timeline().lastTick() / TICKS_PER_HIGH_TICK
+        || sum.weightAt(goodGuess()) >= bound) {
+      return Optional.empty();
+    }
+    meter.charge(2L * order.openCount());
+    Contraction sparse = new Contraction(SparseSegments.of(order, sum));
+    long needed = bound - sum.weightAt(order.least());
+    SlidingWindowFlow.solve(sparse.network, needed, tuning, meter);
+    return sparse.network.surplus() < needed
+        ? Optional.of(new NotReached(new int[0], List.of(new SumBound.Window(0, 0, sparse.flow()))))
+        : Optional.empty();
+  }
+
+  private Result firstInWindows(long bound) {
+    List<SumBound.Window> flows = new ArrayList<>();
+    for (Window next = window(0, bound); next != null; next = window(next.lastTick + 1, bound)) {
+      Optional<int[]> cut = solve(next, bound, flows);
+      if (cut.isPresent()) {
+        return new Reached(cut.get());
+      }
+    }
+    return new NotReached(order.timeline().chain(), flows);
+  }
+
+  /** Some cut: the best under the highest ceiling, if that is cheap to find. */
+  private int[] goodGuess() {
+    int tick = ceiling().highestTick();
+    return order.timeline().eventsOpenDuring(tick, tick) > order.openCount() / SIZE_TO_OVERLAP
+        ? order.least()
+        : solve(new Window(tick, tick), Long.MIN_VALUE, new ArrayList<>()).orElseGet(order::least);
+  }
+
+  /** The next window from this tick on, or null where the ceiling stays below the bound. */
+  private Window window(int from, long bound) {
+    Timeline timeline = order.timeline();
+    TickCeiling heights = ceiling();
+    int first = from;
+    while (first <= timeline.lastTick() && heights.at(first) < bound) {
+      first++;
+    }
+    if (first > timeline.lastTick()) {
+      return null;
+    }
+    int overlap = timeline.eventsOpenDuring(first, first);
+    long limit = Math.max(tuning.boxEvents(), (long) SIZE_TO_OVERLAP * overlap);
+    int last = first;
+    for (int tick = first + 1; tick <= timeline.lastTick(); tick++) {
+      int size = timeline.eventsOpenDuring(first, tick);
+      int gap = size - timeline.eventsOpenDuring(first, last);
+      if (size > limit || gap > Math.max(overlap, tuning.boxEvents() / 2)) {
+        break;
+      }
+      last = heights.at(tick) >= bound ? tick : last;
+    }
+    return new Window(first, last);
+  }
+
+  /** The window's heaviest cut, if that reaches the bound. Adds the flow that shows which. */
+  private Optional<int[]> solve(Window window, long bound, List<SumBound.Window> flows) {
+    int[] least = order.timeline().leastFrom(window.firstTick);
+    int[] greatest = order.timeline().greatestUpTo(window.lastTick);
+    if (MixMaximiser.isEmpty(least, greatest)) {
+      flows.add(new SumBound.Window(window.firstTick, window.lastTick, Flow.NONE));
+      return Optional.empty();
+    }
+    MixMaximiser.Optimum optimum = maximiser.maximise(ONCE, least, greatest, bound);
+    flows.add(new SumBound.Window(window.firstTick, window.lastTick, optimum.flow()));
+    return optimum.sums()[0] >= bound ? Optional.of(optimum.cut()) : Optional.empty();
+  }
+
+  private TickCeiling ceiling() {
+    if (ceiling == null) {
+      meter.charge(order.openCount() + (long) STEPS_PER_CHANGE * sum.changes());
+      ceiling = new TickCeiling(order, sum);
+    }
+    return ceiling;
   }
 }

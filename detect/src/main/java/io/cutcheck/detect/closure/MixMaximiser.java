@@ -1,9 +1,9 @@
 package io.cutcheck.detect.closure;
 
+import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Flow;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -11,68 +11,81 @@ import java.util.List;
  * proportion to its box, so one instance serves many small boxes of an order.
  */
 public final class MixMaximiser {
-  private static final int STEPS_PER_EVENT = 8;
+  private static final int STEPS_PER_EVENT = 6;
 
   /** A cut at which the mix is greatest, each sum's weight there, and the flow that proves it. */
   public record Optimum(int[] cut, long[] sums, Flow flow) {}
 
   private final EventOrder order;
+  private final List<WeightedSum> sums;
+  private final ClosureTuning tuning;
   private final Meter meter;
 
-  /** For each sum and event, the weight of all events with lower numbers. */
-  private final long[][] totals;
+  /** By sum and process: the step at the last cut that was weighed, as the next is near. */
+  private final int[][] steps;
 
-  private final long[] mixed;
-  private final FlowExpansion expansion;
-
-  /** Each sum is given as the weights of all events. */
-  public MixMaximiser(EventOrder order, List<long[]> weights, Meter meter) {
-    this.order = order;
-    this.meter = meter;
-    this.totals = weights.stream().map(MixMaximiser::runningTotals).toArray(long[][]::new);
-    this.mixed = new long[order.events().count()];
-    this.expansion = new FlowExpansion(order, mixed);
+  public MixMaximiser(EventOrder order, List<WeightedSum> sums, Meter meter) {
+    this(order, sums, ClosureTuning.DEFAULT, meter);
   }
 
-  private static long[] runningTotals(long[] weights) {
-    long[] totals = new long[weights.length + 1];
-    for (int event = 0; event < weights.length; event++) {
-      totals[event + 1] = totals[event] + weights[event];
+  MixMaximiser(EventOrder order, List<WeightedSum> sums, ClosureTuning tuning, Meter meter) {
+    this.order = order;
+    this.sums = sums;
+    this.tuning = tuning;
+    this.meter = meter;
+    this.steps = new int[sums.size()][order.events().processCount()];
+  }
+
+  /** Whether the box between these two corners has no cuts. */
+  public static boolean isEmpty(int[] least, int[] greatest) {
+    int process = 0;
+    while (process < least.length && least[process] <= greatest[process]) {
+      process++;
     }
-    return totals;
+    return process < least.length;
   }
 
   /** Both corners are cuts of the order, and the first lies below the second. */
   public Optimum maximise(long[] factors, int[] least, int[] greatest) {
+    return maximise(factors, least, greatest, Long.MIN_VALUE);
+  }
+
+  /** The same, but it may stop with any cut, once the flow shows that none reaches the bound. */
+  Optimum maximise(long[] factors, int[] least, int[] greatest, long bound) {
     EventBox box = new EventBox(order, least, greatest);
-    meter.charge((STEPS_PER_EVENT + factors.length) * (box.size() + least.length));
-    for (int process = 0; process < least.length; process++) {
-      mix(factors, box.from(process), box.to(process));
-    }
-    Contraction contraction = new Contraction(box, mixed);
-    SlidingWindowFlow.solve(contraction.network, Long.MIN_VALUE, ClosureTuning.DEFAULT, meter);
-    int[] cut = contraction.cutOf(contraction.network.reachOfSurplus());
-    return new Optimum(cut, sumsAt(cut), expansion.of(box, contraction));
-  }
-
-  private void mix(long[] factors, int from, int to) {
-    Arrays.fill(mixed, from, to, 0);
+    meter.charge((STEPS_PER_EVENT + factors.length) * ((long) box.size + least.length));
+    long[] weightAtPlace = new long[box.size];
+    long atLeast = 0;
     for (int sum = 0; sum < factors.length; sum++) {
-      long[] total = totals[sum];
-      for (int event = from; factors[sum] != 0 && event < to; event++) {
-        mixed[event] += factors[sum] * (total[event + 1] - total[event]);
+      atLeast += factors[sum] * weightAt(sum, least);
+      for (int process = 0; process < least.length && factors[sum] != 0; process++) {
+        int placeOfState = box.from[process] + box.shift[process] - least[process] - 1;
+        StepFunction part = sums.get(sum).part(process);
+        for (int step = steps[sum][process]; part.end(step) <= greatest[process]; step++) {
+          weightAtPlace[placeOfState + part.start(step + 1)] +=
+              factors[sum] * (part.value(step + 1) - part.value(step));
+        }
       }
     }
+    Contraction contraction = new Contraction(ExactSegments.of(box, weightAtPlace));
+    long needed = bound > atLeast ? bound - atLeast : 0;
+    SlidingWindowFlow.solve(contraction.network, needed, tuning, meter);
+    int[] cut = contraction.cutOf(contraction.network.reachOfSurplus());
+    long[] weights = new long[factors.length];
+    for (int sum = 0; sum < weights.length; sum++) {
+      weights[sum] = weightAt(sum, cut);
+    }
+    return new Optimum(cut, weights, contraction.flow());
   }
 
-  private long[] sumsAt(int[] cut) {
-    long[] sums = new long[totals.length];
-    for (int sum = 0; sum < sums.length; sum++) {
-      for (int process = 0; process < cut.length; process++) {
-        int first = order.events().first(process);
-        sums[sum] += totals[sum][first + cut[process]] - totals[sum][first];
-      }
+  /** Also moves the sum's steps to this cut. */
+  private long weightAt(int sum, int[] cut) {
+    long weight = 0;
+    for (int process = 0; process < cut.length; process++) {
+      StepFunction part = sums.get(sum).part(process);
+      steps[sum][process] = part.stepAt(cut[process], steps[sum][process]);
+      weight += part.value(steps[sum][process]) - part.value(0);
     }
-    return sums;
+    return weight;
   }
 }

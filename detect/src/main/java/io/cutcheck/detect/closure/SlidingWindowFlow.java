@@ -16,25 +16,19 @@ final class SlidingWindowFlow {
 
   private SlidingWindowFlow() {}
 
-  /**
-   * Leaves a maximum flow, or else one whose surplus is below the bound.
-   *
-   * @return the surplus that the sliding window left; the flow is maximal for any bound up to it
-   */
-  static long solve(FlowNetwork network, long bound, ClosureTuning tuning, Meter meter) {
+  /** Leaves a maximum flow, or else one whose surplus is below the bound. */
+  static void solve(FlowNetwork network, long bound, ClosureTuning tuning, Meter meter) {
     Pseudoflow pseudoflow = new Pseudoflow(network, meter);
-    long surplus = Long.MAX_VALUE;
+
     if (network.nodes > tuning.windowStep() + tuning.windowOverlap()) {
       slide(network, pseudoflow, tuning);
       long repairSteps = (long) tuning.repairStepsPerNode() * network.nodes;
-      surplus = network.surplus();
-      if (surplus < bound || pseudoflow.solveWithin(0, network.nodes, repairSteps)) {
-        return surplus;
+      if (network.surplus() < bound || pseudoflow.solveWithin(0, network.nodes, repairSteps)) {
+        return;
       }
       network.clearFlow();
     }
     pseudoflow.solve(0, network.nodes);
-    return surplus;
   }
 
   private static void slide(FlowNetwork network, Pseudoflow pseudoflow, ClosureTuning tuning) {

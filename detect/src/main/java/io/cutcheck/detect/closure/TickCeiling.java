@@ -1,5 +1,6 @@
 package io.cutcheck.detect.closure;
 
+import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Timeline;
 import java.util.ArrayList;
@@ -13,10 +14,10 @@ import java.util.List;
  *
  * <p>Given the tick, each process is confined to a range of states. Letting each take the heaviest
  * of its range, whatever the others do, forgets only the causal paths that avoid the hub. Both ends
- * of a range move only forward, so this is a sliding-window maximum. Cost: one pass, with no graph.
+ * of a range move only forward, so this is a sliding-window maximum. Cost: the sum's steps, with no
+ * graph.
  */
 final class TickCeiling {
-  private static final int BATCH = 2048;
 
   private final Timeline timeline;
 
@@ -29,15 +30,20 @@ final class TickCeiling {
   private int front;
   private int back;
   private long current;
-  private int weightyEvents;
 
-  TickCeiling(EventOrder order, long[] weightOfEvent) {
+  TickCeiling(EventOrder order, WeightedSum sum) {
     timeline = order.timeline();
     heights = new long[timeline.lastTick() + 2];
-    EventBox box = EventBox.of(order);
-    int[] batch = new int[BATCH];
-    for (int process = 0; process < box.processCount(); process++) {
-      addProcess(order.forbiddenAfter(), weightOfEvent, box.from(process), box.to(process), batch);
+    int[] least = order.least();
+    int[] greatest = order.greatest();
+    for (int process = 0; process < least.length; process++) {
+      int beforeFirst = order.events().first(process) - 1;
+      addProcess(
+          order.forbiddenAfter(),
+          sum.part(process),
+          beforeFirst,
+          least[process],
+          greatest[process]);
     }
     for (int tick = 0; tick < timeline.lastTick(); tick++) {
       heights[tick + 1] += heights[tick];
@@ -46,11 +52,6 @@ final class TickCeiling {
 
   long at(int tick) {
     return heights[tick];
-  }
-
-  /** How many open events weigh anything. */
-  int weightyEvents() {
-    return weightyEvents;
   }
 
   int ticksReaching(long bound) {
@@ -85,41 +86,24 @@ final class TickCeiling {
     return lowest;
   }
 
-  private void addProcess(BitSet forbidden, long[] weightOfEvent, int from, int to, int[] batch) {
+  private void addProcess(
+      BitSet forbidden, StepFunction part, int beforeFirst, int least, int greatest) {
     front = 0;
     back = 0;
     current = 0;
-    long weight = 0;
     int firstTick = 0;
-    int nextAllowed =
-        -1; // the first event, from the last weighty one on, that leads to an allowed state
-    for (int start = from; start < to; start += BATCH) {
-      int count = weighty(weightOfEvent, start, Math.min(to, start + BATCH), batch);
-      weightyEvents += count;
-      for (int i = 0; i < count; i++) {
-        int event = batch[i];
-        if (nextAllowed < event) {
-          offer(weight, firstTick, timeline.until(event));
-        }
-        weight += weightOfEvent[event];
-        firstTick = timeline.since(event);
-        if (nextAllowed < event) {
-          nextAllowed = forbidden.isEmpty() ? event : forbidden.nextClearBit(event);
-        }
+    int nextAllowed = -1; // the first event, from the step's own on, that leads to an allowed state
+    int step = part.stepAt(least);
+    for (; part.end(step) <= greatest; step++) {
+      int event = beforeFirst + part.start(step + 1);
+      if (nextAllowed < event) {
+        offer(part.value(step) - part.value(0), firstTick, timeline.until(event));
+        nextAllowed = forbidden.isEmpty() ? event : forbidden.nextClearBit(event);
       }
+      firstTick = timeline.since(event);
     }
-    offer(weight, firstTick, timeline.lastTick());
+    offer(part.value(step) - part.value(0), firstTick, timeline.lastTick());
     expire(timeline.lastTick() + 1);
-  }
-
-  /** Collects the events that weigh anything, without a branch to mispredict. */
-  private static int weighty(long[] weightOfEvent, int from, int to, int[] batch) {
-    int count = 0;
-    for (int event = from; event < to; event++) {
-      batch[count] = event;
-      count += (int) ((weightOfEvent[event] | -weightOfEvent[event]) >>> 63);
-    }
-    return count;
   }
 
   /** The process can have this weight from the one tick to the other. */

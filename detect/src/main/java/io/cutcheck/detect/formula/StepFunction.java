@@ -35,7 +35,8 @@ public final class StepFunction implements Term {
   }
 
   /** The running total of a stretch of changes, one for each event of the process. */
-  static StepFunction accumulating(int process, long[] changes, int from, int to, Builder result) {
+  public static StepFunction accumulating(
+      int process, long[] changes, int from, int to, Builder result) {
     result.start(process, to - from);
     long total = 0;
     for (int event = from; event < to; event++) {

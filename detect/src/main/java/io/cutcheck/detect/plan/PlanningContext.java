@@ -12,7 +12,6 @@ import io.cutcheck.detect.join.JoinSolver;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.sum.SumSolver;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Trace;
@@ -75,10 +74,6 @@ public final class PlanningContext {
 
   public JoinSolver joins() {
     return shared(JoinSolver.class, () -> new JoinSolver(clusterClocks()));
-  }
-
-  public SumSolver sums() {
-    return shared(SumSolver.class, SumSolver::new);
   }
 
   /** All cuts of the run. */

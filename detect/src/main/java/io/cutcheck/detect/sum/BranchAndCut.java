@@ -1,16 +1,17 @@
 package io.cutcheck.detect.sum;
 
 import io.cutcheck.detect.closure.MixMaximiser;
+import io.cutcheck.detect.closure.WeightedSum;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.MovingCut;
 import io.cutcheck.detect.order.Timeline;
+import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.SumBound;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -26,16 +27,6 @@ import java.util.stream.IntStream;
  * on. It is exact, and exponential only in the events of a window.
  */
 public final class BranchAndCut {
-  /** How the function came out. */
-  public sealed interface Result {}
-
-  public record TrueAt(int[] cut) implements Result {}
-
-  public record NeverTrue(Derivation derivation) implements Result {}
-
-  /** A box had to be split too often, or there is only one sum, whose range is quicker to find. */
-  public record GaveUp() implements Result {}
-
   private static final int WINDOW_EVENTS = 8_192;
   private static final int WINDOW_TO_OVERLAP = 3;
   private static final long STEPS_PER_DISPUTED_EVENT = 50;
@@ -43,7 +34,7 @@ public final class BranchAndCut {
 
   private final EventOrder order;
   private final FunctionOfSums function;
-  private final List<long[]> weights;
+
   private final MixMaximiser maximiser;
   private final long[] ids;
   private final double[] scales;
@@ -61,37 +52,31 @@ public final class BranchAndCut {
     this.order = order;
     this.function = function;
     this.meter = meter;
-    meter.charge(2L * function.sums.size() * order.events().count());
-    this.weights = function.sums.stream().map(it -> it.weights(order.events())).toList();
-    this.maximiser = new MixMaximiser(order, weights, meter);
-    this.ids = function.sums.stream().mapToLong(it -> it.id(order.trace().events())).toArray();
-    this.scales = weights.stream().mapToDouble(BranchAndCut::rootMeanSquare).toArray();
+    meter.charge(2L * function.sums.stream().mapToLong(WeightedSum::changes).sum());
+    this.maximiser = new MixMaximiser(order, function.sums, meter);
+    this.ids = function.sums.stream().mapToLong(WeightedSum::id).toArray();
+    this.scales = function.sums.stream().mapToDouble(WeightedSum::rootMeanSquare).toArray();
     this.pushed = new int[ids.length];
     this.goodMixes = List.of(new long[ids.length]);
   }
 
-  private static double rootMeanSquare(long[] weights) {
-    double squares = 1;
-    for (long weight : weights) {
-      squares += (double) weight * weight;
-    }
-    return Math.sqrt(squares / (weights.length + 1));
-  }
-
-  public Result solve() {
-    Optional<Derivation> byValues =
-        new SumSpaceSearch(function, ids, scales, List.of(), meter).refute();
-    if (byValues.isPresent()) {
-      return new NeverTrue(byValues.get());
-    }
-    if (ids.length == 1) {
-      return new GaveUp();
+  /**
+   * Empty if a box had to be split too often, or there is only one sum, whose range is quicker to
+   * find.
+   */
+  public Optional<Conclusion> solve() {
+    Optional<Conclusion> byValues =
+        new SumSpaceSearch(function, ids, scales, List.of(), meter)
+            .refute()
+            .map(Conclusion::refuted);
+    if (byValues.isPresent() || ids.length == 1) {
+      return byValues;
     }
     List<CuttingPlane> overall = new ArrayList<>();
-    return withBounds(overall, byWindows(overall));
+    return byWindows(overall).map(conclusion -> withBounds(overall, conclusion));
   }
 
-  private Result byWindows(List<CuttingPlane> overall) {
+  private Optional<Conclusion> byWindows(List<CuttingPlane> overall) {
     Timeline timeline = order.timeline();
     IntArrayList chain = new IntArrayList();
     List<Derivation> windows = new ArrayList<>();
@@ -107,9 +92,9 @@ public final class BranchAndCut {
           && flows > FLOWS_PER_EASY_WINDOW * (windows.size() + FLOWS_PER_EASY_WINDOW)) {
         overall.addAll(boundsOnEachSum());
       }
-      Result result =
+      Optional<Conclusion> result =
           settle(timeline.leastFrom(first), timeline.greatestUpTo(last), overall, List.of(), 0);
-      if (!(result instanceof NeverTrue(Derivation derivation))) {
+      if (!(result.orElse(null) instanceof Conclusion.Refuted(Derivation derivation))) {
         return result;
       }
       windows.add(derivation);
@@ -117,7 +102,7 @@ public final class BranchAndCut {
         chain.add(timeline.hubEvent(last + 1));
       }
     }
-    return new NeverTrue(
+    return refuted(
         chain.isEmpty()
             ? windows.getFirst()
             : new Derivation.TimeSplit(chain.toIntArray(), windows));
@@ -130,38 +115,47 @@ public final class BranchAndCut {
       long sign = pushed[sum] < 0 ? -1 : 1;
       long[] factors = new long[ids.length];
       factors[sum] = sign;
-      long[] signed =
-          sign > 0 ? weights.get(sum) : Arrays.stream(weights.get(sum)).map(it -> -it).toArray();
-      planes.add(
-          CuttingPlane.overall(
-              order,
-              factors,
-              signed,
-              sign * function.sums.get(sum).weightAt(order.least()),
-              meter));
+      WeightedSum rising = function.sums.get(sum);
+      planes.add(CuttingPlane.overall(order, factors, sign > 0 ? rising : rising.negated(), meter));
     }
     return planes;
   }
 
   /** The planes hold in this box, and the cuts lie in it. */
-  private Result settle(
+  private Optional<Conclusion> settle(
       int[] least,
       int[] greatest,
       List<CuttingPlane> known,
       List<MixMaximiser.Optimum> cuts,
       int depth) {
-    if (IntStream.range(0, least.length).anyMatch(p -> least[p] > greatest[p])) {
-      return new NeverTrue(Derivation.ELIMINATION);
+    if (MixMaximiser.isEmpty(least, greatest)) {
+      return refuted(Derivation.ELIMINATION);
     }
     List<CuttingPlane> planes = new ArrayList<>(known);
-    List<MixMaximiser.Optimum> seen = new ArrayList<>(cuts);
-    Result result = null;
+    Optional<Conclusion> result = addPlanes(least, greatest, planes, new ArrayList<>(cuts), depth);
+    List<CuttingPlane> needed = planes.stream().skip(known.size()).filter(it -> it.needed).toList();
+    if (depth == 0 && !needed.isEmpty() && needed.size() <= ids.length) {
+      goodMixes = needed.stream().map(it -> it.factors).toList();
+    }
+    return result.map(conclusion -> withBounds(needed, conclusion));
+  }
+
+  /**
+   * Adds a plane and a cut for one mix after another, until the box is settled or must be split.
+   */
+  private Optional<Conclusion> addPlanes(
+      int[] least,
+      int[] greatest,
+      List<CuttingPlane> planes,
+      List<MixMaximiser.Optimum> seen,
+      int depth) {
     Iterator<long[]> inherited = goodMixes.iterator();
-    for (long[] mix = seen.isEmpty() ? inherited.next() : null; result == null; ) {
+    long[] mix = seen.isEmpty() ? inherited.next() : null;
+    while (true) {
       if (mix != null) {
         MixMaximiser.Optimum optimum = maximiser.maximise(mix, least, greatest);
         if (function.isTrueThroughout(SumBox.at(optimum.sums()))) {
-          return new TrueAt(optimum.cut());
+          return Optional.of(Conclusion.witness(optimum.cut()));
         }
         flows++;
         for (int sum = 0; sum < mix.length; sum++) {
@@ -172,43 +166,33 @@ public final class BranchAndCut {
       }
       SumSpaceSearch search = new SumSpaceSearch(function, ids, scales, planes, meter);
       if (search.refute().orElse(null) instanceof Derivation derivation) {
-        result = new NeverTrue(derivation);
-      } else if (depth == 0 && inherited.hasNext()) {
+        return refuted(derivation);
+      }
+      if (depth == 0 && inherited.hasNext()) {
         mix = inherited.next();
-      } else {
-        meter.charge(200L * seen.size() * ids.length);
-        SeparatingMix next =
-            new SeparatingMix(
-                search.target(), seen.stream().map(MixMaximiser.Optimum::sums).toList(), scales);
-        mix = next.find().orElse(null);
-        result =
-            mix != null
-                ? null
-                : split(
-                    least,
-                    greatest,
-                    planes,
-                    seen,
-                    branchingEvent(seen, next.shares, search.target()),
-                    depth + 1);
+        continue;
+      }
+      meter.charge(200L * seen.size() * ids.length);
+      SumBox target = search.target();
+      SeparatingMix next =
+          new SeparatingMix(target, seen.stream().map(MixMaximiser.Optimum::sums).toList(), scales);
+      mix = next.find().orElse(null);
+      if (mix == null) {
+        int event = branchingEvent(seen, next.shares, target);
+        return split(least, greatest, planes, seen, event, depth + 1);
       }
     }
-    List<CuttingPlane> needed = planes.stream().skip(known.size()).filter(it -> it.needed).toList();
-    if (depth == 0 && !needed.isEmpty() && needed.size() <= ids.length) {
-      goodMixes = needed.stream().map(it -> it.factors).toList();
-    }
-    return withBounds(needed, result);
   }
 
-  private Result withBounds(List<CuttingPlane> planes, Result result) {
+  private Conclusion withBounds(List<CuttingPlane> planes, Conclusion conclusion) {
     List<SumBound> bounds =
         planes.stream().filter(it -> it.needed).map(it -> it.asBound(ids)).toList();
-    return result instanceof NeverTrue(Derivation rest) && !bounds.isEmpty()
-        ? new NeverTrue(new Derivation.SumBounds(bounds, rest))
-        : result;
+    return bounds.isEmpty()
+        ? conclusion
+        : conclusion.under(rest -> new Derivation.SumBounds(bounds, rest));
   }
 
-  private Result split(
+  private Optional<Conclusion> split(
       int[] least,
       int[] greatest,
       List<CuttingPlane> planes,
@@ -216,7 +200,7 @@ public final class BranchAndCut {
       int event,
       int depth) {
     if (event < 0 || depth > EngineLimits.BRANCH_AND_CUT_DEPTH) {
-      return new GaveUp();
+      return Optional.empty();
     }
     List<Derivation> halves = new ArrayList<>();
     for (boolean with : new boolean[] {false, true}) {
@@ -225,15 +209,15 @@ public final class BranchAndCut {
       corner.settle();
       List<MixMaximiser.Optimum> inside =
           seen.stream().filter(it -> order.events().isIn(event, it.cut()) == with).toList();
-      Result result =
+      Optional<Conclusion> result =
           settle(
               with ? corner.cut() : least, with ? greatest : corner.cut(), planes, inside, depth);
-      if (!(result instanceof NeverTrue(Derivation derivation))) {
+      if (!(result.orElse(null) instanceof Conclusion.Refuted(Derivation derivation))) {
         return result;
       }
       halves.add(derivation);
     }
-    return new NeverTrue(new Derivation.TimeSplit(new int[] {event}, halves));
+    return refuted(new Derivation.TimeSplit(new int[] {event}, halves));
   }
 
   private int branchingEvent(List<MixMaximiser.Optimum> seen, double[] shares, SumBox target) {
@@ -252,9 +236,13 @@ public final class BranchAndCut {
         event -> {
           double effect = 0;
           for (int sum : bounded) {
-            effect += Math.abs(weights.get(sum)[event]) / scales[sum];
+            effect += Math.abs(function.sums.get(sum).weightOf(event)) / scales[sum];
           }
           return effect;
         });
+  }
+
+  private static Optional<Conclusion> refuted(Derivation derivation) {
+    return Optional.of(Conclusion.refuted(derivation));
   }
 }

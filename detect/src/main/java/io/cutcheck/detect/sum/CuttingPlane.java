@@ -2,10 +2,10 @@ package io.cutcheck.detect.sum;
 
 import io.cutcheck.detect.closure.MaximumClosure;
 import io.cutcheck.detect.closure.MixMaximiser;
+import io.cutcheck.detect.closure.WeightedSum;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.SumBound;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -33,19 +33,10 @@ final class CuttingPlane {
         factors, most, new int[0], List.of(new SumBound.Window(0, 0, optimum.flow())));
   }
 
-  /** For all cuts of the order. The weights are those of the mix. */
-  static CuttingPlane overall(
-      EventOrder order, long[] factors, long[] weights, long atLeastCut, Meter meter) {
-    MaximumClosure closure = new MaximumClosure(order, weights);
-    int[] cut = closure.heaviestCut(meter);
-    int[] least = order.least();
-    long open = 0;
-    for (int process = 0; process < cut.length; process++) {
-      int first = order.events().first(process);
-      open += Arrays.stream(weights, first + least[process], first + cut[process]).sum();
-    }
-    var beyond = (MaximumClosure.NotReached) closure.reach(open + 1, meter);
-    return new CuttingPlane(factors, atLeastCut + open, order.timeline().chain(), beyond.windows());
+  /** For all cuts of the order, and a mix that is one sum or its opposite. */
+  static CuttingPlane overall(EventOrder order, long[] factors, WeightedSum mix, Meter meter) {
+    MaximumClosure.Maximum most = new MaximumClosure(order, mix, meter).maximum();
+    return new CuttingPlane(factors, most.weight(), most.beyond().chain(), most.beyond().windows());
   }
 
   boolean excludes(SumBox box) {

@@ -13,15 +13,14 @@ import java.util.Optional;
 public final class ExactSumSearch {
   private ExactSumSearch() {}
 
-  /** A cut at which the sum equals its bound, between two cuts or near the first. */
+  /** A cut at which the sum equals its bound, on the way to either of two cuts. */
   public static Optional<int[]> between(
       EventOrder order, LinearConstraint linear, int[] one, int[] other) {
     int[] meet = new int[one.length];
     Arrays.setAll(meet, process -> Math.min(one[process], other[process]));
     long[] weights = linear.weights(order.events());
     return upTo(order, linear, weights, meet, one)
-        .or(() -> upTo(order, linear, weights, meet, other))
-        .or(() -> new RandomWalk(order, weights, one).gaining(linear.bound() - linear.sumAt(one)));
+        .or(() -> upTo(order, linear, weights, meet, other));
   }
 
   private static Optional<int[]> upTo(

@@ -1,8 +1,10 @@
 package io.cutcheck.detect.sum;
 
+import io.cutcheck.detect.closure.WeightedSum;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.InFlightSum;
+import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
@@ -51,6 +53,7 @@ public final class FunctionOfSums {
   private Node root;
   private int nodes;
   private int uses;
+  private boolean hasNarrowSum;
 
   private FunctionOfSums(EventOrder order, FormulaFactory formulas, Linearizer linearizer) {
     this.order = order;
@@ -75,9 +78,7 @@ public final class FunctionOfSums {
    * combinations.
    */
   public boolean repeatsItsSums() {
-    return sums.size() > 2
-        && uses > 2 * sums.size()
-        && sums.stream().allMatch(it -> it.constraint().parts().size() > 2);
+    return sums.size() > 2 && uses > 2 * sums.size() && !hasNarrowSum;
   }
 
   /** What one evaluation costs. */
@@ -146,16 +147,16 @@ public final class FunctionOfSums {
 
   /** The term is its value at the empty cut plus a multiple of one sum's weight. */
   private Node variable(Term term) {
-    WeightedSum sum =
+    LinearConstraint linear =
         linearizer
             .of(new Formula.Compare(Relation.AT_LEAST, term, TermFactory.ZERO))
-            .filter(it -> WeightedSum.variation(it) < GREATEST_VARIATION)
-            .map(WeightedSum::new)
+            .filter(it -> WeightedSum.variesLessThan(it, GREATEST_VARIATION))
             .orElseThrow(Unsuitable::new);
-    long start =
-        sum.constraint().sumAt(new int[order.events().processCount()]) - sum.constraint().bound();
+    WeightedSum sum = new WeightedSum(linear, order.events());
+    long start = linear.sumAt(new int[order.events().processCount()]) - linear.bound();
+    hasNarrowSum |= linear.parts().size() <= 2;
     Range range = formulas.terms().rangeOf(term);
-    formulas.meter().charge(sum.constraint().parts().stream().mapToLong(StepFunction::size).sum());
+    formulas.meter().charge(sum.changes());
     int index = 0;
     while (index < sums.size() && !sums.get(index).hasWeightsOf(sum)) {
       index++;

@@ -6,7 +6,6 @@ import com.google.ortools.Loader;
 import com.google.ortools.graph.MaxFlow;
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.query.meter.Meter;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
@@ -24,23 +23,21 @@ import net.jqwik.api.ShrinkingMode;
 @PropertyDefaults(shrinking = ShrinkingMode.OFF, edgeCases = EdgeCasesMode.NONE)
 class MaximumClosureTest {
   @Property(tries = 3000)
-  void findsTheLeastHeaviestCutThatBruteForceFinds(@ForAll long seed) {
+  void findsTheMaximumThatBruteForceFinds(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     Trace trace =
         (random.nextInt(20) == 0 ? RandomRuns.small(seed) : RandomRuns.tiny(seed)).trace();
     WeightedOrder problem = WeightedOrder.random(trace, random);
     List<int[]> cuts = new BruteForce(trace).cuts().stream().filter(problem::isCut).toList();
     long maximum = cuts.stream().mapToLong(problem::weightOf).max().orElseThrow();
-    int[] least = cuts.stream().filter(c -> problem.weightOf(c) == maximum).findFirst().get();
 
-    assertThat(problem.closure().heaviestCut(Meter.unlimited())).isEqualTo(least);
-    assertAnswers(problem, maximum, random);
+    assertAnswers(problem, maximum);
   }
 
   @Property(tries = 300)
   void agreesWithOrTools(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    assertAgreesWithOrTools(WeightedOrder.random(RandomRuns.medium(seed).trace(), random), random);
+    assertAgreesWithOrTools(WeightedOrder.random(RandomRuns.medium(seed).trace(), random));
   }
 
   @Property(tries = 6)
@@ -49,7 +46,7 @@ class MaximumClosureTest {
     Trace trace = RandomRuns.of(seed, random.nextInt(2, 40), 80_000).trace();
     WeightedOrder problem = WeightedOrder.random(trace, random);
     assertAgreesWithOrTools(
-        new WeightedOrder(problem.order(), problem.weights(), ClosureTuning.DEFAULT), random);
+        new WeightedOrder(problem.order(), problem.weights(), ClosureTuning.DEFAULT));
   }
 
   @Example
@@ -57,25 +54,20 @@ class MaximumClosureTest {
     Trace trace = new RandomRun("no events", Map.of("n0.jsonl", "{\"end\":0}\n")).trace();
     WeightedOrder problem =
         new WeightedOrder(EventOrder.of(trace), new long[0], ClosureTuning.DEFAULT);
-    assertAnswers(problem, 0, new SplittableRandom(0));
+    assertAnswers(problem, 0);
   }
 
-  private static void assertAnswers(WeightedOrder problem, long maximum, SplittableRandom random) {
-    MaximumClosure asked = problem.closure();
+  private static void assertAnswers(WeightedOrder problem, long maximum) {
+    MaximumClosure.Maximum most = problem.closure().maximum();
+    assertThat(problem.isCut(most.cut())).isTrue();
+    assertThat(problem.weightOf(most.cut())).isEqualTo(most.weight()).isEqualTo(maximum);
+    assertThat(problem.boundProvedBy(most.beyond())).isLessThanOrEqualTo(maximum);
+
     long[] bounds = {
       maximum, maximum + 1, maximum - 1, maximum / 2, maximum * 2 + 1, -(1L << 62), 1L << 62
     };
-    int first = random.nextInt(bounds.length);
-    for (int i = 0; i < bounds.length; i++) {
-      long bound = bounds[(first + i) % bounds.length];
-      Meter meter = Meter.unlimited();
-      MaximumClosure.Result result = asked.reach(bound, meter);
-      Meter freshMeter = Meter.unlimited();
-      assertThat(result)
-          .as("the same answer, with no earlier questions")
-          .usingRecursiveComparison()
-          .isEqualTo(problem.closure().reach(bound, freshMeter));
-      assertThat(meter.used()).isEqualTo(freshMeter.used());
+    for (long bound : bounds) {
+      MaximumClosure.Result result = problem.closure().reach(bound);
       assertThat(result instanceof MaximumClosure.Reached)
           .as("a cut of %d, at most %d", bound, maximum)
           .isEqualTo(bound <= maximum);
@@ -85,14 +77,11 @@ class MaximumClosureTest {
       } else {
         assertThat(problem.boundProvedBy((MaximumClosure.NotReached) result)).isLessThan(bound);
       }
-      if (random.nextInt(4) == 0) {
-        assertThat(problem.weightOf(asked.heaviestCut(meter))).isEqualTo(maximum);
-      }
     }
   }
 
   /** Picard's reduction, with a node for each event and no contraction. */
-  private static void assertAgreesWithOrTools(WeightedOrder problem, SplittableRandom random) {
+  private static void assertAgreesWithOrTools(WeightedOrder problem) {
     Loader.loadNativeLibraries();
     EventOrder order = problem.order();
     Edges needs = order.needs();
@@ -116,12 +105,9 @@ class MaximumClosureTest {
       }
     }
     assertThat(flow.solve(source, sink)).isEqualTo(MaxFlow.Status.OPTIMAL);
-    long maximum = positive - flow.getOptimalFlow();
+    long maximum = problem.weightOf(order.least()) + positive - flow.getOptimalFlow();
     flow.delete();
 
-    int[] heaviest = problem.closure().heaviestCut(Meter.unlimited());
-    assertThat(problem.isCut(heaviest)).isTrue();
-    assertThat(problem.weightOf(heaviest)).isEqualTo(maximum);
-    assertAnswers(problem, maximum, random);
+    assertAnswers(problem, maximum);
   }
 }

@@ -20,7 +20,8 @@ class TickCeilingTest {
     Events events = order.events();
     Timeline timeline = order.timeline();
     long[] weights = random.longs(events.count(), -20, random.nextInt(0, 22)).toArray();
-    TickCeiling ceiling = new TickCeiling(order, weights);
+    WeightedSum sum = WeightedSum.ofChanges(weights, events);
+    TickCeiling ceiling = new TickCeiling(order, sum);
 
     for (int tick = 0; tick <= timeline.lastTick(); tick++) {
       int[] least = timeline.leastFrom(tick);
@@ -35,7 +36,7 @@ class TickCeilingTest {
         }
         expected += heaviest;
       }
-      assertThat(ceiling.at(tick)).as("tick %d", tick).isEqualTo(expected);
+      assertThat(ceiling.at(tick) * sum.unit()).as("tick %d", tick).isEqualTo(expected);
     }
   }
 }

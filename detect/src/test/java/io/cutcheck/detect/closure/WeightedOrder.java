@@ -6,11 +6,13 @@ import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Implications;
 import io.cutcheck.detect.order.Timeline;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Flow;
 import io.cutcheck.query.proof.SumBound;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,6 +20,12 @@ import java.util.stream.IntStream;
 
 /** A random closure problem, and the plainest checks of answers to it. */
 record WeightedOrder(EventOrder order, long[] weights, ClosureTuning tuning) {
+  /** A closure counts in units of the weights' greatest common divisor. */
+  WeightedOrder {
+    long unit = WeightedSum.ofChanges(weights, order.events()).unit();
+    weights = Arrays.stream(weights).map(weight -> weight / unit).toArray();
+  }
+
   static WeightedOrder random(Trace trace, SplittableRandom random) {
     EventOrder order = EventOrder.of(trace);
     for (int slices = random.nextInt(3); slices > 0; slices--) {
@@ -25,7 +33,7 @@ record WeightedOrder(EventOrder order, long[] weights, ClosureTuning tuning) {
     }
     ClosureTuning small =
         new ClosureTuning(
-            random.nextInt(4),
+            1 << random.nextInt(6),
             1 << random.nextInt(9),
             1 << random.nextInt(7),
             random.nextInt(40),
@@ -58,7 +66,7 @@ record WeightedOrder(EventOrder order, long[] weights, ClosureTuning tuning) {
   private static long[] weights(Trace trace, SplittableRandom random) {
     long[] weights = new long[trace.events().count()];
     Messages messages = trace.messages();
-    long[] sizes = {1, 1, 100, (1L << 62) / (weights.length + 2L * messages.count() + 1)};
+    long[] sizes = {1, 1, 100, (1L << 61) / (weights.length + 2L * messages.count() + 1)};
     long size = sizes[random.nextInt(sizes.length)];
     int oneIn = random.nextBoolean() ? 1 : random.nextInt(2, 12);
     int kind = random.nextInt(3);
@@ -75,8 +83,12 @@ record WeightedOrder(EventOrder order, long[] weights, ClosureTuning tuning) {
     return weights;
   }
 
+  WeightedSum sum() {
+    return WeightedSum.ofChanges(weights, order.events());
+  }
+
   MaximumClosure closure() {
-    return new MaximumClosure(order, weights, tuning);
+    return new MaximumClosure(order, sum(), tuning, Meter.unlimited());
   }
 
   boolean isCut(int[] cut) {
@@ -100,7 +112,7 @@ record WeightedOrder(EventOrder order, long[] weights, ClosureTuning tuning) {
   long weightOf(int[] cut) {
     long sum = 0;
     for (int event = 0; event < weights.length; event++) {
-      sum += order.isOpen(event) && order.events().isIn(event, cut) ? weights[event] : 0;
+      sum += order.events().isIn(event, cut) ? weights[event] : 0;
     }
     return sum;
   }
@@ -112,7 +124,7 @@ record WeightedOrder(EventOrder order, long[] weights, ClosureTuning tuning) {
       return boundIn(order.least(), order.greatest(), windows.getFirst().flow());
     }
     Timeline timeline = order.timeline();
-    TickCeiling ceiling = new TickCeiling(order, weights);
+    TickCeiling ceiling = new TickCeiling(order, sum());
     BitSet inWindow = new BitSet();
     long bound = Long.MIN_VALUE;
     for (SumBound.Window window : windows) {
@@ -153,8 +165,8 @@ record WeightedOrder(EventOrder order, long[] weights, ClosureTuning tuning) {
       shifted[from] -= flow.amounts()[arc];
       shifted[to] += flow.amounts()[arc];
     }
-    long bound = 0;
     int[] start = order.least();
+    long bound = weightOf(start);
     for (int process = 0; process < least.length; process++) {
       if (least[process] > greatest[process]) {
         return Long.MIN_VALUE;

@@ -1,5 +1,7 @@
 package io.cutcheck.detect.rules.definitely;
 
+import io.cutcheck.detect.closure.MaximumClosure;
+import io.cutcheck.detect.closure.WeightedSum;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.interval.IntervalOverlap;
@@ -8,7 +10,6 @@ import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.detect.plan.PlanningContext;
-import io.cutcheck.detect.sum.WeightedSum;
 import io.cutcheck.trace.Events;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -48,10 +49,9 @@ final class BottleneckCandidates {
     return context.linear(context.formulas().not(inequality)).filter(WeightedSum::fits).stream()
         .flatMap(
             opposite ->
-                context
-                    .sums()
-                    .lowestTicks(order, new WeightedSum(opposite), TICKS_PER_SUM, context.meter())
-                    .stream())
+                new MaximumClosure(
+                        order, new WeightedSum(opposite, order.events()), context.meter())
+                    .lowestTicks(TICKS_PER_SUM).stream())
         .map(tick -> new Passage(hubEvent(tick), hubEvent(tick + 1)))
         .toList();
   }

@@ -1,11 +1,11 @@
 package io.cutcheck.detect.rules.definitely;
 
+import io.cutcheck.detect.closure.LowSumScheduler;
+import io.cutcheck.detect.closure.WeightedSum;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
-import io.cutcheck.detect.sum.SumSolver;
-import io.cutcheck.detect.sum.WeightedSum;
 import java.util.Optional;
 
 /**
@@ -23,10 +23,7 @@ public final class LowSumScheduleRule implements Rule<DefinitelyGoal> {
             context
                 .linear(inequality)
                 .filter(WeightedSum::fits)
-                .flatMap(
-                    sum ->
-                        SumSolver.scheduleBelow(
-                            goal.order(), new WeightedSum(sum), context.meter()))
+                .flatMap(sum -> LowSumScheduler.below(goal.order(), sum, context.meter()))
                 .flatMap(goal.trials()::avoidAlong)
                 .map(Conclusion::avoided));
   }

@@ -9,7 +9,6 @@ import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.sum.BranchAndCut;
 import io.cutcheck.detect.sum.FunctionOfSums;
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.query.proof.Derivation;
 import java.util.Optional;
 
 /**
@@ -47,11 +46,6 @@ public final class CuttingPlanesRule implements Rule<PossiblyGoal> {
   private static Optional<Conclusion> decide(
       FunctionOfSums function, EventOrder order, PlanningContext context) {
     Meter meter = context.meter().share(context.stepsOfPasses(EngineLimits.CUTTING_PLANE_PASSES));
-    return switch (new BranchAndCut(order, function, meter).solve()) {
-      case BranchAndCut.TrueAt(int[] cut) -> Optional.of(Conclusion.witness(cut));
-      case BranchAndCut.NeverTrue(Derivation derivation) ->
-          Optional.of(Conclusion.refuted(derivation));
-      case BranchAndCut.GaveUp _ -> Optional.empty();
-    };
+    return new BranchAndCut(order, function, meter).solve();
   }
 }

@@ -17,7 +17,7 @@ import java.util.Optional;
  * does otherwise. Cost: two inequalities and a few passes.
  */
 public final class ExactSumRule implements Rule<PossiblyGoal> {
-  private static final int PASSES = 8;
+  private static final int PASSES = 4;
 
   @Override
   public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {

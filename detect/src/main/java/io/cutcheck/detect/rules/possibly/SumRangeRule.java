@@ -1,82 +1,109 @@
 package io.cutcheck.detect.rules.possibly;
 
+import io.cutcheck.detect.closure.MaximumClosure;
+import io.cutcheck.detect.closure.WeightedSum;
 import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaEvaluator;
 import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.Subformulas;
-import io.cutcheck.detect.formula.Substitution;
 import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.range.Range;
-import io.cutcheck.detect.sum.WeightedSum;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.query.proof.SumBound;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
  * Finds how far the wide sums in a non-linear formula really go. A count of 512 processes may have
  * any of 513 values for all that the formula knows, but two flows give its least and greatest at
- * any cut. Comparisons that those settle are folded, and a sum with few values is split by value.
- * Both keep the meaning at every cut of the order. Cost: two flows a sum, and a subgoal a value.
+ * any cut. The comparisons that those settle are folded. Cost: two flows a sum.
  */
 public final class SumRangeRule implements Rule<RemainderGoal> {
-  private static final int MOST_VALUES_SPLIT = 4;
-
   @Override
   public Optional<Conclusion> apply(RemainderGoal goal, PlanningContext context) {
-    SumRanges ranges = new SumRanges(goal.order(), context);
-    Subformulas.within(goal.formula()).stream()
+    // Apart from the context's factory, because what it knows holds only in this order.
+    FormulaFactory informed = new FormulaFactory(context.meter());
+    List<SumBound> evidence = new ArrayList<>();
+    for (Term sum : wideSumsIn(goal.formula())) {
+      rangeOf(sum, goal.order(), context, evidence)
+          .ifPresent(range -> informed.terms().confine(sum, range));
+    }
+    Formula folded =
+        evidence.isEmpty()
+            ? goal.formula()
+            : fold(goal.formula(), informed, context, new IdentityHashMap<>());
+    return folded == goal.formula()
+        ? Optional.empty()
+        : Optional.of(context.solve(new PossiblyGoal(goal.order(), folded, context)))
+            .filter(conclusion -> !(conclusion instanceof Conclusion.Open))
+            .map(conclusion -> conclusion.under(rest -> new Derivation.SumBounds(evidence, rest)));
+  }
+
+  private static List<Term> wideSumsIn(Formula formula) {
+    return Subformulas.within(formula).stream()
         .filter(part -> part instanceof Term && !(part instanceof Term.Sum))
         .flatMap(nonLinear -> Subformulas.of(nonLinear).stream())
         .filter(Linearizer::isWideSum)
         .limit(EngineLimits.SPANNED_SUMS)
-        .forEach(sum -> ranges.measure((Term) sum));
-    Formula folded = ranges.fold(goal.formula());
-    PossiblyGoal simpler = new PossiblyGoal(goal.order(), folded, context);
-    Optional<Term> narrow = ranges.firstWithAtMost(MOST_VALUES_SPLIT);
-    if (narrow.isEmpty() && folded == goal.formula()) {
+        .distinct()
+        .map(Term.class::cast)
+        .toList();
+  }
+
+  /** Adds the evidence for both ends. Empty if the sum is too large for a flow. */
+  private static Optional<Range> rangeOf(
+      Term term, EventOrder order, PlanningContext context, List<SumBound> evidence) {
+    Formula comparison = new Formula.Compare(Relation.AT_LEAST, term, TermFactory.ZERO);
+    LinearConstraint linear = context.linear(comparison).filter(WeightedSum::fits).orElse(null);
+    if (linear == null) {
       return Optional.empty();
     }
-    Conclusion conclusion =
-        narrow.isEmpty() || folded instanceof Formula.Truth
-            ? context.solve(simpler)
-            : byValue(narrow.get(), ranges.of(narrow.get()), simpler, context);
-    return conclusion instanceof Conclusion.Open
-        ? Optional.empty()
-        : Optional.of(conclusion.under(rest -> new Derivation.SumBounds(ranges.evidence(), rest)));
+    WeightedSum rising = new WeightedSum(linear, order.events());
+    List<Long> ends = new ArrayList<>();
+    for (WeightedSum sum : List.of(rising.negated(), rising)) {
+      MaximumClosure.Maximum most = new MaximumClosure(order, sum, context.meter()).maximum();
+      evidence.add(most.beyond().bounding(sum.id(), 1, most.weight()));
+      ends.add(new FormulaEvaluator(context.trace(), most.cut()).valueOf(term));
+    }
+    return Optional.of(new Range(ends.getFirst(), ends.getLast()));
   }
 
-  /** Splits on the least value of the range first. */
-  private static Conclusion byValue(
-      Term sum, Range range, PossiblyGoal goal, PlanningContext context) {
-    long value = range.least();
-    Conclusion least = context.solve(goal.about(withValue(goal.formula(), sum, value, context)));
-    if (value == range.greatest() || least instanceof Conclusion.Witness) {
-      return least;
+  /** The very same formula, if the informed factory settles none of its comparisons. */
+  private static Formula fold(
+      Formula formula,
+      FormulaFactory informed,
+      PlanningContext context,
+      Map<Formula, Formula> done) {
+    Formula result = done.get(formula);
+    if (result != null) {
+      return result;
     }
-    Conclusion others = byValue(sum, new Range(value + 1, range.greatest()), goal, context);
-    if (!(least instanceof Conclusion.Refuted(Derivation below))) {
-      return others instanceof Conclusion.Witness ? others : least;
+    result = formula;
+    if (formula instanceof Formula.Compare(Relation relation, Term left, Term right)) {
+      result = informed.compare(relation, left, right) instanceof Formula.Truth it ? it : formula;
+    } else if (formula instanceof Formula.All || formula instanceof Formula.Any) {
+      boolean all = formula instanceof Formula.All;
+      List<Formula> parts =
+          all ? FormulaFactory.conjuncts(formula) : FormulaFactory.disjuncts(formula);
+      context.meter().charge(parts.size());
+      List<Formula> folded = parts.stream().map(it -> fold(it, informed, context, done)).toList();
+      if (parts.stream().anyMatch(part -> done.get(part) != part)) {
+        result = context.formulas().join(all, folded);
+      }
     }
-    WeightedSum above =
-        new WeightedSum(
-            context
-                .linear(new Formula.Compare(Relation.GREATER, sum, new Term.Constant(value)))
-                .orElseThrow());
-    long id = above.id(context.trace().events());
-    return others.under(atLeast -> new Derivation.SumSplit(id, above.threshold(), below, atLeast));
-  }
-
-  private static Formula withValue(Formula formula, Term sum, long value, PlanningContext context) {
-    FormulaFactory formulas = context.formulas();
-    Term.Constant constant = new Term.Constant(value);
-    Formula fixed =
-        new Substitution(formulas, term -> sum.equals(term) ? constant : null).in(formula);
-    return context
-        .normaliser()
-        .normalise(formulas.and(formulas.compare(Relation.EQUAL, sum, constant), fixed));
+    done.put(formula, result);
+    return result;
   }
 }

@@ -1,21 +1,20 @@
 package io.cutcheck.detect.rules.possibly;
 
+import io.cutcheck.detect.closure.MaximumClosure;
+import io.cutcheck.detect.closure.WeightedSum;
 import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
-import io.cutcheck.detect.sum.SumSolver;
-import io.cutcheck.detect.sum.WeightedSum;
 import io.cutcheck.query.proof.Derivation;
-import io.cutcheck.query.proof.SumBound;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * The greatest value of a linear sum over all cuts is a maximum-weight closure (Picard 1976; Chase
- * and Garg 1998), so an inequality is decided exactly. Cost: three passes, and a flow in each
- * window where the sum comes near its bound.
+ * and Garg 1998), so an inequality is decided exactly. Cost: three passes over the sum's changes,
+ * and a flow in each window where the sum comes near its bound.
  */
 public final class SumRule implements Rule<PossiblyGoal> {
   @Override
@@ -26,23 +25,26 @@ public final class SumRule implements Rule<PossiblyGoal> {
   }
 
   /** Empty if the sum's changes are too large for a flow. */
-  static Optional<Conclusion> decide(
+  private static Optional<Conclusion> decide(
       EventOrder order, LinearConstraint constraint, PlanningContext context) {
-    WeightedSum sum = new WeightedSum(constraint);
+    WeightedSum sum = new WeightedSum(constraint, order.events());
+    long bound = sum.weightFor(constraint.bound());
+    MaximumClosure.Result result;
     if (constraint.ceiling() < constraint.bound()) {
-      return Optional.of(refutedBy(SumSolver.withoutFlow(order, sum)));
-    }
-    if (!WeightedSum.fits(constraint)) {
+      // It falls short even if every process is free of the others, which takes no flow to show.
+      result = new MaximumClosure.NotReached(new int[0], List.of());
+    } else if (WeightedSum.fits(constraint)) {
+      result = new MaximumClosure(order, sum, context.meter()).reach(bound);
+    } else {
       return Optional.empty();
     }
     return Optional.of(
-        switch (context.sums().reach(order, sum, sum.threshold(), context.meter())) {
-          case SumSolver.Reached(int[] cut) -> Conclusion.witness(cut);
-          case SumSolver.Bounded(SumBound bound) -> refutedBy(bound);
+        switch (result) {
+          case MaximumClosure.Reached(int[] cut) -> Conclusion.witness(cut);
+          case MaximumClosure.NotReached proof ->
+              Conclusion.refuted(
+                  new Derivation.SumBounds(
+                      List.of(proof.bounding(sum.id(), 1, bound - 1)), Derivation.BOUNDS));
         });
-  }
-
-  private static Conclusion refutedBy(SumBound bound) {
-    return Conclusion.refuted(new Derivation.SumBounds(List.of(bound), Derivation.BOUNDS));
   }
 }

@@ -1,6 +1,7 @@
 package io.cutcheck.detect.search.walk;
 
 import io.cutcheck.detect.closure.MaximumClosure;
+import io.cutcheck.detect.closure.WeightedSum;
 import io.cutcheck.detect.search.program.DistanceToTrue;
 import io.cutcheck.detect.search.program.MoveEffects;
 import io.cutcheck.detect.search.program.Program;
@@ -87,9 +88,9 @@ public final class SimulatedAnnealing {
     }
     double heaviest = Arrays.stream(weights).map(Math::abs).max().orElse(0);
     if (heaviest > 0 && Double.isFinite(heaviest)) {
-      int[] cut =
-          new MaximumClosure(space.order(), rounded(pulls, heaviest))
-              .heaviestCut(Meter.of(Long.MAX_VALUE, program.safePoint()));
+      WeightedSum sum = WeightedSum.ofChanges(rounded(pulls, heaviest), space.order().events());
+      Meter meter = Meter.of(Long.MAX_VALUE, program.safePoint());
+      int[] cut = new MaximumClosure(space.order(), sum, meter).maximum().cut();
       for (int process = 0; process < cut.length; process++) {
         walker.place(process, space.order().events().first(process) + cut[process]);
       }
