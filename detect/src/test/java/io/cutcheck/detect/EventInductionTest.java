@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaEvaluator;
-import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.induction.EventInduction;
 import io.cutcheck.detect.order.EventOrder;
@@ -15,14 +14,11 @@ import io.cutcheck.detect.plan.RuleEntry;
 import io.cutcheck.detect.plan.SymbolicGoal;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
-import io.cutcheck.query.Status;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.testkit.BruteForce;
-import io.cutcheck.testkit.RandomHistoryQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -30,7 +26,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Random sums of gated entries, watermarks and messages, many with parts that cancel. */
@@ -101,9 +96,8 @@ class EventInductionTest {
                   }
                 }));
     assertThat(linear).hasValueGreaterThan((int) RUNS);
-    // Groups of addends are judged apart, so changes that cancel only through their order are
-    // missed.
-    assertThat(undecided).hasValueLessThan(linear.get() / 50);
+    // Only an addend with too many cases may be left open.
+    assertThat(undecided).hasValueLessThan(linear.get() / 500);
   }
 
   @Test
@@ -116,49 +110,15 @@ class EventInductionTest {
         });
   }
 
-  @Test
-  void aConditionIsAnInvariantOrItsFirstChangeHasAWitness() {
-    LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
-        .parallel()
-        .forEach(
-            seed -> {
-              RandomRun run = RandomRuns.withHistory(seed);
-              BruteForce truth = new BruteForce(run.trace());
-              RandomHistoryQueries queries = new RandomHistoryQueries(seed);
-              for (int i = 0; i < SUMS_PER_RUN; i++) {
-                Query query = Queries.parse(queries.next().replaceFirst("^definitely", "possibly"));
-                withContext(
-                    run.trace(),
-                    context ->
-                        assertThat(
-                                cutsToTry(query, context)
-                                    .anyMatch(it -> truth.isWitness(query, it)))
-                            .as("%s on %s", query.text(), run)
-                            .isEqualTo(truth.status(query) == Status.HELD));
-              }
-            });
-  }
-
-  private static Stream<int[]> cutsToTry(Query query, PlanningContext context) {
-    Formula formula = Binder.bind(query.predicate(), context.trace(), context.formulas());
-    List<int[]> cuts = new ArrayList<>(List.of(context.wholeRun().least()));
-    if (!(formula instanceof Formula.Truth)) {
-      List<Term> conditions =
-          FormulaFactory.disjuncts(formula).stream().map(context.terms()::indicator).toList();
-      EventInduction induction = new EventInduction(conditions, true, context, context.meter());
-      induction.sweep((_, _, _) -> !cuts.addAll(induction.tellingCuts()));
-    }
-    return cuts.stream();
-  }
-
+  /** Whether the sum is found to be linear. */
   private static boolean sweep(Term sum, long[] amounts, PlanningContext context) {
-    return new EventInduction(List.of(sum), false, context, context.meter())
-        .sweep(
-            (_, event, amount) -> {
-              amounts[event] = amount.orElse(0);
-              return true;
-            })
-        .get(0);
+    Optional<EventInduction.Terms> terms =
+        new EventInduction(context, context.meter()).termsOf(sum);
+    terms.ifPresent(
+        it ->
+            IntStream.range(0, it.events().size())
+                .forEach(at -> amounts[it.events().getInt(at)] = it.amounts().getLong(at)));
+    return terms.filter(it -> it.products().isEmpty()).isPresent();
   }
 
   /** With these amounts; if there are none, with those that the run's own schedule shows. */

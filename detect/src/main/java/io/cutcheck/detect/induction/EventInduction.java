@@ -1,110 +1,105 @@
 package io.cutcheck.detect.induction;
 
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Reachability;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.query.meter.Meter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
- * Finds by how much each event changes some sums, whatever the other processes have done.
+ * Finds by how much each event changes a sum, whatever the other processes have done.
  *
  * <p>Fix a topological order. Every cut but the empty one has a last event in it, and without that
- * event it is a cut too. The cuts whose last event is e lie between e's causal past and all events
- * before e: that is e's {@link InductionBox}. If e changes a sum by one amount throughout its box,
- * and so does every other event, then by induction the sum at any cut is its first value plus the
- * amounts of the cut's events. For a conservation law they are all 0, and the first event whose
- * amount is not is the one that breaks it.
- *
- * <p>The boxes are those of Chang and Garg's ParaMount (2015), but they are not enumerated. As in
- * incremental view maintenance, only what an event touches is looked at, so the cost is about
- * linear in the steps of the sums' step functions.
+ * event it is a cut too. So by induction the sum at a cut is its first value plus the change that
+ * each of its events makes, given those of lower rank (the boxes of Chang and Garg's ParaMount,
+ * 2015). An {@link AddendSweep} finds those changes for one addend after another, and a {@link
+ * Polynomial} adds them up. For a conservation law they all cancel. If it is broken, the earliest
+ * term that is left has the events that broke it. Cost: about linear in the steps of the addends.
  */
 public final class EventInduction {
-  /** Hears of each event that changes a sum, in the order of the sweep. */
-  @FunctionalInterface
-  public interface Listener {
-    /**
-     * @param amount none if it differs between cuts or was too hard to find, which ends the work on
-     *     this sum
-     * @return whether to go on with this sum
-     */
-    boolean changed(int sum, int event, OptionalLong amount);
-  }
-
-  private final EventOrder order;
-  private final Meter meter;
-  private final CellGraph graph;
-  private final ChangeMarks marks;
-  private final InductionBox box;
-  private final CaseAnalysis cases;
-  private final BitSet followed = new BitSet();
-
   /**
-   * On the whole run.
+   * What a sum has beyond its value at the empty cut. It is linear if there are no products.
    *
-   * @param ofConditions whether each sum is the indicator of a condition that is false at the empty
-   *     cut, and is to be followed only until it changes
+   * @param events those that add something whatever else the cut has, each with its amount
+   * @param products sets of concurrent events that add something more, or less, together
    */
-  public EventInduction(
-      List<Term> sums, boolean ofConditions, PlanningContext context, Meter meter) {
-    this.order = context.wholeRun();
+  public record Terms(IntArrayList events, LongArrayList amounts, List<IntList> products) {}
+
+  /** A sum with more addends than this is multiplied out, so that an event touches few of them. */
+  private static final int WIDE_SUM = 8;
+
+  private final PlanningContext context;
+  private final Meter meter;
+  private final AddendCompiler compiler;
+  private final AddendSweep sweep;
+  private final Polynomial total;
+
+  /** On the whole run. */
+  public EventInduction(PlanningContext context, Meter meter) {
+    EventOrder order = context.wholeRun();
+    Reachability reachability = new Reachability(order, context.clusterClocks(), meter);
+    this.context = context;
     this.meter = meter;
-    this.graph = new CellGraph(sums, order.events(), context.linearizer(), meter);
-    this.marks = new ChangeMarks(graph, meter);
-    this.box =
-        new InductionBox(graph, order, new Reachability(order, context.clusterClocks(), meter));
-    this.cases = new CaseAnalysis(graph, marks, box, ofConditions, meter);
-    followed.set(0, sums.size());
+    this.compiler = new AddendCompiler(context.linearizer(), new Crossings(meter));
+    this.total = new Polynomial(order.events(), reachability);
+    this.sweep = new AddendSweep(order, compiler, reachability, total, meter);
   }
 
-  /** Returns the sums that were followed to the end, so that all their changes are known. */
-  public BitSet sweep(Listener listener) {
-    int[] changes = graph.changesInOrder(order, meter);
-    for (int at = 0; at < changes.length && !followed.isEmpty(); ) {
-      int event = graph.nextEvent(changes[at]);
-      marks.clear();
-      for (; at < changes.length && graph.nextEvent(changes[at]) == event; at++) {
-        graph.advance(changes[at]);
-        marks.markCell(changes[at]);
-      }
-      box.moveTo(event);
-      cases.restart();
-      IntList roots = marks.roots();
-      for (int next = 0; next < roots.size(); next++) {
-        follow(roots.getInt(next), event, listener);
-      }
+  /** Empty if an addend is too hard, or the sum is far from linear. */
+  public Optional<Terms> termsOf(Term sum) {
+
+    try {
+      add(sum, 1, List.of());
+    } catch (AddendCompiler.TooHard _) {
+      total.drain();
+      return Optional.empty();
     }
-    return followed;
+    total.reduce();
+    return Optional.of(total.drain());
   }
 
-  private void follow(int root, int event, Listener listener) {
-    int sum = graph.sumOf(root);
-    if (followed.get(sum)) {
-      OptionalLong amount = cases.changeOf(root);
-      boolean unchanged = amount.isPresent() && amount.getAsLong() == 0;
-      if (!unchanged && (!listener.changed(sum, event, amount) || amount.isEmpty())) {
-        followed.clear(sum);
+  private void add(Term term, long factor, List<Term> multipliers) {
+    if (term instanceof StepFunction steps && multipliers.isEmpty()) {
+      meter.charge(steps.size());
+      int beforeFirst = context.trace().events().first(steps.process()) - 1;
+      for (int step = 1; step < steps.size(); step++) {
+        total.add(
+            beforeFirst + steps.start(step), factor * (steps.value(step) - steps.value(step - 1)));
       }
+    } else if (term instanceof Term.Sum(long constant, List<Term.Addend> addends)) {
+      total.expect(addends.size());
+      add(TermFactory.ONE, factor * constant, multipliers);
+      addends.forEach(addend -> add(addend.term(), factor * addend.factor(), multipliers));
+    } else if (term instanceof Term.Choice(Formula condition, Term then, Term otherwise)
+        && (isWide(then) || isWide(otherwise))) {
+      List<Term> ifTrue = with(multipliers, context.terms().indicator(condition));
+      add(then, factor, ifTrue);
+      add(otherwise, factor, multipliers);
+      add(otherwise, -factor, ifTrue);
+    } else if (term instanceof Term.Product(Term left, Term right)
+        && (isWide(left) || isWide(right))) {
+      add(isWide(left) ? left : right, factor, with(multipliers, isWide(left) ? right : left));
+    } else if (factor != 0) {
+      sweep.add(compiler.compile(term, multipliers), factor);
     }
   }
 
-  /** For a listener: gives up on all sums. */
-  public void stop() {
-    followed.clear();
+  private static boolean isWide(Term term) {
+    return term instanceof Term.Sum sum && sum.addends().size() > WIDE_SUM;
   }
 
-  /**
-   * For a listener: the least cut that has the event, and perhaps another cut of its box, at which
-   * it has another effect.
-   */
-  public List<int[]> tellingCuts() {
-    Optional<int[]> other = cases.deviation();
-    return other.isPresent() ? List.of(box.leastCut(), other.get()) : List.of(box.leastCut());
+  private static List<Term> with(List<Term> multipliers, Term another) {
+    List<Term> all = new ArrayList<>(multipliers);
+    all.add(another);
+    return all;
   }
 }

@@ -35,7 +35,7 @@ public final class EngineLimits {
   public static final int SHORT_JOIN_PASSES = 10;
   public static final int BALANCE_PASSES = 600;
   public static final int LAW_PASSES = 500;
-  public static final int INVARIANT_PASSES = 400;
+
   public static final int PIVOT_PASSES = 1_500;
   public static final int CUTTING_PLANE_PASSES = 600;
   public static final int BOTTLENECK_PASSES = 300;
@@ -72,7 +72,7 @@ public final class EngineLimits {
   public static final int PIVOT_CASES = 1024;
   public static final int CONJUNCTS_TRIED_ALONE = 8;
   public static final int STAIRCASE_PROCESSES = 32;
-  public static final int INVARIANT_PROCESSES = 16;
+  public static final int ADDEND_OPERATORS = 2_000;
   public static final int BLENDED_SUMS = 8;
   public static final int BLENDED_NODES = 400;
   public static final int BRANCH_AND_CUT_DEPTH = 100;

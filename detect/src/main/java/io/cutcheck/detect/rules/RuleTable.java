@@ -22,7 +22,6 @@ import io.cutcheck.detect.rules.join.JoinRule;
 import io.cutcheck.detect.rules.join.JoinScheduleRule;
 import io.cutcheck.detect.rules.join.RelationalFormRule;
 import io.cutcheck.detect.rules.join.WeakerJoinRule;
-import io.cutcheck.detect.rules.laws.InvariantRule;
 import io.cutcheck.detect.rules.laws.LawRule;
 import io.cutcheck.detect.rules.laws.WrittenGoal;
 import io.cutcheck.detect.rules.possibly.AnyIntervalRule;
@@ -101,7 +100,6 @@ public final class RuleTable {
               "induction",
               new LawRule(),
               "finds by how much each event changes a sum, whatever the others have done"),
-          method(WHOLE, "invariant", new InvariantRule(), "shows that no event can make it true"),
           method(
               WHOLE,
               "weaken",

@@ -5,18 +5,22 @@ import io.cutcheck.detect.formula.Substitution;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.induction.EventInduction;
 import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.rules.laws.LawCandidates.Candidate;
+import io.cutcheck.detect.rules.laws.LawCandidates.Hope;
 import io.cutcheck.query.Modality;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 
 /**
  * Decides conservation laws. A sum that no event changes is replaced by its value, and one that
@@ -24,10 +28,12 @@ import java.util.function.BiConsumer;
  * consistent cut, and mostly folds to false, however the law was spelt. If the law is broken, the
  * least cut with the first event that breaks it is the witness.
  *
- * <p>In a linear sum the changes simply cancel. Any other needs {@link EventInduction}, which has
- * the argument and the cost.
+ * <p>{@link EventInduction} has the argument and the cost.
  */
 public final class LawRule implements Rule<WrittenGoal> {
+  /** After so many sums that are too hard, or cuts that are no witness, these are no laws. */
+  private static final int MOST_MISSES = 8;
+
   @Override
   public Optional<Conclusion> apply(WrittenGoal goal, PlanningContext context) {
     Formula formula = goal.formula();
@@ -36,36 +42,64 @@ public final class LawRule implements Rule<WrittenGoal> {
     if (candidates.isEmpty()) {
       return Optional.empty();
     }
+    Meter meter = context.meter().share(context.stepsOfPasses(EngineLimits.LAW_PASSES));
+    EventInduction induction = new EventInduction(context, meter);
     Map<Object, Object> replacements = new IdentityHashMap<>();
-    BiConsumer<Candidate, Term> replace =
-        (candidate, form) ->
-            replacements.put(
-                candidate.place(),
-                candidate.place() instanceof Formula.Compare compare
-                    ? context.formulas().compare(compare.relation(), form, 0)
-                    : form);
-    List<Candidate> open = new ArrayList<>();
-    for (Candidate candidate : candidates) {
-      if (candidate.sum() instanceof Term.Constant) {
-        replace.accept(candidate, candidate.sum());
-      } else {
-        open.add(candidate);
+    List<IntList> suspects = new ArrayList<>();
+    int misses = 0;
+    for (int at = 0; at < candidates.size() && misses < MOST_MISSES; at++) {
+      Candidate candidate = candidates.get(at);
+      EventInduction.Terms terms = induction.termsOf(candidate.sum()).orElse(null);
+      if (terms == null) {
+        misses++;
+        continue;
+      }
+      addSuspects(terms, goal.order(), suspects);
+      if (terms.products().isEmpty()
+          && (terms.events().isEmpty() || candidate.hope() == Hope.LINEAR)) {
+        replacements.put(candidate.place(), replacement(candidate, terms, context));
       }
     }
     Optional<int[]> witness =
-        open.isEmpty()
-            ? Optional.empty()
-            : new LawSweep(
-                    open,
-                    cut -> possibly && context.isTrue(formula, cut),
-                    context,
-                    context.meter().share(context.stepsOfPasses(EngineLimits.LAW_PASSES)))
-                .run(replace);
+        suspects.stream()
+            .sorted(earliestFirst(goal.order()))
+            .limit(possibly ? MOST_MISSES : 0)
+            .map(events -> goal.order().leastCutWith(events.toIntArray()))
+            .filter(cut -> context.isTrue(formula, cut))
+            .findFirst();
     if (witness.isPresent() || replacements.isEmpty()) {
       return witness.map(Conclusion::witness);
     }
     Formula rest = Substitution.ofParts(context.formulas(), replacements).in(formula);
     return Optional.of(decide(rest, goal).under(Derivation.Induction::new));
+  }
+
+  /** The earliest event that changes the sum, and the earliest that do so only together. */
+  private static void addSuspects(
+      EventInduction.Terms terms, EventOrder order, List<IntList> suspects) {
+    int[] ranks = order.ranks();
+    terms
+        .events()
+        .intStream()
+        .map(event -> ranks[event])
+        .min()
+        .ifPresent(rank -> suspects.add(IntList.of(order.eventAt(rank))));
+    terms.products().stream().min(earliestFirst(order)).ifPresent(suspects::add);
+  }
+
+  private static Comparator<IntList> earliestFirst(EventOrder order) {
+    int[] ranks = order.ranks();
+    return Comparator.<IntList>comparingInt(
+            events -> events.intStream().map(event -> ranks[event]).max().orElseThrow())
+        .thenComparingInt(IntList::size);
+  }
+
+  private static Object replacement(
+      Candidate candidate, EventInduction.Terms terms, PlanningContext context) {
+    Term form = context.linearizer().ofChanges(candidate.first(), terms.events(), terms.amounts());
+    return candidate.place() instanceof Formula.Compare compare
+        ? context.formulas().compare(compare.relation(), form, 0)
+        : form;
   }
 
   private static Conclusion decide(Formula rest, WrittenGoal goal) {

@@ -1,4 +1,2 @@
-/**
- * The rules that work by induction over events: for conservation laws, and for small invariants.
- */
+/** The rule for conservation laws, which works by induction over events. */
 package io.cutcheck.detect.rules.laws;

@@ -23,7 +23,7 @@ public enum NodeOperator {
   NOT_EQUAL;
 
   /** Bounds on the value for two operands, or for one and a divisor. */
-  Range bound(Range a, Range b) {
+  public Range bound(Range a, Range b) {
     return switch (this) {
       case INPUT, SUM, CHOICE -> throw new IllegalStateException(this + " is not binary");
       case PRODUCT -> a.times(b);

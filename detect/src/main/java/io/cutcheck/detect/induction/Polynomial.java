@@ -1,0 +1,116 @@
+package io.cutcheck.detect.induction;
+
+import io.cutcheck.detect.order.Reachability;
+import io.cutcheck.trace.Events;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A function of cuts, as a sum of <em>terms</em>. Each is an amount that counts where the cut has
+ * all of some events. Once no event of a term precedes another, two polynomials are equal at all
+ * consistent cuts only if they have the same terms (Möbius inversion). One instance serves many
+ * sums in turn.
+ */
+final class Polynomial {
+  // So many products may wait for the addends that cancel them, and so many more for each addend.
+  private static final int FREE_PRODUCTS = 100_000;
+  private static final int PRODUCTS_PER_ADDEND = 4;
+
+  private final Events events;
+  private final Reachability reachability;
+
+  /** The terms of one event. */
+  private final long[] amountOf;
+
+  private final IntArrayList touched = new IntArrayList();
+
+  /** The terms of several events, which ascend. No amount is 0. */
+  private Object2LongLinkedOpenHashMap<IntList> products = new Object2LongLinkedOpenHashMap<>();
+
+  private long mostProducts = FREE_PRODUCTS;
+
+  Polynomial(Events events, Reachability reachability) {
+    this.events = events;
+    this.reachability = reachability;
+    this.amountOf = new long[events.count()];
+  }
+
+  void add(int event, long amount) {
+    if (amount != 0) {
+      if (amountOf[event] == 0) {
+        touched.add(event);
+      }
+      amountOf[event] += amount;
+    }
+  }
+
+  /** The events are copied. */
+  void add(IntList factors, long amount) {
+    if (factors.size() == 1) {
+      add(factors.getInt(0), amount);
+      return;
+    }
+    int[] sorted = factors.toIntArray();
+    Arrays.sort(sorted);
+    IntList key = IntArrayList.wrap(sorted);
+    if (products.addTo(key, amount) == -amount) {
+      products.removeLong(key);
+    } else if (products.size() > mostProducts) {
+      throw new AddendCompiler.TooHard();
+    }
+  }
+
+  /** Makes room for the products of so many more addends. */
+  void expect(int addends) {
+    mostProducts += (long) PRODUCTS_PER_ADDEND * addends;
+  }
+
+  /** Drops from each term the events that precede another. Most have cancelled before this asks. */
+  void reduce() {
+    var unreduced = products;
+    products = new Object2LongLinkedOpenHashMap<>();
+    unreduced.forEach(
+        (factors, amount) -> {
+          IntList latest = new IntArrayList(factors);
+          latest.removeIf((int event) -> precedesOneOf(event, factors));
+          add(latest, amount);
+        });
+  }
+
+  private boolean precedesOneOf(int event, IntList others) {
+    for (int at = 0; at < others.size(); at++) {
+      int other = others.getInt(at);
+      if (reachability.isBefore(
+          events.processOf(event),
+          events.numberOf(event),
+          events.processOf(other),
+          events.numberOf(other))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the terms, and leaves none. */
+  EventInduction.Terms drain() {
+    var terms =
+        new EventInduction.Terms(
+            new IntArrayList(), new LongArrayList(), List.copyOf(products.keySet()));
+    for (int at = 0; at < touched.size(); at++) {
+      int event = touched.getInt(at);
+      if (amountOf[event] != 0) {
+        terms.events().add(event);
+        terms.amounts().add(amountOf[event]);
+        amountOf[event] = 0;
+      }
+    }
+    touched.clear();
+    mostProducts = FREE_PRODUCTS;
+    products = new Object2LongLinkedOpenHashMap<>();
+    return terms;
+  }
+}
