@@ -26,6 +26,9 @@ final class AddendSweep {
   /** Halving at so few steps of a single other process is cheaper than asking about them. */
   private static final int FEW_STEPS = 2;
 
+  /** An addend with more events than this is busy, and so is a cell with more steps. */
+  private static final int BUSY = 16;
+
   private static final int WORK_PER_NODE = 12;
 
   // An addend may bound so many nodes, and so many more for each of its events.
@@ -51,6 +54,11 @@ final class AddendSweep {
 
   private final IntArrayList halved = new IntArrayList();
   private final IntArrayList product = new IntArrayList();
+
+  /** Events of this rank or more are left out. */
+  private int horizon;
+
+  private boolean mayStopEarly;
   private ChangeNode root;
   private long factor;
   private long nodesLeft;
@@ -77,6 +85,20 @@ final class AddendSweep {
     unseen = new int[past.length];
   }
 
+  /**
+   * Starts a sum. A busy addend seldom leaves a product in a law, and following many to their end
+   * is dear. So if one does and it may stop early, later events are left out from then on.
+   */
+  void start(boolean early) {
+    mayStopEarly = early;
+    horizon = NO_LIMIT;
+  }
+
+  /** The terms of events below this rank are complete. */
+  int horizon() {
+    return horizon;
+  }
+
   /** Adds a multiple of the addend that was compiled last, less its value at the empty cut. */
   void add(ChangeNode itsRoot, long itsFactor) {
     root = itsRoot;
@@ -86,9 +108,13 @@ final class AddendSweep {
     for (ChangeNode node : cells) {
       node.nextRank = nextRank(node);
     }
-    while (advance()) {
+    for (int passed = 0; advance(); passed++) {
       nodesLeft += NODES_PER_EVENT;
+      int products = total.productCount();
       addChange();
+      if (mayStopEarly && passed > BUSY && total.productCount() > products) {
+        horizon = ranks[event] + 1;
+      }
     }
   }
 
@@ -113,7 +139,7 @@ final class AddendSweep {
     for (int at = 0; at < cells.size(); at++) {
       rank = Math.min(rank, cells.get(at).nextRank);
     }
-    if (rank == NO_LIMIT) {
+    if (rank >= horizon) {
       return false;
     }
     for (int at = 0; at < cells.size(); at++) {
@@ -169,7 +195,7 @@ final class AddendSweep {
     int other = cell.process();
     int first = cell.stepAt(Math.max(past[other], low[other]));
     int last = Math.min(node.step, cell.stepAt(high[other]));
-    boolean worthAsking = cells.size() > 2 || last - first > FEW_STEPS;
+    boolean worthAsking = cells.size() > 2 || cell.size() > BUSY || last - first > FEW_STEPS;
     if (worthAsking && learnPast(cell, first, last)) {
       addChange();
       return;

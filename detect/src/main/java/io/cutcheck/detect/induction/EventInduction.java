@@ -27,7 +27,8 @@ import java.util.Optional;
  */
 public final class EventInduction {
   /**
-   * What a sum has beyond its value at the empty cut. It is linear if there are no products.
+   * What a sum has beyond its value at the empty cut. It is linear if there are no products; if
+   * there are, the terms from some rank on may be missing.
    *
    * @param events those that add something whatever else the cut has, each with its amount
    * @param products sets of concurrent events that add something more, or less, together
@@ -58,13 +59,23 @@ public final class EventInduction {
   public Optional<Terms> termsOf(Term sum) {
 
     try {
-      add(sum, 1, List.of());
+      Terms early = follow(sum, true);
+      return Optional.of(
+          sweep.horizon() == Integer.MAX_VALUE || !early.products().isEmpty()
+              ? early
+              : follow(sum, false));
     } catch (AddendCompiler.TooHard _) {
-      total.drain();
+      total.drain(_ -> false);
       return Optional.empty();
     }
+  }
+
+  private Terms follow(Term sum, boolean mayStopEarly) {
+    sweep.start(mayStopEarly);
+    add(sum, 1, List.of());
     total.reduce();
-    return Optional.of(total.drain());
+    int[] ranks = context.wholeRun().ranks();
+    return total.drain(event -> ranks[event] < sweep.horizon());
   }
 
   private void add(Term term, long factor, List<Term> multipliers) {

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * A function of cuts, as a sum of <em>terms</em>. Each is an amount that counts where the cut has
@@ -64,6 +65,10 @@ final class Polynomial {
     }
   }
 
+  int productCount() {
+    return products.size();
+  }
+
   /** Makes room for the products of so many more addends. */
   void expect(int addends) {
     mostProducts += (long) PRODUCTS_PER_ADDEND * addends;
@@ -95,18 +100,18 @@ final class Polynomial {
     return false;
   }
 
-  /** Returns the terms, and leaves none. */
-  EventInduction.Terms drain() {
-    var terms =
-        new EventInduction.Terms(
-            new IntArrayList(), new LongArrayList(), List.copyOf(products.keySet()));
+  /** Returns the terms whose events are all wanted, and leaves none at all. */
+  EventInduction.Terms drain(IntPredicate wanted) {
+    List<IntList> kept =
+        products.keySet().stream().filter(it -> it.intStream().allMatch(wanted)).toList();
+    var terms = new EventInduction.Terms(new IntArrayList(), new LongArrayList(), kept);
     for (int at = 0; at < touched.size(); at++) {
       int event = touched.getInt(at);
-      if (amountOf[event] != 0) {
+      if (amountOf[event] != 0 && wanted.test(event)) {
         terms.events().add(event);
         terms.amounts().add(amountOf[event]);
-        amountOf[event] = 0;
       }
+      amountOf[event] = 0;
     }
     touched.clear();
     mostProducts = FREE_PRODUCTS;

@@ -31,7 +31,7 @@ import java.util.Optional;
  * <p>{@link EventInduction} has the argument and the cost.
  */
 public final class LawRule implements Rule<WrittenGoal> {
-  /** After so many sums that are too hard, or cuts that are no witness, these are no laws. */
+  /** After so many sums that stay as they are, or cuts that are no witness, these are no laws. */
   private static final int MOST_MISSES = 8;
 
   @Override
@@ -49,15 +49,14 @@ public final class LawRule implements Rule<WrittenGoal> {
     int misses = 0;
     for (int at = 0; at < candidates.size() && misses < MOST_MISSES; at++) {
       Candidate candidate = candidates.get(at);
-      EventInduction.Terms terms = induction.termsOf(candidate.sum()).orElse(null);
-      if (terms == null) {
+      Optional<EventInduction.Terms> terms = induction.termsOf(candidate.sum());
+      terms.ifPresent(it -> addSuspects(it, goal.order(), suspects));
+      if (terms.isPresent()
+          && terms.get().products().isEmpty()
+          && (terms.get().events().isEmpty() || candidate.hope() == Hope.LINEAR)) {
+        replacements.put(candidate.place(), replacement(candidate, terms.get(), context));
+      } else {
         misses++;
-        continue;
-      }
-      addSuspects(terms, goal.order(), suspects);
-      if (terms.products().isEmpty()
-          && (terms.events().isEmpty() || candidate.hope() == Hope.LINEAR)) {
-        replacements.put(candidate.place(), replacement(candidate, terms, context));
       }
     }
     Optional<int[]> witness =
