@@ -2,6 +2,7 @@ package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.closure.MaximumClosure;
 import io.cutcheck.detect.closure.WeightedSum;
+import io.cutcheck.detect.formula.ComparisonRewriter;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaEvaluator;
 import io.cutcheck.detect.formula.FormulaFactory;
@@ -20,10 +21,9 @@ import io.cutcheck.query.Relation;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.SumBound;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Finds how far the wide sums in a non-linear formula really go. A count of 512 processes may have
@@ -40,10 +40,15 @@ public final class SumRangeRule implements Rule<RemainderGoal> {
       rangeOf(sum, goal.order(), context, evidence)
           .ifPresent(range -> informed.terms().confine(sum, range));
     }
+    Function<Formula.Compare, Formula> fold =
+        it ->
+            informed.compare(it.relation(), it.left(), it.right()) instanceof Formula.Truth truth
+                ? truth
+                : it;
     Formula folded =
         evidence.isEmpty()
             ? goal.formula()
-            : fold(goal.formula(), informed, context, new IdentityHashMap<>());
+            : new ComparisonRewriter(context.formulas(), fold).in(goal.formula());
     return folded == goal.formula()
         ? Optional.empty()
         : Optional.of(context.solve(new PossiblyGoal(goal.order(), folded, context)))
@@ -78,32 +83,5 @@ public final class SumRangeRule implements Rule<RemainderGoal> {
       ends.add(new FormulaEvaluator(context.trace(), most.cut()).valueOf(term));
     }
     return Optional.of(new Range(ends.getFirst(), ends.getLast()));
-  }
-
-  /** The very same formula, if the informed factory settles none of its comparisons. */
-  private static Formula fold(
-      Formula formula,
-      FormulaFactory informed,
-      PlanningContext context,
-      Map<Formula, Formula> done) {
-    Formula result = done.get(formula);
-    if (result != null) {
-      return result;
-    }
-    result = formula;
-    if (formula instanceof Formula.Compare(Relation relation, Term left, Term right)) {
-      result = informed.compare(relation, left, right) instanceof Formula.Truth it ? it : formula;
-    } else if (formula instanceof Formula.All || formula instanceof Formula.Any) {
-      boolean all = formula instanceof Formula.All;
-      List<Formula> parts =
-          all ? FormulaFactory.conjuncts(formula) : FormulaFactory.disjuncts(formula);
-      context.meter().charge(parts.size());
-      List<Formula> folded = parts.stream().map(it -> fold(it, informed, context, done)).toList();
-      if (parts.stream().anyMatch(part -> done.get(part) != part)) {
-        result = context.formulas().join(all, folded);
-      }
-    }
-    done.put(formula, result);
-    return result;
   }
 }
