@@ -115,7 +115,8 @@ final class Accumulator {
             && holds.process() == steps.process()) {
           List<Formula> rest = new ArrayList<>(parts);
           rest.remove(at);
-          return new Term.Option(formulas.all(rest), terms.product(holds, steps));
+          return new Term.Option(
+              rest.size() == 1 ? rest.getFirst() : formulas.all(rest), terms.product(holds, steps));
         }
       }
     }
@@ -169,8 +170,14 @@ final class Accumulator {
 
   /** Whether any member takes part. Call this or {@link #term}, once. */
   Formula formula() {
-    List<Formula> parts = new ArrayList<>(List.of(FormulaFactory.truth(constant != null)));
     formulas.memory().release(WORDS_PER_INTERVAL * intervals);
+    if (constant != null) {
+      return Formula.TRUE;
+    }
+    if (others.size() == 1 && last == null && inFlight.isEmpty()) {
+      return others.getFirst().guard();
+    }
+    List<Formula> parts = new ArrayList<>();
     byProcess.values().forEach(local -> parts.add(FormulaFactory.of(kept(local.fold(Fold.ANY)))));
     if (!inFlight.isEmpty()) {
       parts.add(formulas.compare(Relation.AT_LEAST, flights.of(inFlight), 1));

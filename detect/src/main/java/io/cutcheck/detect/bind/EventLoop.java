@@ -68,8 +68,7 @@ final class EventLoop extends AggregateLoop {
       return;
     }
     Messages all = translator.trace.messages();
-    for (int index = 0; index < messages.groups().size(group); index++) {
-      int message = messages.groups().member(group, index);
+    for (int message : messages.groups().members(group)) {
       int event =
           stage == Expr.MessageStage.SENT ? all.sendEvent(message) : all.receiveEvent(message);
       into.addFrom(events.processOf(event), events.numberOf(event), amountOf(outcome, into));

@@ -1,63 +1,107 @@
 package io.cutcheck.detect.bind;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 
-/** Some numbers, sorted into groups by a key. Groups are numbered by their first member. */
+/**
+ * Some numbers, divided into groups by a key. Groups are numbered in the order of their first
+ * members.
+ */
 final class Grouping {
-  private final Long2IntOpenHashMap groupOfKey = new Long2IntOpenHashMap(4);
-  private final int[] starts;
-  private final int[] sorted;
+  /** Keys from 0 up to this, as most are, are looked up without hashing. */
+  private static final int SMALL_KEYS = 1 << 11;
 
-  /** Each member has the key at the same place. The keys are used up. */
-  Grouping(int[] members, long[] keys) {
-    renumber(keys, groupOfKey);
-    starts = new int[groupOfKey.size() + 1];
-    for (long group : keys) {
-      starts[(int) group]++;
+  private final int[] members;
+
+  /** By place in {@link #members}. */
+  private final int[] groupOf;
+
+  private final Long2IntOpenHashMap groupOfKey = new Long2IntOpenHashMap(4);
+  private final IntArrayList firsts = new IntArrayList();
+  private final int[] starts;
+
+  /** The members group by group; null until it is needed. */
+  private int[] sorted;
+
+  /** The key of each member is asked for by its place. */
+  Grouping(int[] members, IntToLongFunction keyAt) {
+    this.members = members;
+    this.groupOf = new int[members.length];
+    int[] groupOfSmallKey = new int[SMALL_KEYS]; // plus one
+    groupOfKey.defaultReturnValue(-1);
+    for (int place = 0; place < members.length; place++) {
+      long key = keyAt.applyAsLong(place);
+      boolean small = key >= 0 && key < SMALL_KEYS;
+      int group = small ? groupOfSmallKey[(int) key] - 1 : groupOfKey.get(key);
+      if (group < 0) {
+        group = firsts.size();
+        firsts.add(members[place]);
+        groupOfKey.put(key, group);
+        if (small) {
+          groupOfSmallKey[(int) key] = group + 1;
+        }
+      }
+      groupOf[place] = group;
+    }
+    starts = new int[groups() + 1];
+    for (int group : groupOf) {
+      starts[group + 1]++;
     }
     for (int group = 1; group < starts.length; group++) {
       starts[group] += starts[group - 1];
     }
-    // Each group is filled from its end, which turns the ends into starts.
-    sorted = new int[members.length];
-    for (int i = members.length - 1; i >= 0; i--) {
-      sorted[--starts[(int) keys[i]]] = members[i];
-    }
   }
 
-  /** Changes the keys so that two are equal only if they were, and the further keys are too. */
-  static void refine(long[] keys, long[] further) {
-    renumber(keys, new Long2IntOpenHashMap(4));
-    renumber(further, new Long2IntOpenHashMap(4));
-    for (int i = 0; i < keys.length; i++) {
-      keys[i] = keys[i] * keys.length + further[i];
-    }
-  }
-
-  private static void renumber(long[] keys, Long2IntOpenHashMap numbers) {
-    numbers.defaultReturnValue(-1);
-    for (int i = 0; i < keys.length; i++) {
-      int known = numbers.putIfAbsent(keys[i], numbers.size());
-      keys[i] = known < 0 ? numbers.size() - 1 : known;
-    }
+  /** The groups of members that are together both here and in the other grouping of them. */
+  Grouping refinedBy(Grouping other) {
+    long width = other.groups();
+    return new Grouping(members, place -> groupOf[place] * width + other.groupOf[place]);
   }
 
   int groups() {
-    return starts.length - 1;
+    return firsts.size();
+  }
+
+  int first(int group) {
+    return firsts.getInt(group);
   }
 
   int size(int group) {
     return starts[group + 1] - starts[group];
   }
 
-  /** Members keep the order in which they were given. */
-  int member(int group, int index) {
-    return sorted[starts[group] + index];
+  /** In the order in which they were given. */
+  int[] members(int group) {
+    if (sorted == null) {
+      sorted = new int[members.length];
+      int[] next = starts.clone();
+      for (int place = 0; place < members.length; place++) {
+        sorted[next[groupOf[place]]++] = members[place];
+      }
+    }
+    return Arrays.copyOfRange(sorted, starts[group], starts[group + 1]);
   }
 
   int[] membersWith(long key) {
     int group = groupOfKey.get(key);
-    return group < 0 ? new int[0] : Arrays.copyOfRange(sorted, starts[group], starts[group + 1]);
+    return group < 0 ? new int[0] : members(group);
+  }
+
+  /**
+   * Fills the arrays with the members of all groups that have a weight, in the order in which they
+   * were given.
+   */
+  void collect(long[] weightOfGroup, int[] chosen, long[] weights) {
+    for (int place = 0, at = 0; at < chosen.length; place++) {
+      chosen[at] = members[place];
+      weights[at] = weightOfGroup[groupOf[place]];
+      at += weights[at] != 0 ? 1 : 0;
+    }
+  }
+
+  int size() {
+    return members.length;
   }
 }

@@ -3,6 +3,7 @@ package io.cutcheck.detect.bind;
 import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.formula.Term;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ final class InFlightSums {
   record WeightedGroup(Grouping grouping, int group, long weight) {}
 
   private static final int MESSAGES_PER_SHARED_GROUP = 32;
+  private static final int WORTH_A_SCAN = 8;
 
   /** An inner aggregate often comes to the same messages for many of the outer one's members. */
   private final Map<List<WeightedGroup>, Term> known = new HashMap<>();
@@ -22,7 +24,7 @@ final class InFlightSums {
     this.memory = memory;
   }
 
-  /** There is at least one group, and no weight is 0. */
+  /** There is at least one group, all are of one grouping, and no weight is 0. */
   Term of(List<WeightedGroup> groups) {
     int size = groups.stream().mapToInt(it -> it.grouping.size(it.group)).sum();
     return size / groups.size() < MESSAGES_PER_SHARED_GROUP
@@ -34,11 +36,19 @@ final class InFlightSums {
     memory.keep(12 + size * 3L / 2);
     int[] messages = new int[size];
     long[] weights = new long[size];
-    int at = 0;
-    for (WeightedGroup each : groups) {
-      for (int index = 0; index < each.grouping.size(each.group); index++) {
-        messages[at] = each.grouping.member(each.group, index);
-        weights[at++] = each.weight;
+    Grouping grouping = groups.getFirst().grouping;
+    if (size > grouping.size() / WORTH_A_SCAN) {
+      // In ascending order, the messages' events are later read from neighbouring memory.
+      long[] weightOfGroup = new long[grouping.groups()];
+      groups.forEach(each -> weightOfGroup[each.group] = each.weight);
+      grouping.collect(weightOfGroup, messages, weights);
+    } else {
+      int at = 0;
+      for (WeightedGroup each : groups) {
+        int[] members = grouping.members(each.group);
+        System.arraycopy(members, 0, messages, at, members.length);
+        Arrays.fill(weights, at, at + members.length, each.weight);
+        at += members.length;
       }
     }
     return new InFlightSum(messages, weights);

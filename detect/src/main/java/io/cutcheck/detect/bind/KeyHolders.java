@@ -24,7 +24,7 @@ final class KeyHolders {
 
   private final ExpressionTranslator translator;
   private final String name;
-  private final int[] processes;
+  private final BitSet members = new BitSet();
   private final List<Lookup> lookups = new ArrayList<>();
   private final BitSet found = new BitSet();
 
@@ -36,11 +36,11 @@ final class KeyHolders {
   /** What it then adds; null if that depends on the process. */
   private final Supplier<Term> value;
 
-  /** The aggregate has one clause, over these processes, which ascend. */
+  /** The aggregate has one clause, over these processes. */
   KeyHolders(ExpressionTranslator translator, Expr.Aggregate aggregate, int[] processes) {
     this.translator = translator;
     this.name = aggregate.domain().names().getFirst();
-    this.processes = processes;
+    Arrays.stream(processes).forEach(members::set);
     var bare = (Expr.Aggregate) aggregate.mapChildren(this::withoutEntries);
     Expr required = Conjuncts.all(Conjuncts.requiredBy(bare), bare.span());
     boolean logical = bare.fold() == Fold.ANY || bare.fold() == Fold.COUNT;
@@ -63,13 +63,13 @@ final class KeyHolders {
       MapVariable map = lookup.map;
       map.addHolders(lookup.text ? map.keyOfCode(key) : map.keyOfInteger(key), found);
     }
+    found.and(members);
     int[] holders = new int[found.cardinality()];
-    int count = 0;
-    for (int holder = found.nextSetBit(0); holder >= 0; holder = found.nextSetBit(holder + 1)) {
-      holders[count] = holder;
-      count += Arrays.binarySearch(processes, holder) >= 0 ? 1 : 0;
+    for (int at = 0, holder = -1; at < holders.length; at++) {
+      holder = found.nextSetBit(holder + 1);
+      holders[at] = holder;
     }
-    return lookups.isEmpty() ? Optional.empty() : Optional.of(Arrays.copyOf(holders, count));
+    return lookups.isEmpty() ? Optional.empty() : Optional.of(holders);
   }
 
   /**

@@ -71,12 +71,13 @@ final class KeyLoop extends AggregateLoop {
 
   private Grouping byBucket(int[] keys) {
     formulas.meter().charge((long) WORK_PER_KEY * keys.length);
-    long[] bucketOf = new long[keys.length];
-    for (int at = 0; at < keys.length; at++) {
-      slot.bind(keys[at]);
-      bucketOf[at] = ((Term.Constant) bucketOfKey.get()).value();
-    }
-    Grouping index = new Grouping(keys, bucketOf);
+    Grouping index =
+        new Grouping(
+            keys,
+            at -> {
+              slot.bind(keys[at]);
+              return ((Term.Constant) bucketOfKey.get()).value();
+            });
     formulas.memory().keep(keys.length + (long) WORDS_PER_BUCKET * index.groups());
     return index;
   }

@@ -36,14 +36,6 @@ record MessageAttribute(IntToLongFunction values, boolean namesProcess) {
     return values.applyAsLong(message);
   }
 
-  long[] of(int[] messages) {
-    long[] all = new long[messages.length];
-    for (int i = 0; i < all.length; i++) {
-      all[i] = of(messages[i]);
-    }
-    return all;
-  }
-
   /** Those of the messages that have this value. */
   int[] select(int[] messages, long value) {
     IntArrayList selected = new IntArrayList();

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -72,14 +71,14 @@ final class MessageMembers {
   void forEach(IntConsumer visitor) {
     for (int group : candidates()) {
       translator.formulas.meter().charge(WORK_PER_GROUP);
-      slot.bind(groups().member(group, 0));
+      slot.bind(groups().first(group));
       visitor.accept(group);
     }
   }
 
   Grouping groups() {
     if (groups == null) {
-      int[] messages = IntStream.range(0, translator.trace.messages().count()).toArray();
+      int[] messages = numbers(translator.trace.messages().count());
       List<MessageAttribute> read =
           new ArrayList<>(
               slot.isReadWhole() ? List.of(MessageAttribute.IDENTITY) : slot.attributesRead);
@@ -90,11 +89,12 @@ final class MessageMembers {
         messages = demand.attribute.select(messages, wanted(demand).orElseThrow());
         read.remove(demand.attribute);
       }
-      long[] keys = read.isEmpty() ? new long[messages.length] : read.removeFirst().of(messages);
-      for (MessageAttribute attribute : read) {
-        Grouping.refine(keys, attribute.of(messages));
-      }
-      groups = new Grouping(messages, keys);
+      int[] chosen = messages;
+      groups =
+          read.stream()
+              .map(it -> new Grouping(chosen, place -> it.of(chosen[place])))
+              .reduce(Grouping::refinedBy)
+              .orElseGet(() -> new Grouping(chosen, _ -> 0));
     }
     return groups;
   }
@@ -124,15 +124,21 @@ final class MessageMembers {
   }
 
   private Grouping indexBy(List<MessageAttribute> attributes) {
-    long[] hashes = new long[groups().groups()];
-    for (int group = 0; group < hashes.length; group++) {
-      Fingerprint hash = new Fingerprint();
-      for (MessageAttribute attribute : attributes) {
-        hash.add(attribute.of(groups.member(group, 0)));
-      }
-      hashes[group] = hash.value();
+    return new Grouping(
+        numbers(groups().groups()),
+        group -> {
+          Fingerprint hash = new Fingerprint();
+          attributes.forEach(attribute -> hash.add(attribute.of(groups.first(group))));
+          return hash.value();
+        });
+  }
+
+  private static int[] numbers(int count) {
+    int[] all = new int[count];
+    for (int number = 0; number < count; number++) {
+      all[number] = number;
     }
-    return new Grouping(IntStream.range(0, hashes.length).toArray(), hashes);
+    return all;
   }
 
   /** Empty unless the value is, just now, the same at every cut. */

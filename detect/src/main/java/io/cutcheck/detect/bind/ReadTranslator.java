@@ -167,8 +167,12 @@ final class ReadTranslator {
     return () -> {
       BoundState one = left.get();
       BoundState other = right.get();
-      return one.process() != other.process() || one.equals(other)
-          ? FormulaFactory.truth(one.equals(other) != same.negated())
+      boolean equal =
+          one.process() == other.process()
+              && one.fixed() == other.fixed()
+              && one.number() == other.number();
+      return equal || one.process() != other.process()
+          ? FormulaFactory.truth(equal != same.negated())
           : formulas.compare(relation, numbers.at(one), numbers.at(other));
     };
   }

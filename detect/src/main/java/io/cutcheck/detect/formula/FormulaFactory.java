@@ -8,7 +8,6 @@ import io.cutcheck.detect.formula.Formula.Truth;
 import io.cutcheck.detect.range.Range;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.meter.Meter;
-import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -104,13 +103,14 @@ public final class FormulaFactory {
     if (left instanceof Truth(boolean holds)) {
       return holds ? right : left;
     }
-    if (left instanceof Local(StepFunction one)
-        && right instanceof Local(StepFunction other)
-        && one != other
-        && one.process() == other.process()) {
-      return of(locals.apply(LocalOperation.MIN, one, other));
+    if (right instanceof Truth(boolean holds)) {
+      return holds ? left : right;
     }
-    return join(true, List.of(left, right));
+    return left instanceof Local one
+            && right instanceof Local other
+            && one.holds().process() == other.holds().process()
+        ? merged(true, one, other)
+        : join(true, List.of(left, right));
   }
 
   public Formula or(Formula left, Formula right) {
@@ -128,68 +128,16 @@ public final class FormulaFactory {
   /** The conjunction, or else the disjunction, of the parts. */
   public Formula join(boolean all, List<Formula> parts) {
     meter.charge(parts.size());
-    List<Formula> flat = new ArrayList<>(parts.size());
-    for (Formula part : parts) {
-      if (part instanceof Truth(boolean value)) {
-        if (value != all) {
-          return part;
-        }
-      } else if (all ? part instanceof All : part instanceof Any) {
-        flat.addAll(all ? conjuncts(part) : disjuncts(part));
-      } else if (flat.isEmpty() || flat.getLast() != part) {
-        flat.add(part);
-      }
-    }
-    if (mayShareProcess(flat) && mergeLocals(all, flat)) {
-      return truth(!all);
-    }
-    if (flat.size() <= 1) {
-      return flat.isEmpty() ? truth(all) : flat.getFirst();
-    }
-    memory.keep(6 + flat.size());
-    return all ? new All(List.copyOf(flat)) : new Any(List.copyOf(flat));
+    Junction junction = new Junction(all, parts.size());
+    return junction.addAll(parts) ? junction.result() : truth(!all);
   }
 
-  /** Leaves one local part for each process; true if one of them then decides the whole. */
-  private boolean mergeLocals(boolean all, List<Formula> parts) {
-    Int2IntMap placeOfProcess =
-        parts.size() <= FEW_PARTS ? new Int2IntArrayMap(FEW_PARTS) : new Int2IntOpenHashMap();
-    int kept = 0;
-    for (Formula part : parts) {
-      int place = kept;
-      if (part instanceof Local(StepFunction holds)) {
-        place = placeOfProcess.getOrDefault(holds.process(), kept);
-        placeOfProcess.put(holds.process(), place);
-      }
-      if (place == kept) {
-        parts.set(kept++, part);
-      } else {
-        Term earlier = terms.indicator(parts.get(place));
-        LocalOperation operation = all ? LocalOperation.MIN : LocalOperation.MAX;
-        parts.set(place, of(locals.apply(operation, earlier, terms.indicator(part))));
-      }
-    }
-    parts.subList(kept, parts.size()).clear();
-    // Locals are never constant, so merging them can give only the deciding constant.
-    return parts.stream().anyMatch(Truth.class::isInstance);
-  }
-
-  /** In most aggregates and their bodies, it is plain that no two local parts do. */
-  private static boolean mayShareProcess(List<Formula> parts) {
-    if (parts.size() == 2
-        && LocalArithmetic.processOf(parts.get(0)) != LocalArithmetic.processOf(parts.get(1))) {
-      return false;
-    }
-    int last = -1;
-    for (Formula part : parts) {
-      if (part instanceof Local(StepFunction holds)) {
-        if (holds.process() <= last) {
-          return true;
-        }
-        last = holds.process();
-      }
-    }
-    return false;
+  private Formula merged(boolean all, Local one, Local other) {
+    return one.holds() == other.holds()
+        ? one
+        : of(
+            locals.apply(
+                all ? LocalOperation.MIN : LocalOperation.MAX, one.holds(), other.holds()));
   }
 
   private Formula negated(Formula whole, List<Formula> parts, boolean all) {
@@ -200,5 +148,73 @@ public final class FormulaFactory {
       negations.put(result, whole);
     }
     return result;
+  }
+
+  /** Flattens a conjunction or disjunction, and keeps one local part for each process. */
+  private final class Junction {
+    private final boolean all;
+    private final List<Formula> flat;
+
+    /** For the parts after the first few, which it is quicker to look through. */
+    private Int2IntMap placeOfProcess;
+
+    Junction(boolean all, int size) {
+      this.all = all;
+      this.flat = new ArrayList<>(size + 1);
+    }
+
+    /** False if a part decides the whole. */
+    boolean addAll(List<Formula> parts) {
+      boolean open = true;
+      for (int at = 0; at < parts.size() && open; at++) {
+        open = add(parts.get(at));
+      }
+      return open;
+    }
+
+    private boolean add(Formula part) {
+      if (part instanceof Truth(boolean value)) {
+        return value == all;
+      }
+      if (all ? part instanceof All : part instanceof Any) {
+        return addAll(all ? conjuncts(part) : disjuncts(part));
+      }
+      int place = part instanceof Local local ? placeOf(local.holds().process()) : flat.size();
+      if (place < flat.size()) {
+        // Locals are never constant, so merging them can give only the deciding constant.
+        flat.set(place, merged(all, (Local) flat.get(place), (Local) part));
+        return flat.get(place) instanceof Local;
+      }
+      if (flat.isEmpty() || flat.getLast() != part) {
+        flat.add(part);
+      }
+      return true;
+    }
+
+    private int placeOf(int process) {
+      for (int place = 0; place < Math.min(flat.size(), FEW_PARTS); place++) {
+        if (LocalArithmetic.processOf(flat.get(place)) == process) {
+          return place;
+        }
+      }
+      if (flat.size() < FEW_PARTS) {
+        return flat.size();
+      }
+      if (placeOfProcess == null) {
+        placeOfProcess = new Int2IntOpenHashMap();
+      }
+      placeOfProcess.putIfAbsent(process, flat.size());
+      return placeOfProcess.get(process);
+    }
+
+    Formula result() {
+      if (flat.size() <= 1) {
+        return flat.isEmpty() ? truth(all) : flat.getFirst();
+      }
+      memory.keep(6 + flat.size());
+      List<Formula> parts =
+          flat.size() == 2 ? List.of(flat.get(0), flat.get(1)) : List.copyOf(flat);
+      return all ? new All(parts) : new Any(parts);
+    }
   }
 }
