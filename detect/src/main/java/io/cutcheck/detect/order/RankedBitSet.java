@@ -15,6 +15,13 @@ public final class RankedBitSet {
     words[number >> 6] |= 1L << number;
   }
 
+  /** The other must have the same limit. */
+  public void addAll(RankedBitSet other) {
+    for (int word = 0; word < words.length; word++) {
+      words[word] |= other.words[word];
+    }
+  }
+
   /** 1 for a member, otherwise 0. */
   public int bit(int number) {
     return (int) (words[number >> 6] >>> number) & 1;

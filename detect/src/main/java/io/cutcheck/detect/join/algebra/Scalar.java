@@ -39,6 +39,14 @@ public sealed interface Scalar {
   /** A key's integer, or the code of its text. */
   record OfKey(BoundName key, boolean asText) implements Scalar {}
 
+  /** The number that a key has in a map, or a negative one if the map never has it. */
+  record KeyNumber(MapVariable map, Scalar key, boolean keyIsText) implements Scalar {
+    @Override
+    public List<Scalar> operands() {
+      return List.of(key);
+    }
+  }
+
   /** A map's value at a key or, with {@code presence}, whether it has the key. */
   record OfEntry(StateTerm state, MapVariable map, Scalar key, boolean keyIsText, boolean presence)
       implements Scalar {

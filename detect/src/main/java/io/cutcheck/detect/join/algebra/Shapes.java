@@ -41,6 +41,7 @@ public final class Shapes {
       case Scalar.OfEntry it -> List.of(it.map(), it.presence(), it.keyIsText(), states, operands);
       case Scalar.OfMessage it ->
           Arrays.asList(it.attribute(), it.field(), rename.apply(it.message()));
+      case Scalar.KeyNumber it -> List.of(it.map(), it.keyIsText(), operands);
       case Scalar.OfKey it -> List.of(it.asText(), rename.apply(it.key()));
       case Scalar.HappensBefore _ -> states;
       case Scalar.OfPosition it -> List.of(it.position(), states);

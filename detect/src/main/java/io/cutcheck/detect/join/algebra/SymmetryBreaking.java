@@ -1,8 +1,8 @@
 package io.cutcheck.detect.join.algebra;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Halves a join that two of its names enter alike. If exchanging them leaves the conditions as they
@@ -18,19 +18,22 @@ public final class SymmetryBreaking {
     for (int i = 0; i < states.size(); i++) {
       for (BoundName other : states.subList(i + 1, states.size())) {
         if (isSymmetric(query, states.get(i), other)) {
-          Scalar inOrder =
-              Scalars.not(
-                  Scalars.apply(
-                      ScalarOperator.LESS,
-                      Scalars.nameOf(StateTerm.of(other)),
-                      Scalars.nameOf(StateTerm.of(states.get(i)))));
-          return new ConjunctiveQuery(
-              query.names(),
-              Stream.concat(Stream.of(inOrder), query.conditions().stream()).toList());
+          return inOrder(query, states.get(i), other);
         }
       }
     }
     return query;
+  }
+
+  private static ConjunctiveQuery inOrder(ConjunctiveQuery query, BoundName one, BoundName other) {
+    Scalar first = Scalars.nameOf(StateTerm.of(one));
+    Scalar second = Scalars.nameOf(StateTerm.of(other));
+    List<Scalar> conditions = new ArrayList<>(query.conditions());
+    conditions.addFirst(
+        conditions.remove(Scalars.not(Scalars.apply(ScalarOperator.EQUAL, first, second)))
+            ? Scalars.apply(ScalarOperator.LESS, first, second)
+            : Scalars.not(Scalars.apply(ScalarOperator.LESS, second, first)));
+    return new ConjunctiveQuery(query.names(), conditions);
   }
 
   private static boolean isSymmetric(ConjunctiveQuery query, BoundName one, BoundName other) {

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.join.column;
 
+import io.cutcheck.detect.join.algebra.OneOf;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StateTerm;
@@ -86,11 +87,26 @@ public final class ColumnStore {
                   columnOf(new Scalar.OfState(state.base(), attribute, variable)),
                   state.stepsBack());
           case Scalar.OfState read -> attribute(read);
-          case Scalar.Apply apply -> merged(apply);
+          case Scalar.Apply apply ->
+              OneOf.of(apply)
+                  .filter(ColumnStore::isOfLabel)
+                  .map(
+                      test ->
+                          everyState(
+                              (process, state) ->
+                                  test.admits(trace.labels().codeAt(process, state)) ? 1 : 0))
+                  .orElseGet(() -> merged(apply));
           default -> throw new IllegalArgumentException("not a function of one state: " + scalar);
         };
     meter.charge(column.steps().size() + (origins[processes] >> 6));
     return column;
+  }
+
+  /** A column of the labels themselves would have a step for nearly every state. */
+  private static boolean isOfLabel(OneOf test) {
+    return test.read() instanceof Scalar.OfState read
+        && read.attribute() == Scalar.StateAttribute.LABEL
+        && read.state().stepsBack() == 0;
   }
 
   private StepColumn attribute(Scalar.OfState read) {
@@ -130,7 +146,7 @@ public final class ColumnStore {
 
   private StepColumn everyState(StateFunction function) {
     meter.charge(origins[processes]);
-    StepColumn.Builder builder = new StepColumn.Builder(origins, origins[processes]);
+    StepColumn.Builder builder = new StepColumn.Builder(origins, 0);
     for (int process = 0; process < processes; process++) {
       for (int state = 0; state <= trace.events().countOf(process); state++) {
         builder.set(origins[process] + state, function.valueAt(process, state));

@@ -54,6 +54,18 @@ public final class EntryIndex {
     return firstOfKey[key];
   }
 
+  /**
+   * Finds the slots of many keys, of which a negative one has none. These reads don't wait for each
+   * other, so the processor overlaps their misses of the cache.
+   */
+  public void findSlots(long[] keys, int count, int[] starts, int[] ends) {
+    for (int i = 0; i < count; i++) {
+      int key = (int) keys[i];
+      starts[i] = firstOfKey[key < 0 ? 0 : key];
+      ends[i] = firstOfKey[key < 0 ? 0 : key + 1];
+    }
+  }
+
   public int process(int slot) {
     return processes[slot];
   }

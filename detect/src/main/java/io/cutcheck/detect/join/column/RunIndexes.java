@@ -1,12 +1,13 @@
 package io.cutcheck.detect.join.column;
 
+import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -18,6 +19,7 @@ public final class RunIndexes {
   private final int[] origins;
   private final Map<MapVariable, EntryIndex> entries = new ConcurrentHashMap<>();
   private final Map<List<MapVariable>, int[]> keyNumbers = new ConcurrentHashMap<>();
+  private final Map<Field, Optional<FieldIndex>> fields = new ConcurrentHashMap<>();
   private volatile Boolean timestampsNeverFall;
 
   public RunIndexes(Trace trace) {
@@ -39,19 +41,21 @@ public final class RunIndexes {
     return entries.computeIfAbsent(map, _ -> new EntryIndex(map, origins));
   }
 
-  /** Takes the number of a key of one map to its number in another, which may be negative. */
-  public IntUnaryOperator keyNumbers(MapVariable from, MapVariable to) {
-    if (from == to) {
-      return key -> key;
+  public Optional<FieldIndex> indexOf(Field field) {
+    return fields.computeIfAbsent(field, _ -> FieldIndex.of(field, trace.messages().count()));
+  }
+
+  /** For each key of one map, its number in another, which may be negative. Only read it. */
+  public int[] keyNumbers(MapVariable from, MapVariable to) {
+    return keyNumbers.computeIfAbsent(List.of(from, to), _ -> translate(from, to));
+  }
+
+  private static int[] translate(MapVariable from, MapVariable to) {
+    int[] numbers = new int[from.keyCount()];
+    for (int key = 0; key < numbers.length; key++) {
+      numbers[key] = from == to ? key : to.keyOfCode(from.keyCode(key));
     }
-    int[] numbers =
-        keyNumbers.computeIfAbsent(
-            List.of(from, to),
-            _ ->
-                IntStream.range(0, from.keyCount())
-                    .map(it -> to.keyOfCode(from.keyCode(it)))
-                    .toArray());
-    return key -> numbers[key];
+    return numbers;
   }
 
   /** Whether no process's {@code ts} is ever less than in its state before. */

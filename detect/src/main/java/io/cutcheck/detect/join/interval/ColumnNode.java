@@ -19,10 +19,18 @@ public final class ColumnNode extends Node {
   @Override
   public void evaluate(Batch batch) {
     state.load(batch);
-    if (isExact()) {
+    if (column.isConstantInEachProcess()) {
+      readProcesses(state.process, batch.size());
+    } else if (isExact()) {
       readStates(state.process, state.from, batch.size());
     } else {
       readRanges(state.process, state.from, state.to, batch.size());
+    }
+  }
+
+  private void readProcesses(int[] process, int size) {
+    for (int row = 0; row < size; row++) {
+      low[row] = steps.value(process[row]);
     }
   }
 

@@ -67,6 +67,15 @@ public final class CutBounds {
     return greatest[process];
   }
 
+  /** Whether some cut has the event. */
+  public boolean mayHave(int event) {
+    return events.isIn(event, greatest);
+  }
+
+  public boolean isWholeRun() {
+    return Arrays.equals(least, order.least()) && Arrays.equals(greatest, order.greatest());
+  }
+
   public boolean isSingleCut() {
     return singleCut;
   }

@@ -5,14 +5,12 @@ import io.cutcheck.detect.join.column.EntryIndex;
 import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.join.column.Steps;
 import io.cutcheck.trace.ValueType;
-import java.util.function.LongToIntFunction;
 
 /** Reads a map's value at a key, or whether it has the key, over ranges of states. */
 public final class EntryNode extends Node {
   private final Scalar.OfEntry entry;
   private final StateRange state;
   private final Node key;
-  private final LongToIntFunction numberOf;
   private final EntryIndex index;
   private final Steps steps;
   private final int[] origins;
@@ -22,57 +20,43 @@ public final class EntryNode extends Node {
 
   private final int[] lastSlots = new int[Batch.CAPACITY];
 
-  /** The last key that was looked up, with its slots. The next row often has the same. */
-  private long keyValue;
+  /** By row, the slots of its key. */
+  private final int[] keyStarts = new int[Batch.CAPACITY];
 
-  private int keyStart;
-  private int keyEnd;
+  private final int[] keyEnds = new int[Batch.CAPACITY];
+
+  /** Where among its key's slots the last row's was. The next row's is often near. */
   private int lastOffset;
 
-  /** {@code numberOf} takes a value of the key to its number in the map, or a negative one. */
-  public EntryNode(
-      Scalar.OfEntry entry,
-      StateRange state,
-      Node key,
-      LongToIntFunction numberOf,
-      RunIndexes indexes) {
+  /** The key is a {@link Scalar.KeyNumber}. */
+  public EntryNode(Scalar.OfEntry entry, StateRange state, Node key, RunIndexes indexes) {
     super(state.isSingle() && key.isExact());
     this.entry = entry;
     this.state = state;
     this.key = key;
-    this.numberOf = numberOf;
     this.index = indexes.entriesOf(entry.map());
     this.steps = index.steps();
     this.origins = indexes.origins();
-    seek(0);
   }
 
   @Override
   public void evaluate(Batch batch) {
     key.evaluate(batch);
     state.load(batch);
+    int size = batch.size();
+    index.findSlots(key.low, size, keyStarts, keyEnds);
     boolean isCondition = entry.presence() || entry.map().type() == ValueType.BOOLEAN;
-    for (int row = 0; row < batch.size(); row++) {
-      if (key.low[row] != key.high[row]) {
+    for (int row = 0; row < size; row++) {
+      if (key.low[row] == key.high[row]) {
+        read(row, origins[state.process[row]], keyStarts[row], keyEnds[row]);
+      } else {
         low[row] = isCondition ? 0 : Long.MIN_VALUE;
         high[row] = isCondition ? 1 : Long.MAX_VALUE;
-        continue;
       }
-      if (key.low[row] != keyValue) {
-        seek(key.low[row]);
-      }
-      read(row, origins[state.process[row]]);
     }
   }
 
-  private void seek(long value) {
-    int number = numberOf.applyAsInt(value);
-    keyValue = value;
-    keyStart = number < 0 ? 0 : index.firstOfKey(number);
-    keyEnd = number < 0 ? 0 : index.firstOfKey(number + 1);
-  }
-
-  private void read(int row, int origin) {
+  private void read(int row, int origin, int keyStart, int keyEnd) {
     int first = index.slotAt(origin + state.from[row], keyStart, keyEnd, keyStart + lastOffset);
     int end = origin + state.to[row];
     int last =

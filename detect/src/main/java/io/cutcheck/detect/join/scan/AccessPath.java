@@ -5,6 +5,7 @@ import io.cutcheck.detect.join.algebra.Scalar;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * How a join finds the members of one name or two, given the names that are bound before.
@@ -28,6 +29,13 @@ record AccessPath(
 
   List<Scalar> hashedSides() {
     return links.stream().map(Link::own).toList();
+  }
+
+  /** The table's names, but for a key that the case has bound already. */
+  List<BoundName> unknownNames() {
+    return Stream.of(table.member(), table.key())
+        .filter(name -> name != null && (binds.contains(name) || name.asWritten().isEmpty()))
+        .toList();
   }
 
   /** About how many rows each case is paired with. */

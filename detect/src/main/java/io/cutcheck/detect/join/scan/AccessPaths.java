@@ -5,6 +5,7 @@ import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.ScalarOperator;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StateTerm;
+import io.cutcheck.trace.MapVariable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,14 +37,6 @@ final class AccessPaths {
     this.scope = scope;
     this.conditions = conditions;
     this.counts = counts;
-  }
-
-  /** An integer is no way to tell apart the keys of a map that also has others. */
-  static boolean canLookUp(Scalar.OfEntry entry) {
-    return !Scalars.hasAggregate(entry)
-        && (entry.keyIsText()
-            || entry.map().hasIntegerKeys()
-            || entry.key() instanceof Scalar.OfKey);
   }
 
   AccessPath toMembers(BoundName name, List<BoundName> unbound) {
@@ -82,8 +75,10 @@ final class AccessPaths {
       binds.add(state);
     }
     if (knownKey) {
-      Scalar own = new Scalar.OfKey(table.key(), entry.keyIsText());
-      links.add(new AccessPath.Link(Optional.empty(), own, entry.key()));
+      MapVariable map = table.key().map();
+      Scalar own = new Scalar.KeyNumber(map, new Scalar.OfKey(table.key(), true), true);
+      Scalar probe = new Scalar.KeyNumber(map, entry.key(), entry.keyIsText());
+      links.addFirst(new AccessPath.Link(Optional.empty(), own, probe));
     } else {
       binds.add(table.key());
     }

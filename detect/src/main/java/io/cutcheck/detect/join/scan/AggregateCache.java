@@ -87,7 +87,7 @@ final class AggregateCache extends Node {
   /** A row whose arguments are not single is not kept. */
   private void numberTuples(Batch batch) {
     if (tuples == null || tuples.size() > EngineLimits.CACHED_AGGREGATES) {
-      tuples = new TupleIndex(arguments, 0);
+      tuples = new TupleIndex(arguments, 0, 1);
       results.clear();
     }
     meter.charge((4L + arguments.size()) * batch.size());

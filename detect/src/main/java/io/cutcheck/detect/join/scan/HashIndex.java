@@ -21,7 +21,11 @@ final class HashIndex {
 
   HashIndex(Table table, List<Scalar> sides) {
     List<Node> nodes = sides.stream().map(table::compile).toList();
-    tuples = new TupleIndex(nodes, (int) (table.size() / Math.max(1, table.expectedBucket(sides))));
+    tuples =
+        new TupleIndex(
+            nodes,
+            table.expectedValues(sides),
+            table.expectedValues(sides.subList(0, Math.min(1, sides.size()))));
     bucketOfRow = new int[table.size()];
     int[] found = new int[Batch.CAPACITY];
     for (int start = 0; start < table.size(); start += Batch.CAPACITY) {

@@ -52,7 +52,7 @@ final class JoinOrder {
   private static List<Scalar.OfEntry> distinct(Stream<Scalar.OfEntry> entries) {
     List<Scalar.OfEntry> found = new ArrayList<>();
     for (Scalar.OfEntry entry : entries.toList()) {
-      if (found.stream().noneMatch(entry::isSameEntry) && AccessPaths.canLookUp(entry)) {
+      if (found.stream().noneMatch(entry::isSameEntry) && !Scalars.hasAggregate(entry)) {
         found.add(entry);
       }
     }

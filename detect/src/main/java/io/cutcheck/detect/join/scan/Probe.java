@@ -127,7 +127,7 @@ final class Probe implements Stage {
         && 2L * table.size() > 3L * index.bucketCount()
         && pairs * ROWS_PER_PAIR > table.size()
         && (batch.size() > 1 || pairs > table.size())) {
-      summaries = new ZoneFilter(scope, table, path.zoneTests());
+      summaries = new ZoneFilter(scope, path);
       index.summarise(table, summaries);
     }
     return summaries != null;

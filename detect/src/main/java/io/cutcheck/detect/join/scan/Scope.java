@@ -5,12 +5,13 @@ import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.ScalarOperator;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StateTerm;
-import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.column.ColumnStore;
+import io.cutcheck.detect.join.interval.BoundKeyNode;
 import io.cutcheck.detect.join.interval.ColumnNode;
 import io.cutcheck.detect.join.interval.EntryNode;
 import io.cutcheck.detect.join.interval.FieldNode;
 import io.cutcheck.detect.join.interval.HappensBeforeNode;
+import io.cutcheck.detect.join.interval.KeyNumberNode;
 import io.cutcheck.detect.join.interval.MemberNode;
 import io.cutcheck.detect.join.interval.NameSlot;
 import io.cutcheck.detect.join.interval.Node;
@@ -20,16 +21,12 @@ import io.cutcheck.detect.join.interval.ReachedStateNode;
 import io.cutcheck.detect.join.interval.StateRange;
 import io.cutcheck.detect.join.interval.WithinRowNode;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.trace.Events;
-import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Messages;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
-import java.util.function.LongToIntFunction;
 
 /** Some names with their slots. It compiles the scalars that read them to {@link Node}s. */
 final class Scope {
@@ -111,6 +108,7 @@ final class Scope {
       case Scalar.OfMessage read -> attribute(read);
       case Scalar.OfKey(BoundName key, boolean asText) ->
           new MemberNode(slots.get(key), asText ? key.map()::keyCode : key.map()::keyInteger);
+      case Scalar.KeyNumber number -> keyNumber(number);
       case Scalar.OfEntry read -> entry(read);
       case Scalar.HappensBefore it ->
           new HappensBeforeNode(range(it.earlier()), range(it.later()), context.reachability);
@@ -151,17 +149,15 @@ final class Scope {
     return new StateRange(state, slots.get(state.name()), context.trace);
   }
 
-  /** A name's key has a number already, so it needs no lookup by its text. */
   private Node entry(Scalar.OfEntry read) {
-    MapVariable map = read.map();
-    StateRange state = range(read.state());
-    if (read.key() instanceof Scalar.OfKey(BoundName name, _)) {
-      IntUnaryOperator numbers = context.indexes.keyNumbers(name.map(), map);
-      Node key = new MemberNode(slots.get(name), number -> number);
-      return new EntryNode(read, state, key, it -> numbers.applyAsInt((int) it), context.indexes);
-    }
-    LongToIntFunction lookUp = read.keyIsText() ? map::keyOfCode : map::keyOfInteger;
-    return new EntryNode(read, state, compile(read.key()), lookUp, context.indexes);
+    Node key = compile(new Scalar.KeyNumber(read.map(), read.key(), read.keyIsText()));
+    return new EntryNode(read, range(read.state()), key, context.indexes);
+  }
+
+  private Node keyNumber(Scalar.KeyNumber number) {
+    return number.key() instanceof Scalar.OfKey(BoundName name, _)
+        ? new BoundKeyNode(slots.get(name), context.indexes.keyNumbers(name.map(), number.map()))
+        : new KeyNumberNode(compile(number.key()), number.map(), number.keyIsText());
   }
 
   private Node inCut(BoundName name, StateTerm.Anchor anchor) {
@@ -183,7 +179,6 @@ final class Scope {
   private Node attribute(Scalar.OfState read) {
     StateRange range = range(read.state());
     return switch (read.attribute()) {
-      case NAME -> new MemberNode(slots.get(read.state().name()), nameOf(read.state().anchor()));
       case SEQ -> new PerStateNode(range, (_, state) -> state);
       case LABEL ->
           range.isSingle() ? new PerStateNode(range, context.trace.labels()::codeAt) : column(read);
@@ -191,18 +186,7 @@ final class Scope {
           range.isSingle() || context.indexes.timestampsNeverFall()
               ? new PerStateNode(range, context.trace.timestamps()::floorAt)
               : column(read);
-      case VARIABLE, MAP_SIZE, LAST_SEQ -> column(read);
-    };
-  }
-
-  private IntToLongFunction nameOf(StateTerm.Anchor anchor) {
-    StringCodes codes = context.codes;
-    Messages messages = context.trace.messages();
-    Events events = context.trace.events();
-    return switch (anchor) {
-      case ITSELF -> codes::nameOf;
-      case SENDER -> message -> codes.nameOf(events.processOf(messages.sendEvent(message)));
-      case RECEIVER -> message -> codes.nameOf(messages.destination(message));
+      case NAME, VARIABLE, MAP_SIZE, LAST_SEQ -> column(read);
     };
   }
 

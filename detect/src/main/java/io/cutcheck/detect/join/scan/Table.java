@@ -10,7 +10,6 @@ import io.cutcheck.detect.join.interval.Node;
 import io.cutcheck.detect.join.interval.Splits;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -101,10 +100,6 @@ final class Table {
     singleValued = other.singleValued;
   }
 
-  boolean isAbout(Scalar scalar) {
-    return !Collections.disjoint(names, Scalars.freeNames(scalar));
-  }
-
   /** Whether the condition was true throughout each row as it was added. */
   boolean meets(Scalar condition) {
     return determines(condition) && met.contains(shapeOf(condition));
@@ -151,13 +146,18 @@ final class Table {
         : expectedBuckets.computeIfAbsent(sides, this::sampleBuckets);
   }
 
+  /** About how many different values the rows have on these sides. */
+  int expectedValues(List<Scalar> sides) {
+    return (int) (size / Math.max(1, expectedBucket(sides)));
+  }
+
   private double sampleBuckets(List<Scalar> sides) {
     List<Node> nodes = sides.stream().map(this::compile).toList();
     int[] sample =
         size <= SAMPLES
             ? IntStream.range(0, size).toArray()
             : new SplittableRandom(0).ints(SAMPLES, 0, size).toArray();
-    TupleIndex tuples = new TupleIndex(nodes, sample.length);
+    TupleIndex tuples = new TupleIndex(nodes, sample.length, 1);
     int[] ids = new int[Batch.CAPACITY];
     int[] counts = new int[sample.length];
     long collisions = 0;

@@ -1,22 +1,27 @@
 package io.cutcheck.detect.join.scan;
 
 import io.cutcheck.detect.join.algebra.BoundName;
+import io.cutcheck.detect.join.algebra.OneOf;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.column.ColumnStore;
 import io.cutcheck.detect.join.column.EntryIndex;
+import io.cutcheck.detect.join.column.FieldIndex;
 import io.cutcheck.detect.join.column.StepColumn;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.CutBounds;
 import io.cutcheck.detect.join.interval.Node;
+import io.cutcheck.detect.order.RankedBitSet;
 import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Messages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,7 +66,7 @@ final class TableBuilder {
       case KEY -> once(List.of(), false, () -> fill(this::addKeys));
       case CURRENT_STATE, PAST_STATE ->
           once(sides, oneRowEach, () -> fillStates(oneRowEach, sides));
-      default -> once(List.of(), false, () -> fill(this::addMessages));
+      default -> once(List.of(), false, this::fillMessages);
     };
   }
 
@@ -112,7 +117,8 @@ final class TableBuilder {
   private void fillHolders(Scalar.OfEntry entry, boolean oneRowEach, List<Scalar> sides) {
     Scalar value = entry.reading(false);
     table.markAsMet(entry.reading(true));
-    fill(() -> addEntries(entry.map(), entry.state().stepsBack()));
+    OneOf wanted = takeOneOf(test -> test.read().equals(value));
+    fill(() -> addEntries(entry.map(), entry.state().stepsBack(), wanted));
     if (!oneRowEach && sides.contains(value)) {
       table.markAsSingle(value);
     } else {
@@ -121,6 +127,31 @@ final class TableBuilder {
     sides.stream()
         .filter(side -> table.determines(side) && (oneRowEach || !side.equals(value)))
         .forEach(side -> cutAt(side, false));
+  }
+
+  private void fillMessages() {
+    OneOf wanted = takeOneOf(test -> !test.admits(0) && indexOf(test.read()).isPresent());
+    RankedBitSet carriers =
+        wanted == null ? null : indexOf(wanted.read()).orElseThrow().carriersOf(wanted.values());
+    fill(() -> addMessages(carriers));
+  }
+
+  private Optional<FieldIndex> indexOf(Scalar read) {
+    return read instanceof Scalar.OfMessage(_, _, Field field) && field != null
+        ? context.indexes.indexOf(field)
+        : Optional.empty();
+  }
+
+  /** Takes out the first condition that the scan can test itself. Null if there is none. */
+  private OneOf takeOneOf(Predicate<OneOf> suits) {
+    for (Scalar condition : conditions) {
+      if (OneOf.of(condition).filter(suits).orElse(null) instanceof OneOf test) {
+        conditions.remove(condition);
+        table.markAsMet(condition);
+        return test;
+      }
+    }
+    return null;
   }
 
   /** With keys, only the entries at the row's key: anything else would be cut once for each key. */
@@ -154,30 +185,44 @@ final class TableBuilder {
     }
   }
 
-  private void addMessages() {
+  /** With null, any message is a candidate. */
+  private void addMessages(RankedBitSet candidates) {
     Messages messages = context.trace.messages();
-    Events events = context.trace.events();
-    boolean all =
-        name.sort() == BoundName.Sort.SENT_MESSAGE
-            || name.sort() == BoundName.Sort.IN_FLIGHT_MESSAGE
-                && Arrays.stream(name.processes()).allMatch(it -> bounds.least(it) == 0);
-    for (int process : name.processes()) {
-      int first = events.first(process);
-      int end = messages.firstSent(first + bounds.greatest(process));
-      for (int message = messages.firstSent(first); message < end; message++) {
-        if (all || canBeInDomain(messages.receiveEvent(message), messages.destination(message))) {
-          add(message);
-        }
+    int count = messages.count();
+    boolean allFit = name.sort() != BoundName.Sort.RECEIVED_MESSAGE && bounds.isWholeRun();
+    for (int message = candidates == null ? 0 : candidates.next(0); message < count; ) {
+      int found = 0;
+      while (found < Batch.CAPACITY && message < count) {
+        members[found++] = message++;
+        message = candidates == null ? message : candidates.next(message);
       }
-      context.meter.charge(end - messages.firstSent(first));
+      context.meter.charge(found);
+      size = found;
+      if (!allFit) {
+        keepThoseInDomain(messages, context.trace.events());
+      }
+      flush();
     }
   }
 
-  private boolean canBeInDomain(int receive, int receiver) {
-    int done = receive - context.trace.events().first(receiver);
-    return name.sort() == BoundName.Sort.IN_FLIGHT_MESSAGE
-        ? receive == Messages.LOST || done >= bounds.least(receiver)
-        : receive != Messages.LOST && done < bounds.greatest(receiver);
+  private void keepThoseInDomain(Messages messages, Events events) {
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      int message = members[i];
+      int receive = messages.receiveEvent(message);
+      int receiver = messages.destination(message);
+      int done = receive - events.first(receiver);
+      boolean fits =
+          name.sort() == BoundName.Sort.RECEIVED_MESSAGE
+              ? receive != Messages.LOST && done < bounds.greatest(receiver)
+              : bounds.mayHave(messages.sendEvent(message))
+                  && (name.sort() == BoundName.Sort.SENT_MESSAGE
+                      || receive == Messages.LOST
+                      || done >= bounds.least(receiver));
+      members[kept] = message;
+      kept += fits ? 1 : 0;
+    }
+    size = kept;
   }
 
   private void addStretches(StepColumn holds) {
@@ -190,19 +235,21 @@ final class TableBuilder {
     }
   }
 
-  private void addEntries(MapVariable map, int stepsBack) {
+  private void addEntries(MapVariable map, int stepsBack, OneOf wanted) {
     EntryIndex index = context.indexes.entriesOf(map);
     int[] origins = context.indexes.origins();
-    IntUnaryOperator ownKeys = context.indexes.keyNumbers(map, table.key().map());
+    int[] ownKeys = context.indexes.keyNumbers(map, table.key().map());
     int[] keys = batch.column(scope.slotOf(table.key()));
     boolean[] inDomain = new boolean[origins.length];
     Arrays.stream(name.processes()).forEach(process -> inDomain[process] = true);
     for (int key = 0; key < map.keyCount(); key++) {
-      int ownKey = ownKeys.applyAsInt(key);
+      int ownKey = ownKeys[key];
       int end = ownKey < 0 ? 0 : index.firstOfKey(key + 1);
       for (int slot = index.firstOfKey(key); slot < end; slot++) {
         int process = index.process(slot);
-        if (inDomain[process] && !index.isRemoval(slot)) {
+        if ((wanted == null || wanted.admits(index.steps().value(slot)))
+            && inDomain[process]
+            && !index.isRemoval(slot)) {
           int from = index.steps().start(slot) - origins[process];
           int next = slot + 1 < end ? index.steps().start(slot + 1) : origins[process + 1];
           keys[size] = ownKey;

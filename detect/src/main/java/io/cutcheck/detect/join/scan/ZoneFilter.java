@@ -1,5 +1,6 @@
 package io.cutcheck.detect.join.scan;
 
+import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.ScalarOperator;
 import io.cutcheck.detect.join.algebra.Scalars;
@@ -54,17 +55,19 @@ final class ZoneFilter {
 
   private final Scope outer;
   private final Table table;
+  private final List<BoundName> unknown;
   private final Map<Scalar, Summary> summaries = new LinkedHashMap<>();
   private final Node test;
   private final int cost;
   private int[] zones;
   private int zoneCount;
 
-  ZoneFilter(Scope outer, Table table, List<Scalar> conditions) {
+  ZoneFilter(Scope outer, AccessPath path) {
     this.outer = outer;
-    this.table = table;
-    this.test = compile(Scalars.and(conditions));
-    this.cost = Scope.costOf(Scalars.and(conditions));
+    this.table = path.table();
+    this.unknown = path.unknownNames();
+    this.test = compile(Scalars.and(path.zoneTests()));
+    this.cost = Scope.costOf(Scalars.and(path.zoneTests()));
   }
 
   /** Adds so many zones with no rows, and returns the number of the first. */
@@ -100,7 +103,7 @@ final class ZoneFilter {
   }
 
   private Node compile(Scalar scalar) {
-    if (!table.isAbout(scalar)) {
+    if (JoinOrder.isKnown(scalar, unknown)) {
       return outer.compile(scalar);
     }
     if (table.determines(scalar)) {

@@ -35,7 +35,7 @@ final class ZoneScan {
     this.nest = nest;
     this.table = path.table();
     this.index = index;
-    this.filter = new ZoneFilter(scope, table, path.zoneTests());
+    this.filter = new ZoneFilter(scope, path);
     this.pairing = pairing;
     this.maps = new ZoneMap[index.bucketCount()];
     Supplier<int[]> newColumn = () -> cases.column(scope.context.newSlots(1));
