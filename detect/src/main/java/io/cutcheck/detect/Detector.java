@@ -1,5 +1,6 @@
 package io.cutcheck.detect;
 
+import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Plan;
@@ -35,6 +36,7 @@ public final class Detector {
       "joining it and writing it out took all the steps that planning gets, whatever the budget";
 
   private final Trace trace;
+  private final RunIndexes indexes;
   private final Planner planner;
 
   public Detector(Trace trace) {
@@ -42,8 +44,18 @@ public final class Detector {
   }
 
   Detector(Trace trace, List<RuleEntry<?>> rules) {
+    this(trace, new RunIndexes(trace), rules);
+  }
+
+  private Detector(Trace trace, RunIndexes indexes, List<RuleEntry<?>> rules) {
     this.trace = trace;
-    this.planner = new Planner(EventOrder.of(trace), rules);
+    this.indexes = indexes;
+    this.planner = new Planner(EventOrder.of(trace), indexes, rules);
+  }
+
+  /** A detector for the same run with the ticks of a skew, which shares this one's indexes. */
+  Detector withTicks(Trace ticked) {
+    return new Detector(ticked, indexes, RuleTable.RULES);
   }
 
   /** Decides a question that only an interrupt can stop. */

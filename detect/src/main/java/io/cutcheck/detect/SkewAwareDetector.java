@@ -49,7 +49,7 @@ public final class SkewAwareDetector {
   private synchronized Detector under(ClockSkew skew) {
     if (!skew.equals(latestSkew)) {
       latestTrace = trace.withSkew(skew.bound().orElseThrow());
-      latest = new Detector(latestTrace);
+      latest = unbounded.withTicks(latestTrace);
       latestSkew = skew;
     }
     return latest;

@@ -7,6 +7,7 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaEvaluator;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.induction.EventInduction;
+import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Planner;
 import io.cutcheck.detect.plan.PlanningContext;
@@ -151,7 +152,7 @@ class EventInductionTest {
               return Optional.empty();
             },
             "");
-    new Planner(EventOrder.of(trace), List.of(only))
+    new Planner(EventOrder.of(trace), new RunIndexes(trace), List.of(only))
         .plan(Queries.parse("possibly true"), Meter.unlimited());
   }
 

@@ -71,20 +71,22 @@ record CutRange(int[] least, int[] greatest) {
   }
 
   private Optional<CutRange> madeConsistent(EventOrder order) {
-    MovingCut rising = order.frontierAt(true, order.least());
-    MovingCut falling = order.frontierAt(false, order.greatest());
-    for (int process = 0; process < least.length; process++) {
-      rising.moveTo(process, least[process]);
-      falling.moveTo(process, greatest[process]);
+    int[] low = nearestCut(order, true, least);
+    int[] high = low == null ? null : nearestCut(order, false, greatest);
+    return high != null && IntStream.range(0, low.length).allMatch(p -> low[p] <= high[p])
+        ? Optional.of(new CutRange(low, high))
+        : Optional.empty();
+  }
+
+  /** The least cut from these states on, or the greatest up to them; null if there is none. */
+  private static int[] nearestCut(EventOrder order, boolean rising, int[] states) {
+    if (Arrays.equals(states, order.least()) || Arrays.equals(states, order.greatest())) {
+      return states;
     }
-    if (!rising.settle() || !falling.settle()) {
-      return Optional.empty();
+    MovingCut cut = order.frontierAt(rising, rising ? order.least() : order.greatest());
+    for (int process = 0; process < states.length; process++) {
+      cut.moveTo(process, states[process]);
     }
-    CutRange range = new CutRange(rising.cut(), falling.cut());
-    return Optional.of(range)
-        .filter(
-            _ ->
-                IntStream.range(0, least.length)
-                    .allMatch(p -> range.least[p] <= range.greatest[p]));
+    return cut.settle() ? cut.cut() : null;
   }
 }

@@ -43,16 +43,11 @@ public final class JoinSolver {
   private final TickIndex ticks;
 
   /** The order must be a whole run's, not a slice. */
-  public JoinSolver(EventOrder order) {
-    this(new ClusterClocks(order));
-  }
-
-  /** Works on the order of these clocks. */
-  public JoinSolver(ClusterClocks clusters) {
-    this.order = clusters.order();
-    this.clusters = clusters;
+  public JoinSolver(EventOrder order, RunIndexes indexes) {
+    this.order = order;
+    this.indexes = indexes;
+    this.clusters = indexes.clusters();
     this.ticks = new TickIndex(order);
-    this.indexes = new RunIndexes(order.trace());
   }
 
   /** Looks at all consistent cuts. */
@@ -129,8 +124,8 @@ public final class JoinSolver {
       }
 
       CutBounds bounds =
-          new CutBounds(clusters, ticks, range.get().least(), range.get().greatest(), meter);
-      JoinContext context = new JoinContext(clusters, indexes, columns, bounds, meter);
+          new CutBounds(order, clusters, ticks, range.get().least(), range.get().greatest(), meter);
+      JoinContext context = new JoinContext(order, indexes, columns, bounds, meter);
       return resultOf(new JoinExecution(alternative, modality, context));
     } catch (OutOfSteps _) {
       return new JoinResult.Unfinished();

@@ -9,6 +9,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  * short where the two are close in time.
  */
 public final class BackwardWalk {
+  /** The timeline costs two passes over the run, which a few walks do not repay. */
+  private static final int EVENTS_PER_VISIT = 16;
+
   private final EventOrder order;
   private final Events events;
   private final int[] ranks;
@@ -19,6 +22,7 @@ public final class BackwardWalk {
   private final int[] scanned;
   private final IntArrayList queue = new IntArrayList();
   private long visited;
+  private Timeline timeline;
 
   public BackwardWalk(EventOrder order) {
     this.order = order;
@@ -33,6 +37,11 @@ public final class BackwardWalk {
     return visited;
   }
 
+  /** Quick, and true only if {@link #needs} is. */
+  boolean surelyNeeds(int start, int goal) {
+    return timeline != null && timeline.until(goal) < timeline.since(start);
+  }
+
   /** Whether every cut that has the one event has the goal. Both are open. */
   public boolean needs(int start, int goal) {
     for (int i = 0; i < queue.size(); i++) {
@@ -41,14 +50,16 @@ public final class BackwardWalk {
     }
     queue.clear();
     reach(start);
-    Timeline timeline = order.timeline();
     int goalProcess = events.processOf(goal);
     for (int head = 0; head < queue.size() && reached[goalProcess] <= goal; head++) {
+      if (timeline == null && visited >= events.count() / EVENTS_PER_VISIT) {
+        timeline = order.timeline();
+      }
       int process = queue.getInt(head);
       int floor = Math.max(scanned[process], events.first(process));
       scanned[process] = reached[process];
       for (int event = reached[process] - 1;
-          event >= floor && reached[goalProcess] <= goal && mayFollow(timeline, event, goal);
+          event >= floor && reached[goalProcess] <= goal && mayFollow(event, goal);
           event--) {
         visit(event);
       }
@@ -56,10 +67,11 @@ public final class BackwardWalk {
     return reached[goalProcess] > goal;
   }
 
-  private boolean mayFollow(Timeline timeline, int event, int goal) {
+  private boolean mayFollow(int event, int goal) {
     return ranks[event] >= ranks[goal]
-        && timeline.since(event) >= timeline.since(goal)
-        && timeline.until(event) >= timeline.until(goal);
+        && (timeline == null
+            || timeline.since(event) >= timeline.since(goal)
+                && timeline.until(event) >= timeline.until(goal));
   }
 
   private void visit(int event) {

@@ -1,6 +1,7 @@
 package io.cutcheck.detect.order;
 
 import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,23 +16,24 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 public final class ClusterClocks {
   private static final int NONE = -1;
 
-  private final EventOrder order;
+  private final Trace trace;
   private final List<int[]> clusters = new ArrayList<>();
   private final int[] clusterOf;
   private final int[] positions;
   private final AtomicReferenceArray<GroupClocks> clocks;
 
-  public ClusterClocks(EventOrder order) {
-    this.order = order;
-    this.clusterOf = new int[order.events().processCount()];
+  /** They hold for any order that has the run's messages, and so under any skew. */
+  public ClusterClocks(Trace trace) {
+    this.trace = trace;
+    this.clusterOf = new int[trace.processNames().size() + 1]; // the last is for a skew's ticks
     this.positions = new int[clusterOf.length];
     Arrays.fill(clusterOf, NONE);
     long entries = 0;
     for (int[] members :
-        ProcessClusters.of(order.trace()).stream()
+        ProcessClusters.of(trace).stream()
             .sorted(Comparator.comparingInt(it -> it.length))
             .toList()) {
-      entries += GroupClocks.sizeOf(order.events(), members);
+      entries += GroupClocks.sizeOf(trace.events(), members);
       if (entries <= EngineLimits.CLUSTER_CLOCK_ENTRIES) {
         for (int position = 0; position < members.length; position++) {
           clusterOf[members[position]] = clusters.size();
@@ -50,7 +52,7 @@ public final class ClusterClocks {
       return null;
     }
     if (clocks.get(cluster) == null) {
-      clocks.compareAndSet(cluster, null, new GroupClocks(order, clusters.get(cluster)));
+      clocks.compareAndSet(cluster, null, new GroupClocks(trace, clusters.get(cluster)));
     }
     return clocks.get(cluster);
   }
@@ -60,7 +62,7 @@ public final class ClusterClocks {
     int cluster = clusterOf[members[0]];
     return cluster != NONE && Arrays.equals(members, clusters.get(cluster))
         ? clocksOf(members[0])
-        : new GroupClocks(order, members);
+        : new GroupClocks(trace, members);
   }
 
   /** The process's place in its cluster. */
@@ -89,9 +91,5 @@ public final class ClusterClocks {
   /** The clusters that have clocks. Only read them. */
   public List<int[]> clusters() {
     return clusters;
-  }
-
-  public EventOrder order() {
-    return order;
   }
 }

@@ -1,6 +1,7 @@
 package io.cutcheck.detect.order;
 
 import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Trace;
 import java.util.Arrays;
 
 /**
@@ -20,8 +21,8 @@ public final class GroupClocks {
   /** Likewise, the greatest. */
   private final int[][] greatest;
 
-  GroupClocks(EventOrder order, int[] members) {
-    this.events = order.events();
+  GroupClocks(Trace trace, int[] members) {
+    this.events = trace.events();
     this.members = members;
     this.least = new int[members.length][];
     this.greatest = new int[members.length][];
@@ -34,7 +35,7 @@ public final class GroupClocks {
     for (int member = 0; member < members.length; member++) {
       position[members[member]] = member;
     }
-    sweepForward(order, position);
+    sweepForward(Edges.toSends(trace.messages()), position);
     invert();
   }
 
@@ -54,43 +55,47 @@ public final class GroupClocks {
   }
 
   /** Advances each member until it waits for a send that has no clock yet, round after round. */
-  private void sweepForward(EventOrder order, int[] position) {
+  private void sweepForward(Edges needs, int[] position) {
     int[] done = new int[members.length];
     for (boolean moved = true; moved; ) {
       moved = false;
       for (int member = 0; member < members.length; member++) {
-        while (done[member] < events.countOf(members[member])
-            && stamp(order.needs(), position, done, member)) {
-          done[member]++;
-          moved = true;
-        }
+        int before = done[member];
+        advance(needs, position, done, member);
+        moved |= done[member] > before;
       }
     }
   }
 
-  private boolean stamp(Edges needs, int[] position, int[] done, int member) {
+  private void advance(Edges needs, int[] position, int[] done, int member) {
     int width = members.length;
     int[] clocks = least[member];
-    int row = (done[member] + 1) * width;
-    for (int other = row; other < row + width; other++) {
-      clocks[other] = clocks[other - width];
-    }
-    int event = events.first(members[member]) + done[member];
-    for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
-      int send = needs.target(edge);
-      int sender = position[events.processOf(send)];
-      if (sender >= 0) {
-        int state = send - events.first(members[sender]) + 1;
-        if (state > done[sender]) {
-          return false;
-        }
-        for (int other = 0; other < width; other++) {
-          clocks[row + other] = Math.max(clocks[row + other], least(sender, state, other));
+    int first = events.first(members[member]);
+    for (int state = done[member] + 1; state * width < clocks.length; done[member] = state++) {
+      int row = state * width;
+      int knownRow = row - width;
+      for (int edge = needs.first(first + state - 1); edge < needs.first(first + state); edge++) {
+        int sender = position[events.processOf(needs.target(edge))];
+        if (sender >= 0) {
+          int sent = needs.target(edge) - events.first(members[sender]) + 1;
+          if (sent > done[sender]) {
+            return;
+          }
+          merge(clocks, row, knownRow, least[sender], sent * width);
+          knownRow = row;
         }
       }
+      if (knownRow < row) {
+        merge(clocks, row, knownRow, clocks, knownRow);
+      }
+      clocks[row + member] = state;
     }
-    clocks[row + member] = done[member] + 1;
-    return true;
+  }
+
+  private void merge(int[] own, int row, int knownRow, int[] other, int otherRow) {
+    for (int member = 0; member < members.length; member++) {
+      own[row + member] = Math.max(own[knownRow + member], other[otherRow + member]);
+    }
   }
 
   /** Another may go on for as long as it knows of no later state of the member. */

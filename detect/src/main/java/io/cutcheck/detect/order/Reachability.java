@@ -12,7 +12,6 @@ import io.cutcheck.trace.Events;
 public final class Reachability {
   private static final int STEPS_PER_VISIT = 4;
 
-  private final EventOrder order;
   private final Events events;
   private final int[] ranks;
   private final ClusterClocks clusters;
@@ -24,7 +23,6 @@ public final class Reachability {
   private final long[] visited;
 
   public Reachability(EventOrder order, ClusterClocks clusters, Meter meter) {
-    this.order = order;
     this.events = order.events();
     this.ranks = order.ranks();
     this.clusters = clusters;
@@ -47,8 +45,7 @@ public final class Reachability {
     if (ranks[earlier] > ranks[later]) {
       return false;
     }
-    Timeline timeline = order.timeline();
-    return timeline.until(earlier) < timeline.since(later)
+    return walk.surelyNeeds(later, earlier)
         || clusters.leastBeside(laterProcess, laterState, process) >= state
         || search(process, state, laterProcess, laterState);
   }

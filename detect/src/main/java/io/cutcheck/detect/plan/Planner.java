@@ -1,5 +1,6 @@
 package io.cutcheck.detect.plan;
 
+import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Query;
@@ -20,7 +21,8 @@ public final class Planner {
   private final List<RuleEntry<?>> table;
   private final Map<Class<?>, Object> shared = new ConcurrentHashMap<>();
 
-  public Planner(EventOrder whole, List<RuleEntry<?>> table) {
+  public Planner(EventOrder whole, RunIndexes indexes, List<RuleEntry<?>> table) {
+    shared.put(RunIndexes.class, indexes);
     this.order = whole;
     this.table = table;
   }

@@ -9,6 +9,7 @@ import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.Normaliser;
 import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.join.JoinSolver;
+import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
@@ -68,12 +69,16 @@ public final class PlanningContext {
     return type.cast(shared.get(type));
   }
 
+  public RunIndexes indexes() {
+    return (RunIndexes) shared.get(RunIndexes.class);
+  }
+
   public ClusterClocks clusterClocks() {
-    return shared(ClusterClocks.class, () -> new ClusterClocks(whole));
+    return indexes().clusters();
   }
 
   public JoinSolver joins() {
-    return shared(JoinSolver.class, () -> new JoinSolver(clusterClocks()));
+    return shared(JoinSolver.class, () -> new JoinSolver(whole, indexes()));
   }
 
   /** All cuts of the run. */

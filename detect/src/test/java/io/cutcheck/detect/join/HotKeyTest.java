@@ -2,6 +2,7 @@ package io.cutcheck.detect.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.meter.Meter;
@@ -63,7 +64,7 @@ class HotKeyTest {
 
   private static JoinResult solve(String predicate, Trace trace, Meter meter) {
     var parsed = Queries.parse("possibly " + predicate.replace('\'', '"')).predicate();
-    return new JoinSolver(EventOrder.of(trace))
+    return new JoinSolver(EventOrder.of(trace), new RunIndexes(trace))
         .solve(JoinQuery.of(parsed, trace).orElseThrow(), meter);
   }
 

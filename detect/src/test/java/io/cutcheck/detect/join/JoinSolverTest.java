@@ -2,6 +2,7 @@ package io.cutcheck.detect.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
@@ -83,7 +84,7 @@ class JoinSolverTest {
               RandomRun run = runs.apply(seed);
               Trace trace = run.trace();
               BruteForce truth = new BruteForce(trace);
-              JoinSolver solver = new JoinSolver(EventOrder.of(trace));
+              JoinSolver solver = new JoinSolver(EventOrder.of(trace), new RunIndexes(trace));
               Supplier<String> texts = queries.apply(seed);
               for (int i = 0; i < QUERIES_PER_RUN; i++) {
                 Query query = Queries.parse(texts.get().replaceFirst("^definitely", "possibly"));

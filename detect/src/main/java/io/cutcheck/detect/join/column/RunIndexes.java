@@ -1,5 +1,6 @@
 package io.cutcheck.detect.join.column;
 
+import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
@@ -11,8 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
- * What all joins on one run share, made when first needed. It is charged to no question, so no
- * verdict depends on which came first. Safe to share between threads.
+ * What all joins on one run share, under any skew, made when first needed. It is charged to no
+ * question, so no verdict depends on which came first. Safe to share between threads.
  */
 public final class RunIndexes {
   private final Trace trace;
@@ -21,6 +22,7 @@ public final class RunIndexes {
   private final Map<List<MapVariable>, int[]> keyNumbers = new ConcurrentHashMap<>();
   private final Map<Field, Optional<FieldIndex>> fields = new ConcurrentHashMap<>();
   private volatile Boolean timestampsNeverFall;
+  private ClusterClocks clusters;
 
   public RunIndexes(Trace trace) {
     this.trace = trace;
@@ -35,6 +37,13 @@ public final class RunIndexes {
   /** The position of each process's state 0, and then the number of positions. Only read it. */
   public int[] origins() {
     return origins;
+  }
+
+  public synchronized ClusterClocks clusters() {
+    if (clusters == null) {
+      clusters = new ClusterClocks(trace);
+    }
+    return clusters;
   }
 
   public EntryIndex entriesOf(MapVariable map) {

@@ -13,7 +13,10 @@ public final class StepColumn {
   private final Steps steps;
   private final RankedBitSet.Numbering changes;
 
-  private StepColumn(int[] origins, Steps steps, RankedBitSet.Numbering changes) {
+  private final boolean[] falls;
+
+  private StepColumn(int[] origins, Steps steps, RankedBitSet.Numbering changes, boolean[] falls) {
+    this.falls = falls;
     this.origins = origins;
     this.steps = steps;
     this.changes = changes;
@@ -25,6 +28,11 @@ public final class StepColumn {
 
   public boolean isConstantInEachProcess() {
     return steps.size() == origins.length - 1;
+  }
+
+  /** Whether the value ever falls from one state of the process to the next. */
+  public boolean falls(int process) {
+    return falls[process];
   }
 
   /** The position of the process's state 0. */
@@ -54,6 +62,7 @@ public final class StepColumn {
   static final class Builder {
     private final int[] origins;
     private final RankedBitSet changes;
+    private final boolean[] falls;
     private int[] starts;
     private long[] values;
     private int size;
@@ -62,6 +71,7 @@ public final class StepColumn {
     Builder(int[] origins, int expectedSteps) {
       this.origins = origins;
       this.changes = new RankedBitSet(origins[origins.length - 1]);
+      this.falls = new boolean[origins.length];
       this.starts = new int[expectedSteps + origins.length];
       this.values = new long[starts.length];
     }
@@ -71,6 +81,8 @@ public final class StepColumn {
         nextProcess++;
       } else if (value == values[size - 1]) {
         return;
+      } else {
+        falls[nextProcess - 1] |= value < values[size - 1];
       }
       if (size + 1 == starts.length) {
         starts = Arrays.copyOf(starts, 2 * starts.length);
@@ -83,7 +95,7 @@ public final class StepColumn {
 
     StepColumn build() {
       starts[size] = origins[origins.length - 1];
-      return new StepColumn(origins, new Steps(starts, values, size), changes.numbering());
+      return new StepColumn(origins, new Steps(starts, values, size), changes.numbering(), falls);
     }
   }
 }

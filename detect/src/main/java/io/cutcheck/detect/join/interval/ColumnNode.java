@@ -44,9 +44,9 @@ public final class ColumnNode extends Node {
     for (int row = 0; row < size; row++) {
       int first = column.stepAt(process[row], from[row]);
       int last = column.stepAt(process[row], to[row]);
-      if (first == last) {
+      if (!column.falls(process[row]) || first == last) {
         low[row] = steps.value(first);
-        high[row] = low[row];
+        high[row] = steps.value(last);
       } else {
         steps.bound(first, last, low, high, row);
       }

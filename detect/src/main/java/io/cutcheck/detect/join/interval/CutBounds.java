@@ -18,7 +18,10 @@ import java.util.Arrays;
  * and may hold more.
  */
 public final class CutBounds {
-  /** Clocks cost a pass over their cluster, which a few cases do not repay. */
+  /**
+   * Clocks cost a pass over their cluster, and ticks two over the run, which a few cases do not
+   * repay.
+   */
   private static final int EVENTS_PER_REQUEST = 128;
 
   private static final int STEPS_PER_SEARCH = 8;
@@ -35,6 +38,7 @@ public final class CutBounds {
   private final GroupClocks[] clocks;
 
   private final int[] requests;
+  private long requestsForTicks;
 
   /** By row, after {@link #findTicks}: every cut of the case has a tick in this range. */
   public final int[] firstTick = new int[Batch.CAPACITY];
@@ -45,8 +49,13 @@ public final class CutBounds {
 
   /** Both bounds must be consistent cuts of the order. */
   public CutBounds(
-      ClusterClocks clusters, TickIndex ticks, int[] least, int[] greatest, Meter meter) {
-    this.order = clusters.order();
+      EventOrder order,
+      ClusterClocks clusters,
+      TickIndex ticks,
+      int[] least,
+      int[] greatest,
+      Meter meter) {
+    this.order = order;
     this.events = order.events();
     this.clusters = clusters;
     this.meter = meter;
@@ -91,10 +100,12 @@ public final class CutBounds {
     int size = batch.size();
     allStates(process, from, to, size);
     if (!singleCut) {
+      boolean byClocks = true;
       for (int window : batch.windows()) {
-        narrowByWindow(batch, window, process, from, to, true);
+        byClocks &= narrowByWindow(batch, window, process, from, to, true);
       }
-      if (findTicks(batch)) {
+      // Within a cluster the ticks add little, unless they follow the wall clocks.
+      if ((!byClocks || order.trace().ticked().isPresent()) && findTicks(batch)) {
         narrowByTicks(process, from, to, size);
       }
       for (int row = 0; row < size; row++) {
@@ -103,10 +114,14 @@ public final class CutBounds {
     }
   }
 
-  /** Narrows ranges by a window on the same process, or by the order. They may end up empty. */
-  public void narrowByWindow(
+  /**
+   * Narrows ranges by a window on the same process, or by the order. They may end up empty. True if
+   * all were on the window's own process or in its cluster.
+   */
+  public boolean narrowByWindow(
       Batch batch, int window, int[] process, int[] from, int[] to, boolean byOrder) {
     meter.charge(batch.size());
+    boolean byClocks = true;
     int[] other = batch.column(window);
     int[] otherFrom = batch.column(window + 1);
     int[] otherTo = batch.column(window + 2);
@@ -122,12 +137,15 @@ public final class CutBounds {
         int place = clusters.positionOf(process[row]);
         from[row] = Math.max(from[row], group.least(member, otherFrom[row], place));
         to[row] = Math.min(to[row], group.greatest(member, otherTo[row], place));
-      } else if (byOrder && otherFrom[row] > 0) {
-        from[row] =
-            Math.max(
-                from[row], stateHeardOf(process[row], events.event(other[row], otherFrom[row])));
+      } else if (byOrder) {
+        byClocks = false;
+        if (otherFrom[row] > 0) {
+          int heard = stateHeardOf(process[row], events.event(other[row], otherFrom[row]));
+          from[row] = Math.max(from[row], heard);
+        }
       }
     }
+    return byClocks;
   }
 
   /** A state often begins with a message from the very process that a condition asks about. */
@@ -147,6 +165,12 @@ public final class CutBounds {
       clocks[process] = clusters.clocksOf(process);
     }
     return clocks[process] != null;
+  }
+
+  /** Counts these rows as having asked for the timeline, and says whether enough have. */
+  public boolean repaysTicks(int rows) {
+    requestsForTicks += rows;
+    return requestsForTicks > events.count() / EVENTS_PER_REQUEST;
   }
 
   /** Fills {@link #firstTick} and {@link #lastTick}. False if no window says anything. */

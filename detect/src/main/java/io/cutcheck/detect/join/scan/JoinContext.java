@@ -57,14 +57,10 @@ public final class JoinContext {
   private final List<Window> windows = new ArrayList<>();
 
   public JoinContext(
-      ClusterClocks clusters,
-      RunIndexes indexes,
-      ColumnStore columns,
-      CutBounds bounds,
-      Meter meter) {
-    this.order = clusters.order();
+      EventOrder order, RunIndexes indexes, ColumnStore columns, CutBounds bounds, Meter meter) {
+    this.order = order;
     this.trace = order.trace();
-    this.clusters = clusters;
+    this.clusters = indexes.clusters();
     this.indexes = indexes;
     this.codes = columns.codes();
     this.columns = columns;

@@ -32,7 +32,7 @@ final class Narrowing implements Stage {
     withoutOrder(batch);
     if (batch.windows().length > 1) {
       byWindows(batch, true);
-      if (filter.apply(batch) && bounds.findTicks(batch)) {
+      if (filter.apply(batch) && bounds.repaysTicks(batch.size()) && bounds.findTicks(batch)) {
         byTicks(batch);
       }
     }

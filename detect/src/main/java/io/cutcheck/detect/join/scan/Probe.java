@@ -65,12 +65,25 @@ final class Probe implements Stage {
     if (table.size() == 0) {
       return;
     }
+    if (keys.isEmpty() && batch.size() == 1 && pairs == 0 && scope.isOutermost()) {
+      scanAll(batch);
+      return;
+    }
     keys.forEach(key -> key.evaluate(batch));
     if (keySplitting != null && select(Batch.ALL_ROWS, batch.size(), false) > 0) {
       keySplitting.push(batch);
     } else {
       lookUp(batch, Batch.ALL_ROWS, batch.size());
     }
+  }
+
+  /** A join's first table meets a single case once, and needs no index. */
+  private void scanAll(Batch batch) {
+    pairs = table.size();
+    for (int row = 0; row < table.size(); row++) {
+      pairing.add(batch, 0, row);
+    }
+    pairing.flush(batch);
   }
 
   /** Selects those of the rows whose keys are all single, or else the others. */

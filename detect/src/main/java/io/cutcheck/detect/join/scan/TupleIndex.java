@@ -16,6 +16,7 @@ import java.util.List;
 final class TupleIndex {
   static final int ABSENT = -1;
   private static final int NEAR_TRIES = 4;
+  private static final long[][] ZEROS = {new long[Batch.CAPACITY]};
 
   private final long[][] own;
   private final int width;
@@ -26,23 +27,28 @@ final class TupleIndex {
   /** The number of a tuple plus 1, or 0. At most half are taken. */
   private int[] places;
 
-  /** The tuples, one after another. */
+  /** The tuples, one after another, after a blank one for the places that are free. */
   private long[] values;
 
   private int size;
   private final long[] hashes = new long[Batch.CAPACITY];
+  private final long[] differences = new long[Batch.CAPACITY];
 
   /** The estimates are of how many tuples there will be, and how many first values. */
   TupleIndex(List<Node> nodes, int tuples, int firstValues) {
     this.own = columnsOf(nodes);
     this.width = own.length;
-    this.places = new int[HashCommon.nextPowerOfTwo(2 * tuples + 2)];
+    this.places = new int[HashCommon.nextPowerOfTwo(3 * tuples + 2)];
     this.spread =
         width > 1 ? Integer.highestOneBit(places.length / Math.max(1, firstValues) | 1) : 1;
-    this.values = new long[(tuples + 1) * width];
+    this.values = new long[(tuples + tuples / 2 + 1) * width];
   }
 
+  /** The empty tuple counts as a 0. */
   private static long[][] columnsOf(List<Node> nodes) {
+    if (nodes.isEmpty()) {
+      return ZEROS;
+    }
     long[][] columns = new long[nodes.size()][];
     for (int part = 0; part < columns.length; part++) {
       columns[part] = nodes.get(part).low;
@@ -59,7 +65,7 @@ final class TupleIndex {
     if (2 * (size + count) > places.length) {
       grow(HashCommon.nextPowerOfTwo(2 * (size + count)));
     }
-    values = LongArrays.grow(values, (size + count) * width);
+    values = LongArrays.grow(values, (size + count + 1) * width);
     lookUp(own, rows, count, found, true);
   }
 
@@ -68,70 +74,81 @@ final class TupleIndex {
     lookUp(columnsOf(others), rows, count, found, false);
   }
 
+  /** Each loop's reads don't wait for each other, so their misses of the cache overlap. */
   private void lookUp(long[][] columns, int[] rows, int count, int[] found, boolean adding) {
     Arrays.fill(hashes, 0, count, 0);
-    for (long[] column : columns) {
+    for (int part = 1; part < width; part++) {
+      long[] column = columns[part];
       for (int i = 0; i < count; i++) {
         hashes[i] = HashCommon.mix(hashes[i] + column[rows[i]]);
       }
     }
-    // These reads don't wait for each other, so the processor overlaps their misses of the cache.
-    long[] first = width == 0 ? hashes : columns[0];
+    long[] first = columns[0];
     for (int i = 0; i < count; i++) {
-      found[i] = places[placeOf(width == 0 ? 0 : first[rows[i]], hashes[i], 0)] - 1;
+      found[i] = places[nearPlace(first[rows[i]], hashes[i])] - 1;
+    }
+    Arrays.fill(differences, 0, count, 0);
+    for (int part = 0; part < width; part++) {
+      long[] column = columns[part];
+      for (int i = 0; i < count; i++) {
+        differences[i] |= values[(found[i] + 1) * width + part] ^ column[rows[i]];
+      }
     }
     for (int i = 0; i < count; i++) {
-      if (found[i] == ABSENT ? adding : !matches(found[i], columns, rows[i])) {
+      if (found[i] == ABSENT ? adding : differences[i] != 0) {
         found[i] = search(hashes[i], columns, rows[i], adding);
       }
     }
   }
 
+  /** The hash is that of the values after the first. */
+  private int nearPlace(long first, long hash) {
+    return (int) first * spread + ((int) hash & spread - 1) & places.length - 1;
+  }
+
   private int placeOf(long first, long hash, int tries) {
-    int near = (int) first * spread + ((int) hash & spread - 1);
-    int stride = tries < NEAR_TRIES ? 1 : (int) (hash >>> Integer.SIZE) | 1;
-    return near + tries * stride & places.length - 1;
+    int stride = tries < NEAR_TRIES ? 1 : (int) HashCommon.mix(hash + first) | 1;
+    return nearPlace(first, hash) + tries * stride & places.length - 1;
   }
 
   private int search(long hash, long[][] columns, int row, boolean adding) {
-    long first = width == 0 ? 0 : columns[0][row];
-    int place = placeOf(first, hash, 0);
+    long first = columns[0][row];
+    int place = nearPlace(first, hash);
     for (int tries = 1; places[place] != 0; place = placeOf(first, hash, tries++)) {
-      if (matches(places[place] - 1, columns, row)) {
+      if (matches(places[place], columns, row)) {
         return places[place] - 1;
       }
     }
     if (!adding) {
       return ABSENT;
     }
+    places[place] = ++size;
     for (int part = 0; part < width; part++) {
       values[size * width + part] = columns[part][row];
     }
-    places[place] = ++size;
     return size - 1;
   }
 
-  private boolean matches(int number, long[][] columns, int row) {
+  private boolean matches(int tuple, long[][] columns, int row) {
     long difference = 0;
     for (int part = 0; part < width; part++) {
-      difference |= values[number * width + part] ^ columns[part][row];
+      difference |= values[tuple * width + part] ^ columns[part][row];
     }
     return difference == 0;
   }
 
   private void grow(int capacity) {
     places = new int[capacity];
-    for (int number = 0; number < size; number++) {
+    for (int tuple = 1; tuple <= size; tuple++) {
       long hash = 0;
-      for (int part = 0; part < width; part++) {
-        hash = HashCommon.mix(hash + values[number * width + part]);
+      for (int part = 1; part < width; part++) {
+        hash = HashCommon.mix(hash + values[tuple * width + part]);
       }
-      long first = width == 0 ? 0 : values[number * width];
       int tries = 0;
-      while (places[placeOf(first, hash, tries)] != 0) {
+      while (places[placeOf(values[tuple * width], hash, tries)] != 0) {
         tries++;
       }
-      places[placeOf(first, hash, tries)] = number + 1;
+      places[placeOf(values[tuple * width], hash, tries)] = tuple;
     }
   }
 }

@@ -19,7 +19,7 @@ public final class JoinScheduleRule implements Rule<JoinGoal> {
       return Optional.empty();
     }
     context.chargePasses(goal.order(), 3);
-    JoinSolver alongSchedule = new JoinSolver(goal.order().ofItsSchedule());
+    JoinSolver alongSchedule = new JoinSolver(goal.order().ofItsSchedule(), context.indexes());
     return alongSchedule.solve(goal.query(), context.meter()) instanceof JoinResult.NoMatch
         ? Optional.of(Conclusion.avoided(goal.order()::schedule))
         : Optional.empty();
