@@ -44,7 +44,7 @@ class ThresholdsTest {
           join held; join never_held | possibly max(p.up for p in procs) == min(p.x for p in procs if p.a) + #
           join held; join never_held | possibly min(p.x for p in procs if p.b) + 4 >= # - max(-p.up for p in procs if p.a)
           join held; join never_held | possibly sum(p.x for p in procs) > 3 and any(p.up > q.x + # for p, q in pairs(procs))
-          join held; join never_held | possibly count(p.up > q.x + 1 for p, q in pairs(procs)) >= # - 2
+          join held; join never_held | possibly count(p.up > q.x + # for p, q in pairs(procs)) >= 2
           local held | possibly any(m.credits > # and any(n.credits >= m.credits for n in inflight) for m in inflight) or proc("n0").x == #
           sum held | possibly any(sum(q.x for q in procs if q.role == p.role) > # for p in procs)
           blend never_held | possibly count(p.lease for p in procs) * sum(m.credits for m in inflight) > 2 * #
