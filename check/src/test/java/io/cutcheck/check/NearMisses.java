@@ -207,7 +207,7 @@ final class NearMisses {
   private Proof anyShortProof(int processes) {
     return Proof.of(
         switch (random.nextInt(8)) {
-          case 0 -> Derivation.INVARIANT;
+          case 0 -> new Derivation.Induction(Derivation.BOUNDS);
           case 1 -> Derivation.JOIN_AS_WRITTEN;
           case 2 -> Derivation.BOUNDS;
           case 3 -> new Derivation.Factoring(Derivation.BOUNDS);

@@ -18,7 +18,6 @@ import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Gap;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.verify.ground.GroundingCache;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.MeteredCache;
@@ -49,7 +48,6 @@ public final class Verifier {
 
   private final Run run;
   private final JoinChecker joins;
-  private final GroundingCache groundings;
   private final MeteredCache<ClockSkew, GroundChecker> bySkew = new MeteredCache<>(2);
   private final long steps;
   private final long freeSteps;
@@ -64,7 +62,6 @@ public final class Verifier {
   Verifier(Run run, long steps) {
     this.run = run;
     this.joins = new JoinChecker(run);
-    this.groundings = new GroundingCache(joins.columns());
     this.steps = Math.min(steps, Long.MAX_VALUE / 8);
     this.freeSteps =
         Math.min(steps, CheckerLimits.FREE_STEPS)
@@ -205,7 +202,9 @@ public final class Verifier {
             Meter.unlimited(),
             _ ->
                 new GroundChecker(
-                    joins.clocks().order(skew), groundings, CheckerLimits.SEARCH_FACTOR * steps));
+                    joins.clocks().order(skew),
+                    joins.columns(),
+                    CheckerLimits.SEARCH_FACTOR * steps));
     return new VerdictCheck(
             run, joins, ground, UnsetKeys.resolved(question, run), proof, freeSteps + steps, meter)
         .of(outcome);

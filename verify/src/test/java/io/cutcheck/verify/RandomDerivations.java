@@ -9,14 +9,12 @@ import io.cutcheck.query.proof.Staircase;
 import io.cutcheck.query.proof.SumBound;
 import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.ground.Grounding;
-import io.cutcheck.verify.ground.GroundingCache;
 import io.cutcheck.verify.order.RunClocks;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Sum;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
-import io.cutcheck.verify.term.TermBuilder;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Random;
@@ -38,12 +36,7 @@ final class RandomDerivations {
     var order = new RunClocks(run).order(ClockSkew.UNBOUNDED);
     Meter meter = Meter.unlimited();
     addSums(
-        Grounding.of(
-            query.predicate(),
-            order,
-            new GroundingCache(new RunColumns(run)),
-            new TermBuilder(meter),
-            meter),
+        Grounding.of(query.predicate(), false, order, new RunColumns(run), meter),
         new LinearForms(run, meter));
   }
 
@@ -63,7 +56,7 @@ final class RandomDerivations {
     int process = random.nextInt(run.processes());
     return switch (random.nextInt(depth == 0 ? 4 : 14)) {
       case 0 -> Derivation.BOUNDS;
-      case 1 -> Derivation.INVARIANT;
+      case 1 -> new Derivation.Induction(Derivation.BOUNDS);
       case 2 -> new Derivation.MutualExclusion(chain);
       case 3 -> new Derivation.DirectMessages(process);
       case 4 -> new Derivation.TimeSplit(chain, several(chain.length + 1, () -> next(depth - 1)));

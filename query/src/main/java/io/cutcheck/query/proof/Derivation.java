@@ -18,7 +18,6 @@ import java.util.List;
 public sealed interface Derivation {
   Derivation BOUNDS = new Bounds();
   Derivation ELIMINATION = new Elimination();
-  Derivation INVARIANT = new Invariant();
   Derivation END_OF_RUN = new EndOfRun();
   Derivation JOIN_AS_WRITTEN = new Join(JoinPlan.AS_WRITTEN);
 
@@ -94,9 +93,6 @@ public sealed interface Derivation {
    * law all amounts are 0. The rest may also be a step for every schedule.
    */
   record Induction(Derivation rest) implements Derivation {}
-
-  /** The predicate is false at the empty cut, and no event can make one of its disjuncts true. */
-  record Invariant() implements Derivation {}
 
   /** The steps that show that every schedule passes a cut at which the predicate is true. */
   sealed interface Unavoidable extends Derivation {}

@@ -39,14 +39,6 @@ final class ReadBuilder {
     }
   }
 
-  /** Gives an integer, or the code of a text, the number that it has as a key of the map. */
-  private record KeyLookup(MapVariable map, boolean isText) implements LongUnaryOperator {
-    @Override
-    public long applyAsLong(long value) {
-      return isText ? map.keyOfCode(value) : map.keyOfInteger(value);
-    }
-  }
-
   ReadBuilder(RunColumns columns, Meter meter) {
     this.run = columns.run();
     this.columns = columns;

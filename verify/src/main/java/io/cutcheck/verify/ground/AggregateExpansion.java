@@ -1,113 +1,211 @@
 package io.cutcheck.verify.ground;
 
-import io.cutcheck.query.Expr;
-import io.cutcheck.query.Expr.Fold;
-import io.cutcheck.verify.ground.AggregateTerms.Tuple;
-import io.cutcheck.verify.ground.Bindings.State;
-import io.cutcheck.verify.ground.DomainMembers.Member;
-import io.cutcheck.verify.ground.LoopPlan.Loop;
+import io.cutcheck.verify.formula.JoinFormula;
+import io.cutcheck.verify.formula.JoinFormula.Aggregate;
+import io.cutcheck.verify.formula.JoinFormula.Attribute;
+import io.cutcheck.verify.formula.JoinFormula.Fold;
+import io.cutcheck.verify.formula.JoinFormula.Read;
+import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
+import io.cutcheck.verify.term.GroundTerm.Part;
+import io.cutcheck.verify.term.GroundTerm.Traffic;
 import io.cutcheck.verify.term.Operation.Basic;
 import io.cutcheck.verify.term.TermBuilder;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 
-/** Runs the loops of one aggregate, and folds the tuples that can match at some cut into a term. */
+/**
+ * Writes out one aggregate: nested loops, one for each name, with each conjunct tested as early as
+ * it can be. The tuples that can match at some cut are folded into a term.
+ */
 final class AggregateExpansion {
   private final Grounding grounding;
   private final TermBuilder terms;
-  private final Expr.Aggregate aggregate;
-  private final LoopPlan plan;
-  private final boolean isRunningTotal;
-  private final boolean isExpandedOnce;
+  private final Fold fold;
 
-  /** Whether the body is neither among the conditions nor in the counts. */
-  private final boolean hasValue;
+  /** The conjuncts that use none of the aggregate's names. */
+  private final Template[] first;
 
-  /** By loop, its members for each state that they are taken from, or for null. */
-  private final List<Map<State, MemberLookup>> indexes = new ArrayList<>();
+  private final List<Loop> loops = new ArrayList<>();
+  private final Template value;
 
-  AggregateExpansion(Grounding grounding, Expr.Aggregate aggregate) {
+  private interface TupleSink {
+    /**
+     * @param count how often the tuple is in the domains at the cut
+     * @param selected whether it meets the conjuncts
+     * @return whether to go on
+     */
+    boolean accept(GroundTerm count, GroundTerm selected);
+  }
+
+  static Template of(Grounding grounding, Aggregate aggregate, Set<Name> scope) {
+    grounding.names.enter(aggregate);
+    if (RunningTotal.suits(aggregate)) {
+      return new RunningTotal(grounding, aggregate);
+    }
+    var expansion = new AggregateExpansion(grounding, RunningTotal.innermost(aggregate), scope);
+    return switch (aggregate.fold()) {
+      case SUM -> grounding.sum(expansion::addTo);
+      case ANY -> expansion::any;
+      case MIN, MAX -> expansion::extreme;
+    };
+  }
+
+  private AggregateExpansion(Grounding grounding, Aggregate aggregate, Set<Name> outer) {
     this.grounding = grounding;
     this.terms = grounding.terms;
-    this.aggregate = aggregate;
-    this.plan = LoopPlan.of(aggregate);
-    this.hasValue =
-        !LoopPlan.isLogical(aggregate.fold())
-            && aggregate.fold() != Fold.COUNT
-            && !DomainMembers.weighsMessages(aggregate);
-    this.isExpandedOnce = NameUses.of(aggregate).isEmpty();
-    this.isRunningTotal = RunningTotal.suits(aggregate);
-    plan.loops().forEach(_ -> indexes.add(new HashMap<>()));
+    this.fold = aggregate.fold();
+    List<Name> unbound = new ArrayList<>(aggregate.members().names());
+    List<JoinFormula> untested = new ArrayList<>(aggregate.members().conjuncts());
+    Set<Name> scope = new HashSet<>(outer);
+    first = grounding.compileAll(takeReady(untested, unbound), outer);
+    while (!unbound.isEmpty()) {
+      Name name = next(unbound, untested);
+      unbound.remove(name);
+      scope.add(name);
+      List<JoinFormula> ready = takeReady(untested, unbound);
+      loops.add(new Loop(grounding, aggregate, name, ready, Set.copyOf(scope), unbound.isEmpty()));
+    }
+    boolean isWeighed =
+        aggregate.value() instanceof Attribute it && MessageGroups.weighs(aggregate, it.name());
+    value = isWeighed ? () -> Constant.ONE : grounding.compile(aggregate.value(), scope);
   }
 
-  GroundTerm term(Bindings outer) {
-    if (isRunningTotal) {
-      return RunningTotal.of(grounding, aggregate, outer);
-    }
-    var tuples = new AggregateTerms(aggregate.fold(), terms);
-    GroundTerm selected = grounding.all(plan.first(), outer);
+  private static List<JoinFormula> takeReady(List<JoinFormula> untested, List<Name> unbound) {
+    List<JoinFormula> ready =
+        untested.stream().filter(it -> Collections.disjoint(it.names(), unbound)).toList();
+    untested.removeAll(ready);
+    return ready;
+  }
+
+  /**
+   * Any order is right. A name that can be looked up comes first, and then keys, since the
+   * processes that have a key can be looked up.
+   */
+  private static Name next(List<Name> unbound, List<JoinFormula> untested) {
+    return untested.stream()
+        .filter(it -> it instanceof Read read && read.isEntry())
+        .map(it -> it.names().stream().filter(unbound::contains).toList())
+        .filter(missing -> missing.size() == 1)
+        .map(List::getFirst)
+        .findFirst()
+        .or(() -> unbound.stream().filter(Name.Keys.class::isInstance).findFirst())
+        .orElse(unbound.getFirst());
+  }
+
+  private void forEachTuple(TupleSink sink) {
+    GroundTerm selected = grounding.all(Constant.ONE, first);
     if (selected.max() != 0) {
-      expand(0, outer, Constant.ONE, selected, tuples);
-    }
-    return tuples.term();
-  }
-
-  private void expand(
-      int depth, Bindings outer, GroundTerm count, GroundTerm selected, AggregateTerms tuples) {
-    if (depth == plan.loops().size()) {
-      GroundTerm value = hasValue ? grounding.ground(aggregate.body(), outer) : Constant.ONE;
-      if (aggregate.fold() != Fold.SUM || !Constant.ZERO.equals(value)) {
-        tuples.add(new Tuple(count, selected, value));
-      }
-      return;
-    }
-    Loop loop = plan.loops().get(depth);
-    MemberLookup index = index(depth, outer);
-    Bindings.Value partner = loop.partner() == null ? null : outer.get(loop.partner());
-    for (Member member : index.candidates(outer)) {
-      grounding.meter.charge(8);
-      Bindings inner = new Bindings(loop.name(), member.value, outer);
-      GroundTerm joined =
-          member.value.equals(partner) ? Constant.ZERO : grounding.all(loop.joining(), inner);
-      GroundTerm all =
-          joined.max() == 0 ? joined : grounding.all(selected, member.selected, joined);
-      if (all.max() != 0 && !Constant.ZERO.equals(member.count())) {
-        expand(depth + 1, inner, times(count, member.count()), all, tuples);
-      }
+      expand(0, Constant.ONE, selected, sink);
     }
   }
 
-  private MemberLookup index(int depth, Bindings outer) {
-    Loop loop = plan.loops().get(depth);
-    State source = loop.domain().source().map(it -> grounding.states.state(it, outer)).orElse(null);
-    MemberLookup index = indexes.get(depth).get(source);
-    if (index == null) {
-      if (depth == 1 && isExpandedOnce) {
-        indexes.get(depth).clear(); // no earlier source comes again
-      }
-      index =
-          new MemberLookup(
-              grounding,
-              aggregate,
-              loop,
-              depth == plan.loops().size() - 1,
-              DomainMembers.of(grounding, aggregate, loop, source));
-      indexes.get(depth).put(source, index);
+  private boolean expand(int depth, GroundTerm count, GroundTerm selected, TupleSink sink) {
+    if (depth == loops.size()) {
+      return sink.accept(count, selected);
     }
-    return index;
+    Loop loop = loops.get(depth);
+    IntList candidates = loop.candidates();
+    for (int i = 0; i < candidates.size(); i++) {
+      int place = candidates.getInt(i);
+      GroundTerm own = loop.bind(place);
+      GroundTerm all = own.max() == 0 ? own : terms.and(selected, own);
+      GroundTerm often = all.max() == 0 ? all : times(count, loop.count(place));
+      if (!isZero(often) && !expand(depth + 1, often, all, sink)) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  /** For {@code any} and {@code all}, it only matters whether a count is positive. */
+  /** Except in a sum, it only matters whether a count is positive. */
   private GroundTerm times(GroundTerm a, GroundTerm b) {
     if (a == Constant.ONE || b == Constant.ONE) {
       return a == Constant.ONE ? b : a;
     }
-    return LoopPlan.isLogical(aggregate.fold()) || a.isBoolean() && b.isBoolean()
+    return fold != Fold.SUM || a.isBoolean() && b.isBoolean()
         ? terms.and(terms.atLeast(a, 1), terms.atLeast(b, 1))
         : terms.binary(Basic.MULTIPLY, a, b);
+  }
+
+  private GroundTerm isPresent(GroundTerm count, GroundTerm selected) {
+    return terms.and(terms.atLeast(count, 1), selected);
+  }
+
+  private void addTo(long factor, Consumer<Part> addends) {
+    forEachTuple(
+        (count, selected) -> {
+          GroundTerm each = value.term();
+          if (!isZero(each)) {
+            terms.made(0);
+            addends.accept(
+                each instanceof Constant it
+                    ? new Part(
+                        Math.multiplyExact(factor, it.value()),
+                        product(count, selected, Constant.ONE))
+                    : new Part(factor, product(count, selected, each)));
+          }
+          return true;
+        });
+  }
+
+  private GroundTerm product(GroundTerm count, GroundTerm selected, GroundTerm each) {
+    GroundTerm condition = count.isBoolean() ? terms.and(count, selected) : selected;
+    GroundTerm once =
+        each == Constant.ONE ? condition : terms.choice(condition, each, Constant.ZERO);
+    return count.isBoolean() ? once : terms.binary(Basic.MULTIPLY, count, once);
+  }
+
+  /** The messages in flight that match whatever the cut share one count. */
+  private GroundTerm any() {
+    List<Part> certain = new ArrayList<>(0);
+    List<GroundTerm> cases = new ArrayList<>(2);
+    forEachTuple(
+        (count, selected) -> {
+          if (selected.min() == 1 && count instanceof Traffic) {
+            return certain.add(new Part(1, count));
+          }
+          terms.made(0);
+          cases.add(isPresent(count, selected));
+          return cases.getLast().min() == 0;
+        });
+    if (!certain.isEmpty()) {
+      cases.add(terms.atLeast(terms.sum(0, certain), 1));
+    }
+    return cases.isEmpty() ? Constant.ZERO : terms.extreme(true, cases);
+  }
+
+  /** An absent member takes a value that no present one could lose to. */
+  private GroundTerm extreme() {
+    List<GroundTerm> present = new ArrayList<>();
+    List<GroundTerm> values = new ArrayList<>();
+    forEachTuple(
+        (count, selected) -> {
+          terms.made(2);
+          return present.add(isPresent(count, selected)) && values.add(value.term());
+        });
+    if (values.isEmpty()) {
+      return Constant.ZERO;
+    }
+    boolean greatest = fold == Fold.MAX;
+    long absent = greatest ? Long.MAX_VALUE : Long.MIN_VALUE;
+    for (GroundTerm each : values) {
+      absent = greatest ? Math.min(absent, each.min()) : Math.max(absent, each.max());
+    }
+    for (int i = 0; i < values.size(); i++) {
+      values.set(i, terms.choice(present.get(i), values.get(i), new Constant(absent)));
+    }
+    return terms.choice(
+        terms.extreme(true, present), terms.extreme(greatest, values), Constant.ZERO);
+  }
+
+  private static boolean isZero(GroundTerm term) {
+    return term instanceof Constant it && it.value() == 0;
   }
 }

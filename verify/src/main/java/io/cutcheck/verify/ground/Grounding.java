@@ -1,301 +1,250 @@
 package io.cutcheck.verify.ground;
 
 import io.cutcheck.query.Expr;
-import io.cutcheck.query.Expr.MapRef;
-import io.cutcheck.query.Relation;
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.trace.MapVariable;
 import io.cutcheck.verify.column.RunColumns;
-import io.cutcheck.verify.ground.Bindings.Key;
-import io.cutcheck.verify.ground.Bindings.State;
-import io.cutcheck.verify.ground.LoopPlan.Condition;
+import io.cutcheck.verify.formula.FormulaBuilder;
+import io.cutcheck.verify.formula.JoinFormula;
+import io.cutcheck.verify.formula.JoinFormula.Aggregate;
+import io.cutcheck.verify.formula.JoinFormula.Apply;
+import io.cutcheck.verify.formula.JoinFormula.Attribute;
+import io.cutcheck.verify.formula.JoinFormula.Before;
+import io.cutcheck.verify.formula.JoinFormula.Operator;
+import io.cutcheck.verify.formula.JoinFormula.Position;
+import io.cutcheck.verify.formula.JoinFormula.Read;
+import io.cutcheck.verify.formula.Name;
+import io.cutcheck.verify.induction.Induction;
 import io.cutcheck.verify.order.HappenedBefore;
-import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.run.TextTypes;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.Operation.Basic;
 import io.cutcheck.verify.term.TermBuilder;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 
-/** Turns an expression into a term over one run. One instance serves one predicate. */
+/** Writes a predicate out as a term over one run. One instance serves one predicate. */
 public final class Grounding {
-  private static final int NODE_STEPS = 8;
+  private static final long CONDITION_STEPS = 12;
+  private static final Set<Operator> RELATIONS =
+      Set.of(Operator.EQUAL, Operator.NOT_EQUAL, Operator.LESS, Operator.AT_MOST);
 
-  final Run run;
   final RunColumns columns;
   final Meter meter;
   final TermBuilder terms;
   final StateReader states;
-  private final Map<Expr, Known> known = new IdentityHashMap<>();
-  private final Map<Expr, IntToLongFunction> attributes = new IdentityHashMap<>();
-  private final Map<Expr, AggregateExpansion> expansions = new IdentityHashMap<>();
+  final FreeNames names = new FreeNames();
+  private final Map<Name, LoopVariable> variables = new HashMap<>();
+  private final Map<JoinFormula, Template> templates = new IdentityHashMap<>();
+
+  /** Null without the step {@code induction}, and while the addends of a sum are compiled. */
+  private Induction induction;
+
+  private Grounding(HappenedBefore order, RunColumns columns, Meter meter) {
+    this.columns = columns;
+    this.meter = meter;
+    this.terms = new TermBuilder(meter);
+    this.states = new StateReader(order, this);
+  }
 
   /**
-   * What is known of an expression.
+   * The predicate must fit the run.
    *
-   * @param inputs if it has an aggregate, its {@link NameUses#inputs}; else nothing
-   * @param isQuick whether it is mere arithmetic on keys and fields, which is not worth keeping
-   * @param terms by the values of the inputs, or else by that of its only free name
+   * @param byInduction whether to make each outermost sum linear, if it is so
    */
-  private record Known(
-      List<String> free, List<Expr> inputs, boolean isQuick, Map<Object, GroundTerm> terms) {
-    static Known of(Expr expr) {
-      List<Expr> inputs = NameUses.hasAggregate(expr) ? NameUses.inputs(expr) : List.of();
-      return new Known(NameUses.of(expr), inputs, isQuick(expr), new HashMap<>());
-    }
-
-    private static boolean isQuick(Expr expr) {
-      return expr instanceof Expr.FieldOf
-          || expr instanceof Expr.KeyName
-          || expr instanceof Expr.IntegerLiteral
-          || expr instanceof Expr.Arithmetic && expr.children().stream().allMatch(Known::isQuick);
-    }
-  }
-
-  private Grounding(HappenedBefore order, GroundingCache columns, TermBuilder terms, Meter meter) {
-    this.run = order.run();
-    this.columns = columns.shared();
-    this.meter = meter;
-    this.terms = terms;
-    this.states = new StateReader(order, columns, terms, meter);
-  }
-
-  /** The predicate must fit the run. */
   public static GroundTerm of(
-      Expr predicate,
-      HappenedBefore order,
-      GroundingCache columns,
-      TermBuilder terms,
-      Meter meter) {
-    return new Grounding(order, columns, terms, meter).ground(predicate, null);
+      Expr predicate, boolean byInduction, HappenedBefore order, RunColumns columns, Meter meter) {
+    var grounding = new Grounding(order, columns, meter);
+    grounding.induction = byInduction ? new Induction(order, grounding.terms, meter) : null;
+    return grounding.compile(new FormulaBuilder(columns, meter).of(predicate), Set.of()).term();
   }
 
-  /** What does not depend on all the names around it, or on which they are, is worked out once. */
-  GroundTerm ground(Expr expr, Bindings bindings) {
-    meter.charge(NODE_STEPS);
-    Known seen = known.computeIfAbsent(expr, Known::of);
-    Object key = seen.inputs().isEmpty() ? null : constantsOf(seen.inputs(), bindings);
-    if (key == null) {
-      int bound = bindings == null ? 0 : bindings.outer() == null ? 1 : 2;
-      boolean isClosedAggregate = seen.free().isEmpty() && expr instanceof Expr.Aggregate;
-      if (seen.free().size() >= bound && !isClosedAggregate || seen.isQuick()) {
-        return build(expr, bindings);
-      }
-      key = seen.free().isEmpty() ? List.of() : bindings.get(seen.free().getFirst());
-    }
-    GroundTerm term = seen.terms().get(key);
-    if (term == null) {
-      terms.made(0);
-      seen.terms().put(key, term = build(expr, bindings));
-    }
-    return term;
+  /** A name that no loop binds is that of one process, as in {@code proc("n1")}. */
+  LoopVariable variable(Name name) {
+    return variables.computeIfAbsent(
+        name,
+        _ -> {
+          var variable = new LoopVariable();
+          if (name instanceof Name.States it && it.processes().length == 1) {
+            variable.member = LoopVariable.state(it.processes()[0], LoopVariable.AT_CUT);
+          }
+          return variable;
+        });
   }
 
-  /** Null, unless each has the same value at every cut. */
-  private LongList constantsOf(List<Expr> reads, Bindings bindings) {
-    LongList values = new LongArrayList(reads.size());
-    for (Expr read : reads) {
-      if (!(ground(read, bindings) instanceof Constant(long value))) {
-        return null;
-      }
-      values.add(value);
+  /** {@code scope} has the names of the loops that it is written out in. */
+  Template compile(JoinFormula formula, Set<Name> scope) {
+    if (!templates.containsKey(formula)) {
+      templates.put(formula, remembering(formula, scope));
     }
-    return values;
+    return templates.get(formula);
   }
 
-  private GroundTerm build(Expr expr, Bindings bindings) {
-    return switch (expr) {
-      case Expr.IntegerLiteral it -> new Constant(it.value());
-      case Expr.BooleanLiteral it -> truth(it.value());
-      case Expr.StringLiteral it -> new Constant(run.code(it.value()));
-      case Expr.VariableOf it -> states.column(it, states.state(it.state(), bindings));
-      case Expr.NameOf it ->
-          new Constant(run.code(run.names().get(states.state(it.state(), bindings).process())));
-      case Expr.StateProperty it ->
-          states.property(it.property(), states.state(it.state(), bindings));
-      case Expr.FieldOf it -> attribute(it, bindings.message(it.message()));
-      case Expr.EnvelopeOf it -> attribute(it, bindings.message(it.message()));
-      case Expr.MapEntry it -> entry(it.map(), it.key(), false, bindings);
-      case Expr.HasKey it -> negatedIf(it.negated(), entry(it.map(), it.key(), true, bindings));
-      case Expr.MapSize it ->
-          states.map(it.map().map()).isEmpty()
-              ? Constant.ZERO
-              : states.column(it, states.state(it.map().state(), bindings));
-      case Expr.KeyName it -> key(it, isString(it, bindings), bindings);
-      case Expr.Before it ->
-          states.isBefore(states.state(it.earlier(), bindings), states.state(it.later(), bindings));
-      case Expr.SameState it ->
-          negatedIf(
-              it.negated(),
-              states.isSame(states.state(it.left(), bindings), states.state(it.right(), bindings)));
-      case Expr.SameMessage it ->
-          truth(bindings.message(it.left()) == bindings.message(it.right()) != it.negated());
-      case Expr.Ended _ ->
-          terms.extreme(
-              false,
-              IntStream.range(0, run.processes())
-                  .mapToObj(p -> states.hasReached(p, run.length(p)))
-                  .toList());
-      case Expr.Not it -> terms.not(ground(it.operand(), bindings));
-      case Expr.And it -> junction(false, it.operands(), bindings);
-      case Expr.Or it -> junction(true, it.operands(), bindings);
-      case Expr.Conditional it ->
-          terms.choice(
-              ground(it.condition(), bindings),
-              ground(it.then(), bindings),
-              ground(it.otherwise(), bindings));
-      case Expr.Comparison(Relation relation, Expr left, Expr right, _) ->
-          compare(relation, comparand(left, right, bindings), comparand(right, left, bindings));
-      case Expr.InList it -> {
-        List<GroundTerm> matches = new ArrayList<>(List.of(Constant.ZERO));
-        for (Expr literal : it.literals()) {
-          matches.add(
-              terms.equal(comparand(it.value(), literal, bindings), ground(literal, bindings)));
-        }
-        yield negatedIf(it.negated(), terms.extreme(true, matches));
+  /** What does not depend on all the names around it, or on which they are, is made only once. */
+  private Template remembering(JoinFormula formula, Set<Name> scope) {
+    Set<Name> free = names.of(formula);
+    Template plain = outermost(formula, scope);
+    List<JoinFormula> inputs =
+        formula.hasAggregate()
+            ? names.inputs(formula, free)
+            : free.stream().map(JoinFormula::member).toList();
+    boolean isCostly =
+        formula.hasAggregate()
+            || formula instanceof JoinFormula.Operation
+                && free.size() <= 1
+                && free.stream().allMatch(Name.States.class::isInstance);
+    if (!isCostly || FreeNames.identifiedBy(inputs).containsAll(scope)) {
+      return plain;
+    }
+    Template[] parts = compileAll(inputs, free);
+    Map<List<GroundTerm>, GroundTerm> known = new HashMap<>();
+    return () -> {
+      List<GroundTerm> key = termsOf(parts);
+      GroundTerm term = known.get(key);
+      if (term == null) {
+        terms.made(parts.length);
+        known.put(key, term = plain.term());
       }
-      case Expr.Arithmetic it ->
-          arithmetic(it.operator(), ground(it.left(), bindings), ground(it.right(), bindings));
-      case Expr.Negate it -> terms.difference(Constant.ZERO, ground(it.operand(), bindings));
-      case Expr.Abs it -> {
-        GroundTerm value = ground(it.operand(), bindings);
-        yield terms.extreme(
-            true, List.of(value, terms.difference(Constant.ZERO, value), Constant.ZERO));
-      }
-      case Expr.Extreme it ->
-          terms.extreme(
-              it.greatest(), it.operands().stream().map(e -> ground(e, bindings)).toList());
-      case Expr.Aggregate it ->
-          expansions.computeIfAbsent(it, _ -> new AggregateExpansion(this, it)).term(bindings);
+      return term;
     };
   }
 
-  /** Whether all the conditions are met. */
-  GroundTerm all(List<Condition> conditions, Bindings bindings) {
-    GroundTerm[] operands = new GroundTerm[conditions.size()];
-    for (int i = 0; i < operands.length; i++) {
-      operands[i] =
-          negatedIf(conditions.get(i).negated(), ground(conditions.get(i).expr(), bindings));
-      if (operands[i].max() == 0) {
-        return Constant.ZERO;
-      }
+  /** Tries induction on a sum that is in no other, or on the difference of a comparison's sides. */
+  private Template outermost(JoinFormula formula, Set<Name> scope) {
+    Operator relation = formula instanceof JoinFormula.Operation it ? it.operator() : null;
+    boolean compares =
+        relation != null
+            && RELATIONS.contains(relation)
+            && formula.operands().stream().anyMatch(Grounding::isSum);
+    Induction law = induction;
+    if (law == null || !compares && !isSum(formula)) {
+      return build(formula, scope);
     }
-    return all(operands);
+    induction = null;
+    Template plain = build(formula, scope);
+    Template sum =
+        compares
+            ? build(new JoinFormula.Operation(Operator.SUBTRACT, formula.operands()), scope)
+            : plain;
+    induction = law;
+    return () ->
+        law.linearised(addends -> sum.addTo(1, addends))
+            .map(it -> compares ? apply(relation, it, Constant.ZERO) : it)
+            .orElseGet(plain::term);
   }
 
-  GroundTerm all(GroundTerm... conditions) {
-    List<GroundTerm> open = new ArrayList<>(conditions.length);
-    for (GroundTerm condition : conditions) {
-      if (condition.min() == 0) {
-        open.add(condition);
-      }
-    }
-    return open.isEmpty() ? Constant.ONE : terms.extreme(false, open);
+  private static boolean isSum(JoinFormula formula) {
+    return formula instanceof Aggregate aggregate && aggregate.fold() == JoinFormula.Fold.SUM
+        || formula instanceof JoinFormula.Operation it
+            && (it.operator() == Operator.ADD || it.operator() == Operator.SUBTRACT);
   }
 
-  private GroundTerm junction(boolean any, List<Expr> exprs, Bindings bindings) {
-    List<GroundTerm> operands = new ArrayList<>(exprs.size());
-    for (Expr expr : exprs) {
-      GroundTerm operand = ground(expr, bindings);
-      if (any ? operand.min() == 1 : operand.max() == 0) {
-        return operand;
+  private Template build(JoinFormula formula, Set<Name> scope) {
+    return switch (formula) {
+      case JoinFormula.Constant it -> {
+        GroundTerm constant = new Constant(it.value());
+        yield () -> constant;
       }
-      operands.add(operand);
-    }
-    return terms.extreme(any, operands);
+      case Attribute(Name name, IntToLongFunction function) -> {
+        LoopVariable variable = variable(name);
+        yield function == JoinFormula.ITSELF
+            ? () -> new Constant(variable.member)
+            : () -> new Constant(function.applyAsLong((int) variable.member));
+      }
+      case Read it -> states.read(it, scope);
+      case Position it -> states.position(it);
+      case Before it -> states.before(it);
+      case Apply it -> {
+        Template operand = compile(it.operand(), scope);
+        yield () -> states.apply(it.function(), operand.term());
+      }
+      case JoinFormula.Operation it -> operation(it.operator(), compileAll(it.operands(), scope));
+      case Aggregate it -> AggregateExpansion.of(this, it, scope);
+      default -> throw new IllegalArgumentException("no query is translated into " + formula);
+    };
   }
 
-  GroundTerm compare(Relation relation, GroundTerm a, GroundTerm b) {
-    return switch (relation) {
+  Template[] compileAll(List<JoinFormula> formulas, Set<Name> scope) {
+    return formulas.stream().map(it -> compile(it, scope)).toArray(Template[]::new);
+  }
+
+  private Template operation(Operator operator, Template[] operands) {
+    Template first = operands[0];
+    Template last = operands[operands.length - 1];
+    return switch (operator) {
+      case AND -> () -> all(Constant.ONE, operands);
+      case OR, MAX, MIN -> () -> terms.extreme(operator != Operator.MIN, termsOf(operands));
+      case NOT -> () -> terms.not(first.term());
+      case CHOICE -> () -> terms.choice(first.term(), operands[1].term(), last.term());
+      case ABS -> () -> absolute(first.term());
+      case ADD, SUBTRACT ->
+          sum(
+              (factor, addends) -> {
+                first.addTo(factor, addends);
+                last.addTo(operator == Operator.ADD ? factor : -factor, addends);
+              });
+      default -> () -> apply(operator, first.term(), last.term());
+    };
+  }
+
+  /** The template of a sum, from a way to list its addends. */
+  Template sum(BiConsumer<Long, Consumer<Part>> listing) {
+    return new Template() {
+      @Override
+      public GroundTerm term() {
+        List<Part> addends = new ArrayList<>();
+        addTo(1, addends::add);
+        return terms.sum(0, addends);
+      }
+
+      @Override
+      public void addTo(long factor, Consumer<Part> addends) {
+        listing.accept(factor, addends);
+      }
+    };
+  }
+
+  private GroundTerm absolute(GroundTerm value) {
+    return terms.extreme(
+        true, List.of(value, terms.difference(Constant.ZERO, value), Constant.ZERO));
+  }
+
+  private GroundTerm apply(Operator operator, GroundTerm a, GroundTerm b) {
+    return switch (operator) {
       case EQUAL -> terms.equal(a, b);
       case NOT_EQUAL -> terms.not(terms.equal(a, b));
-      case AT_LEAST -> terms.atLeast(a, b);
       case AT_MOST -> terms.atLeast(b, a);
       case LESS -> terms.not(terms.atLeast(a, b));
-      case GREATER -> terms.not(terms.atLeast(b, a));
-    };
-  }
-
-  private GroundTerm arithmetic(Expr.Operator operator, GroundTerm a, GroundTerm b) {
-    return switch (operator) {
-      case ADD -> terms.sum(0, List.of(new Part(1, a), new Part(1, b)));
-      case SUBTRACT -> terms.difference(a, b);
       case MULTIPLY -> terms.binary(Basic.MULTIPLY, a, b);
       case DIVIDE -> terms.binary(Basic.DIVIDE, a, b);
       case REMAINDER -> terms.binary(Basic.REMAINDER, a, b);
+      default -> throw new IllegalArgumentException(operator + " is no binary operator");
     };
   }
 
-  /**
-   * One side of a comparison. An integer key that is compared with a string stands for its text.
-   */
-  GroundTerm comparand(Expr side, Expr other, Bindings bindings) {
-    return isKeyAsText(side, other, bindings)
-        ? key((Expr.KeyName) side, true, bindings)
-        : ground(side, bindings);
-  }
-
-  boolean isKeyAsText(Expr side, Expr other, Bindings bindings) {
-    return side instanceof Expr.KeyName && !isString(side, bindings) && isString(other, bindings);
-  }
-
-  private GroundTerm key(Expr.KeyName name, boolean asText, Bindings bindings) {
-    Key key = (Key) bindings.get(name.name());
-    MapVariable changes = key.map().changes();
-    return new Constant(asText ? changes.keyCode(key.number()) : changes.keyInteger(key.number()));
-  }
-
-  private GroundTerm entry(MapRef map, Expr key, boolean presence, Bindings bindings) {
-    ChangesByKey index = states.map(map.map()).orElse(null);
-    if (index == null) {
-      return Constant.ZERO;
+  /** Whether the first condition and all the others are met. */
+  GroundTerm all(GroundTerm first, Template[] conditions) {
+    meter.charge(CONDITION_STEPS * conditions.length);
+    GroundTerm all = first;
+    for (int i = 0; i < conditions.length && all.max() != 0; i++) {
+      all = terms.and(all, conditions[i].term());
     }
-    State state = states.state(map.state(), bindings);
-    OptionalInt fixed = constantKey(index, key, bindings);
-    return fixed.isPresent()
-        ? states.entry(index, state, fixed.getAsInt(), presence)
-        : states.entry(index, state, ground(key, bindings), !isString(key, bindings), presence);
+    return all;
   }
 
-  /** The key of the map that the expression names, unless that depends on the cut. */
-  OptionalInt constantKey(ChangesByKey map, Expr key, Bindings bindings) {
-    if (key instanceof Expr.KeyName name
-        && bindings.get(name.name()) instanceof Key it
-        && it.map() == map) {
-      return OptionalInt.of(it.number());
+  List<GroundTerm> termsOf(Template[] parts) {
+    meter.charge(CONDITION_STEPS * parts.length);
+    List<GroundTerm> written = new ArrayList<>(parts.length);
+    for (Template part : parts) {
+      written.add(part.term());
     }
-    if (!(ground(key, bindings) instanceof Constant(long value))) {
-      return OptionalInt.empty();
-    }
-    MapVariable changes = map.changes();
-    return OptionalInt.of(
-        isString(key, bindings) ? changes.keyOfCode(value) : changes.keyOfInteger(value));
-  }
-
-  private boolean isString(Expr expr, Bindings bindings) {
-    return TextTypes.isText(expr, run, name -> ((Key) bindings.get(name)).map().changes());
-  }
-
-  private GroundTerm attribute(Expr read, int message) {
-    return new Constant(attributes.computeIfAbsent(read, columns::attribute).applyAsLong(message));
-  }
-
-  private GroundTerm negatedIf(boolean negated, GroundTerm term) {
-    return negated ? terms.not(term) : term;
-  }
-
-  private static GroundTerm truth(boolean value) {
-    return value ? Constant.ONE : Constant.ZERO;
+    return written;
   }
 }

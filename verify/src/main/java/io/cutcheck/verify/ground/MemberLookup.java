@@ -1,190 +1,227 @@
 package io.cutcheck.verify.ground;
 
-import io.cutcheck.query.Expr;
-import io.cutcheck.query.Expr.Domain;
-import io.cutcheck.query.Expr.Fold;
-import io.cutcheck.query.Expr.MapRef;
-import io.cutcheck.query.Relation;
-import io.cutcheck.verify.ground.Bindings.State;
-import io.cutcheck.verify.ground.DomainMembers.Member;
-import io.cutcheck.verify.ground.LoopPlan.Condition;
-import io.cutcheck.verify.ground.LoopPlan.Loop;
+import io.cutcheck.verify.column.StepTable;
+import io.cutcheck.verify.formula.JoinFormula;
+import io.cutcheck.verify.formula.JoinFormula.Aggregate;
+import io.cutcheck.verify.formula.JoinFormula.Fold;
+import io.cutcheck.verify.formula.JoinFormula.Operator;
+import io.cutcheck.verify.formula.JoinFormula.Read;
+import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalInt;
-import java.util.function.BiPredicate;
-import java.util.function.Function;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The members of one loop, indexed so that an inner loop skips those that can't match the names
- * around it. An equality is a hash join. An expression that reads a process only at some keys is
- * the same on all processes that never have them, so one of those can answer for all.
+ * Lets an inner loop skip the members that can't match the names around it. An equality is a hash
+ * join. A process is looked up by its keys, and a key by its processes.
  */
 final class MemberLookup {
-  private final Grounding grounding;
-  private final String name;
-  private final List<Member> members;
-  private final List<Function<Bindings, List<Member>>> lookups = new ArrayList<>();
+  private static final int ABSENT = -1;
 
-  MemberLookup(
-      Grounding grounding,
-      Expr.Aggregate aggregate,
-      Loop loop,
-      boolean isInnermost,
-      List<Member> members) {
+  /** Trying so many costs less than another lookup. */
+  private static final int FEW_MEMBERS = 2;
+
+  private record EntryRead(StepTable table, Template key, LongUnaryOperator numberOfKey) {}
+
+  private final Grounding grounding;
+  private final Loop loop;
+  private final Set<Name> scope;
+
+  /** Each gives the places of all members that can match, or null if it can't tell. */
+  private final List<Supplier<IntList>> lookups = new ArrayList<>();
+
+  private IntList everyPlace;
+  private int[] placeOfProcess;
+
+  MemberLookup(Grounding grounding, Loop loop, Set<Name> scope) {
     this.grounding = grounding;
-    this.name = loop.name();
-    this.members = members;
-    boolean ofProcesses =
-        loop.domain() instanceof Domain.Processes || loop.domain() instanceof Domain.ProcessPairs;
-    for (Condition condition : loop.joining()) {
-      if (condition.expr() instanceof Expr.Comparison it
-          && it.relation() == (condition.negated() ? Relation.NOT_EQUAL : Relation.EQUAL)) {
-        addHashJoin(it.left(), it.right());
-        addHashJoin(it.right(), it.left());
-      }
-      if (ofProcesses) {
-        addKeyLookup(
-            condition.expr(),
-            (_, without) -> grounding.all(List.of(condition), without).max() == 0,
-            false);
-      }
-    }
-    Expr body = aggregate.body();
-    if (ofProcesses && isInnermost && aggregate.fold() == Fold.SUM) {
-      addKeyLookup(
-          body, (_, without) -> Constant.ZERO.equals(grounding.ground(body, without)), false);
-    } else if (loop.domain() instanceof Domain.Processes
-        && isInnermost
-        && (aggregate.fold() == Fold.MIN || aggregate.fold() == Fold.MAX)
-        && loop.joining().isEmpty()) {
-      addKeyLookup(body, (member, _) -> member.selected.min() == 1, true);
-    }
+    this.loop = loop;
+    this.scope = scope;
   }
 
-  /** The shortest list that has every member that can match. */
-  List<Member> candidates(Bindings outer) {
-    List<Member> fewest = members;
-    for (int i = 0; i < lookups.size() && fewest.size() > 1; i++) {
-      List<Member> found = lookups.get(i).apply(outer);
-      fewest = found.size() < fewest.size() ? found : fewest;
+  /** The shortest list that has the place of every member that can match. */
+  IntList candidates() {
+    if (everyPlace == null) {
+      everyPlace = IntArrayList.wrap(IntStream.range(0, loop.members.size()).toArray());
+    }
+    IntList fewest = everyPlace;
+    for (int i = 0; i < lookups.size() && fewest.size() > FEW_MEMBERS; i++) {
+      IntList found = lookups.get(i).get();
+      fewest = found != null && found.size() < fewest.size() ? found : fewest;
     }
     return fewest;
   }
 
-  /** Only members whose side is the same at every cut are indexed. A key may be read as text. */
-  private void addHashJoin(Expr side, Expr other) {
-    if (NameUses.of(other).contains(name) || !NameUses.of(side).equals(List.of(name))) {
+  void addConjunct(JoinFormula conjunct) {
+    if (conjunct instanceof JoinFormula.Operation it && it.operator() == Operator.EQUAL) {
+      addHashJoin(it.operands().getFirst(), it.operands().getLast());
+      addHashJoin(it.operands().getLast(), it.operands().getFirst());
+    }
+    if (conjunct instanceof Read it && it.isAt(loop.name)) {
+      addKeysOfProcess(it);
+    }
+    addHolders(conjunct, false);
+  }
+
+  /** For the innermost loop. Only a member that is always selected can stand for others. */
+  void addValue(Aggregate aggregate, boolean hasOnlyOwnConjuncts) {
+    if (aggregate.fold() == Fold.SUM || hasOnlyOwnConjuncts) {
+      addHolders(aggregate.value(), aggregate.fold() != Fold.SUM);
+    }
+  }
+
+  /** It serves only if each member's side is the same at every cut. */
+  private void addHashJoin(JoinFormula side, JoinFormula other) {
+    if (other.names().contains(loop.name) || !grounding.names.of(side).equals(Set.of(loop.name))) {
       return;
     }
-    Long2ObjectMap<List<Member>> byValue = new Long2ObjectOpenHashMap<>();
-    for (Member member : members) {
-      GroundTerm value = grounding.ground(side, new Bindings(name, member.value, null));
-      if (!(value instanceof Constant)) {
-        return;
-      }
-      byValue.computeIfAbsent(value.min(), _ -> new ArrayList<>(2)).add(member);
-    }
-    lookups.add(
-        outer -> {
-          Bindings sample = new Bindings(name, members.getFirst().value, outer);
-          if (grounding.isKeyAsText(side, other, sample)) {
-            return members;
+    Template ownSide = grounding.compile(side, scope);
+    Template otherSide = grounding.compile(other, scope);
+    addIndex(
+        index -> {
+          for (int place = 0; place < loop.members.size(); place++) {
+            loop.variable.member = loop.members.getLong(place);
+            if (!(ownSide.term() instanceof Constant it)) {
+              return false;
+            }
+            index.computeIfAbsent(it.value(), _ -> new IntArrayList(2)).add(place);
           }
-          GroundTerm wanted = grounding.comparand(other, side, sample);
-          if (!(wanted instanceof Local local)) {
-            return wanted instanceof Constant
-                ? byValue.getOrDefault(wanted.min(), List.of())
-                : members;
+          return true;
+        },
+        otherSide);
+  }
+
+  /** The conjunct is an entry of an outer name's process, at this loop's key. */
+  private void addKeysOfProcess(Read read) {
+    Template key = grounding.compile(read.key(), scope);
+    StepTable table = read.table();
+    LongSupplier state = grounding.states.state(read.state());
+    addIndex(
+        index -> {
+          for (int place = 0; place < loop.members.size(); place++) {
+            loop.variable.member = loop.members.getLong(place);
+            int number = (int) key.term().min();
+            for (int series = number < 0 ? 0 : table.firstSeries[number];
+                number >= 0 && series < table.firstSeries[number + 1];
+                series++) {
+              index.computeIfAbsent(table.processes[series], _ -> new IntArrayList()).add(place);
+            }
+          }
+          return true;
+        },
+        () -> new Constant(LoopVariable.processOf(state.getAsLong())));
+  }
+
+  /** The index is filled on first use. {@code wanted} gives the values to look up in it. */
+  private void addIndex(Predicate<Long2ObjectMap<IntList>> fill, Template wanted) {
+    Long2ObjectMap<IntList> index = new Long2ObjectOpenHashMap<>();
+    Boolean[] isUsable = {null};
+    lookups.add(
+        () -> {
+          if (isUsable[0] == null) {
+            grounding.meter.charge(20L * loop.members.size());
+            isUsable[0] = fill.test(index);
+          }
+          GroundTerm value = isUsable[0] ? wanted.term() : null;
+          if (!(value instanceof Local local)) {
+            return value instanceof Constant it
+                ? index.getOrDefault(it.value(), IntList.of())
+                : null;
           }
           grounding.meter.charge(4L * local.pieces());
-          List<Member> found = new ArrayList<>();
-          new LongLinkedOpenHashSet(local.values(), local.first(), local.pieces())
-              .forEach(value -> found.addAll(byValue.getOrDefault(value, List.of())));
+          IntList found = new IntArrayList();
+          new LongOpenHashSet(local.values(), local.first(), local.pieces())
+              .forEach(each -> found.addAll(index.getOrDefault(each, IntList.of())));
           return found;
         });
   }
 
   /**
-   * Visits only the processes that ever have a key that the expression reads.
+   * A formula that reads a process only at some keys is the same on all processes that never have
+   * them. If it is 0 on one of those, only the keys' holders are visited.
    *
-   * @param speaksForRest whether that is enough, given a member that has none of the keys
-   * @param keepsOne whether that member is visited too
+   * @param keepsOne whether one of the others is visited too, in which case it need not be 0
    */
-  private void addKeyLookup(
-      Expr expr, BiPredicate<Member, Bindings> speaksForRest, boolean keepsOne) {
-    List<Expr> reads =
-        NameUses.uses(expr).stream()
-            .filter(use -> use.name().equals(name))
-            .map(NameUses.Use::reader)
-            .toList();
-    if (reads.isEmpty()
-        || NameUses.hasAggregate(expr)
-        || !reads.stream().allMatch(it -> it instanceof Expr.MapEntry || it instanceof Expr.HasKey)
-        || reads.stream().anyMatch(it -> NameUses.of(it.children().getFirst()).contains(name))) {
+  private void addHolders(JoinFormula formula, boolean keepsOne) {
+    List<JoinFormula> reads = FreeNames.reads(loop.name, Stream.of(formula));
+    if (!(loop.name instanceof Name.States states && states.isCurrent())
+        || reads.isEmpty()
+        || formula.hasAggregate()
+        || !reads.stream()
+            .allMatch(
+                it ->
+                    it instanceof Read read
+                        && read.isEntry()
+                        && !read.key().names().contains(loop.name))) {
       return;
     }
-    Member[] byProcess = new Member[grounding.run.processes()];
-    members.forEach(member -> byProcess[processOf(member)] = member);
-    // If the keys are all that it reads of any name, one answer serves for all outer members.
-    boolean asksOnce =
-        !keepsOne
-            && NameUses.uses(expr).size()
-                == reads.stream().mapToInt(it -> NameUses.uses(it).size()).sum();
-    boolean[] hasSpoken = {false};
+    List<EntryRead> entries = reads.stream().map(it -> entryRead((Read) it)).toList();
+    Template whole =
+        reads.contains(formula) ? () -> Constant.ZERO : grounding.compile(formula, scope);
     lookups.add(
-        outer -> {
-          BitSet holders = new BitSet();
-          for (Expr read : reads) {
-            if (!addHolders(read, outer, holders)) {
-              return members;
-            }
+        () -> {
+          IntList holders = holders(entries);
+          if (holders == null || holders.size() == loop.members.size()) {
+            return holders;
           }
-          if (!hasSpoken[0]) {
-            Member other =
-                members.stream().filter(it -> !holders.get(processOf(it))).findFirst().orElse(null);
-            if (other == null
-                || !speaksForRest.test(other, new Bindings(name, other.value, outer))) {
-              return members;
-            }
-            holders.set(processOf(other), keepsOne);
-            hasSpoken[0] = asksOnce;
+          int other = 0;
+          while (holders.contains(other)) {
+            other++;
           }
-          List<Member> found = new ArrayList<>(4);
-          for (int at = holders.nextSetBit(0); at >= 0; at = holders.nextSetBit(at + 1)) {
-            if (byProcess[at] != null) {
-              found.add(byProcess[at]);
-            }
+          loop.variable.member = loop.members.getLong(other);
+          if (keepsOne) {
+            return loop.selected.get(other).min() == 1 && holders.add(other) ? holders : null;
           }
-          return found;
+          return Constant.ZERO.equals(whole.term()) ? holders : null;
         });
   }
 
-  /** False if the key depends on the cut. */
-  private boolean addHolders(Expr read, Bindings outer, BitSet holders) {
-    MapRef map = read instanceof Expr.MapEntry entry ? entry.map() : ((Expr.HasKey) read).map();
-    ChangesByKey index = grounding.states.map(map.map()).orElse(null);
-    if (index == null) {
-      return true;
-    }
-    OptionalInt key = grounding.constantKey(index, read.children().getFirst(), outer);
-    if (key.isPresent()) {
-      IntArrayList ofKey = index.holders(key.getAsInt());
-      grounding.meter.charge(4L * ofKey.size());
-      ofKey.forEach(holders::set);
-    }
-    return key.isPresent();
+  private EntryRead entryRead(Read read) {
+    return read.key() instanceof JoinFormula.Apply it
+        ? new EntryRead(read.table(), grounding.compile(it.operand(), scope), it.function())
+        : new EntryRead(read.table(), grounding.compile(read.key(), scope), number -> number);
   }
 
-  private static int processOf(Member member) {
-    return ((State) member.value).process();
+  /** Null if a key depends on the cut. */
+  private IntList holders(List<EntryRead> entries) {
+    if (placeOfProcess == null) {
+      placeOfProcess = new int[grounding.columns.run().processes()];
+      Arrays.fill(placeOfProcess, ABSENT);
+      everyPlace.forEach(
+          it -> placeOfProcess[LoopVariable.processOf(loop.members.getLong(it))] = it);
+    }
+    IntList holders = new IntArrayList(4);
+    for (int i = 0; i < entries.size(); i++) {
+      if (!(entries.get(i).key().term() instanceof Constant it)) {
+        return null;
+      }
+      StepTable table = entries.get(i).table();
+      int key = (int) entries.get(i).numberOfKey().applyAsLong(it.value());
+      int first = key < 0 ? 0 : table.firstSeries[key];
+      int end = key < 0 ? 0 : table.firstSeries[key + 1];
+      grounding.meter.charge((4L + holders.size() / 4) * (end - first));
+      for (int series = first; series < end; series++) {
+        int place = placeOfProcess[table.processes[series]];
+        if (place != ABSENT && (i == 0 || !holders.contains(place))) {
+          holders.add(place);
+        }
+      }
+    }
+    return holders;
   }
 }

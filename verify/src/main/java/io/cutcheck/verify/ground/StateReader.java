@@ -1,11 +1,19 @@
 package io.cutcheck.verify.ground;
 
-import io.cutcheck.query.Expr;
-import io.cutcheck.query.Expr.StateRef;
-import io.cutcheck.query.meter.Meter;
-import io.cutcheck.trace.MapVariable;
+import static io.cutcheck.verify.ground.LoopVariable.AT_CUT;
+import static io.cutcheck.verify.ground.LoopVariable.numberOf;
+import static io.cutcheck.verify.ground.LoopVariable.processOf;
+
 import io.cutcheck.verify.column.StepTable;
-import io.cutcheck.verify.ground.Bindings.State;
+import io.cutcheck.verify.column.ValueTest;
+import io.cutcheck.verify.formula.JoinFormula;
+import io.cutcheck.verify.formula.JoinFormula.Axis;
+import io.cutcheck.verify.formula.JoinFormula.Before;
+import io.cutcheck.verify.formula.JoinFormula.Position;
+import io.cutcheck.verify.formula.JoinFormula.Read;
+import io.cutcheck.verify.formula.KeyLookup;
+import io.cutcheck.verify.formula.Name;
+import io.cutcheck.verify.formula.StatePath;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.PastCursor;
 import io.cutcheck.verify.run.Run;
@@ -15,6 +23,8 @@ import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.StepFunctions;
 import io.cutcheck.verify.term.TermBuilder;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -22,107 +32,152 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
-/** The terms for what a query can read of a state: variables, maps, properties and order. */
+/** The terms for what a query can read of a state: variables, maps, its place and its order. */
 final class StateReader {
-  /** An entry with no more pieces is quicker to make again than to keep. */
+  /** An entry with no more steps is quicker to make again than to keep. */
   private static final int SHORT_ENTRY = 16;
 
   private final HappenedBefore order;
   private final Run run;
-  private final GroundingCache columns;
+  private final Grounding grounding;
   private final TermBuilder terms;
-  private final Meter meter;
   private final StepFunctions pieces = new StepFunctions();
-  private final Map<Object, GroundTerm[]> columnsRead = new HashMap<>();
-  private final Map<String, Optional<ChangesByKey>> maps = new HashMap<>();
+  private final Map<StepTable, Int2ObjectMap<GroundTerm>> longSeries = new HashMap<>();
   private final Long2ObjectMap<GroundTerm> clocks = new Long2ObjectOpenHashMap<>();
-  private final Map<EntryPlace, GroundTerm> longEntries = new HashMap<>();
 
-  private record EntryPlace(ChangesByKey map, int process, int key, boolean presence) {}
+  private final Int2ObjectMap<GroundTerm> numberByProcess = new Int2ObjectOpenHashMap<>();
 
-  StateReader(HappenedBefore order, GroundingCache columns, TermBuilder terms, Meter meter) {
+  // 0, 1, 2 and so on, which all processes share as the states and values of their numbers.
+  private int[] numbers;
+  private long[] longNumbers;
+
+  StateReader(HappenedBefore order, Grounding grounding) {
     this.order = order;
     this.run = order.run();
-    this.columns = columns;
-    this.terms = terms;
-    this.meter = meter;
+    this.grounding = grounding;
+    this.terms = grounding.terms;
   }
 
-  State state(StateRef reference, Bindings bindings) {
-    return switch (reference) {
-      case StateRef.Bound it -> (State) bindings.get(it.name());
-      case StateRef.Named it -> State.current(run.named(it.process()));
-      case StateRef.Previous it -> state(it.state(), bindings).previous();
-      case StateRef.Sender it -> State.after(run.send(bindings.message(it.message())), run);
-      case StateRef.Receiver it -> State.after(run.receive(bindings.message(it.message())), run);
-    };
+  /** Gives the state, packed as in a {@link LoopVariable}. */
+  LongSupplier state(StatePath path) {
+    LoopVariable variable = grounding.variable(path.name());
+    LongSupplier start =
+        switch (path.source()) {
+          case SENDER -> () -> after(run.send((int) variable.member));
+          case RECEIVER -> () -> receiver((int) variable.member);
+          default -> () -> variable.member;
+        };
+    return path.back() == 0
+        ? start
+        : () -> {
+          long state = start.getAsLong();
+          return state
+              - (numberOf(state) < 0 ? path.back() : Math.min(path.back(), numberOf(state)));
+        };
   }
 
-  /** Nothing, if the run has no such map. */
-  Optional<ChangesByKey> map(String name) {
-    return maps.computeIfAbsent(name, _ -> columns.map(name, meter));
+  private long after(int event) {
+    return LoopVariable.state(run.processOf(event), run.number(event));
   }
 
-  /** A variable, or the size of a map that the run has. */
-  GroundTerm column(Expr read, State state) {
-    return read instanceof Expr.VariableOf it
-        ? read(it.variable(), () -> columns.shared().variable(it.variable(), meter), state)
-        : size(((Expr.MapSize) read).map().map(), state);
+  /** A lost message is never among those received, so only its destination matters. */
+  private long receiver(int message) {
+    int event = run.receive(message);
+    return event == Run.LOST ? LoopVariable.state(run.destination(message), 0) : after(event);
   }
 
-  private GroundTerm size(String map, State state) {
-    return read(List.of(map), () -> columns.shared().size(map, meter), state);
-  }
-
-  GroundTerm property(Expr.Property property, State state) {
-    return read(property, () -> columns.shared().property(property, meter), state);
-  }
-
-  /** The locals share the table's arrays. */
-  private GroundTerm read(Object name, Supplier<StepTable> source, State state) {
-    GroundTerm[] locals = columnsRead.get(name);
-    if (locals == null) {
-      StepTable table = source.get();
-      locals = new GroundTerm[run.processes()];
-      Arrays.setAll(
-          locals,
-          p ->
-              Local.of(
-                  p, table.states, table.values, table.firstStep[p], table.firstStep[p + 1] - 1));
-      columnsRead.put(name, locals);
+  Template read(Read read, Set<Name> scope) {
+    LongSupplier path = state(read.state());
+    var known = longSeries.computeIfAbsent(read.table(), _ -> new Int2ObjectOpenHashMap<>());
+    LongFunction<GroundTerm> entry =
+        key -> {
+          long state = path.getAsLong();
+          return at(state, series(read.table(), (int) key, processOf(state), known));
+        };
+    if (read.key() instanceof JoinFormula.Apply(KeyLookup lookup, JoinFormula text, _, _)) {
+      Template key = grounding.compile(text, scope);
+      LongFunction<GroundTerm> entryOfText = it -> entry.apply(lookup.applyAsLong(it));
+      return () -> byValue(key.term(), lookup, entryOfText);
     }
-    return at(state, locals[state.process()]);
+    Template number = grounding.compile(read.key(), scope);
+    return () -> entry.apply(number.term().min());
   }
 
-  /** Whether the cut has at least so many events of the process. */
-  GroundTerm hasReached(int process, int number) {
-    pieces.change(number, 1);
-    return pieces.build(process);
-  }
-
-  GroundTerm isSame(State a, State b) {
-    if (a.equals(b)) {
-      return Constant.ONE;
+  private GroundTerm series(
+      StepTable table, int key, int process, Int2ObjectMap<GroundTerm> known) {
+    int series =
+        key < 0
+            ? key
+            : Arrays.binarySearch(
+                table.processes,
+                table.firstSeries[key],
+                table.firstSeries[key + 1],
+                (char) process);
+    if (series < 0) {
+      return Constant.ZERO;
     }
-    return a.process() != b.process() ? Constant.ZERO : terms.equal(number(a), number(b));
+    int first = table.firstStep[series];
+    int end = table.firstStep[series + 1];
+    boolean isKept = end - first > SHORT_ENTRY || table.index != null;
+    GroundTerm term = isKept ? known.get(series) : null;
+    if (term == null) {
+      term = StepFunctions.ofSteps(process, table.states, table.values, first, end);
+      if (isKept) {
+        terms.made(table.index == null ? end - first : 0);
+        known.put(series, term);
+      }
+    }
+    return term;
   }
 
-  GroundTerm isBefore(State a, State b) {
-    if (a.process() == b.process()) {
+  Template position(Position position) {
+    LongSupplier path = state(position.state());
+    return position.axis() == Axis.PROCESS
+        ? () -> new Constant(processOf(path.getAsLong()))
+        : () -> number(path.getAsLong());
+  }
+
+  private GroundTerm number(long state) {
+    if (numberOf(state) >= 0) {
+      return new Constant(numberOf(state));
+    }
+    if (numbers == null) {
+      int longest = IntStream.of(run.fullCut()).max().orElse(0);
+      numbers = IntStream.rangeClosed(0, longest).toArray();
+      longNumbers = IntStream.of(numbers).asLongStream().toArray();
+    }
+    int process = processOf(state);
+    return at(
+        state,
+        numberByProcess.computeIfAbsent(
+            process, _ -> Local.of(process, numbers, longNumbers, 0, run.length(process))));
+  }
+
+  Template before(Before before) {
+    LongSupplier earlier = state(before.earlier());
+    LongSupplier later = state(before.later());
+    return () -> isBefore(earlier.getAsLong(), later.getAsLong());
+  }
+
+  private GroundTerm isBefore(long a, long b) {
+    if (processOf(a) == processOf(b)) {
       return terms.not(terms.atLeast(number(a), number(b)));
     }
     GroundTerm clock =
         clocks.computeIfAbsent(
-            (long) b.process() << 32 | a.process(), _ -> clock(b.process(), a.process()));
+            LoopVariable.state(processOf(b), processOf(a)), _ -> clock(processOf(b), processOf(a)));
     return terms.and(terms.atLeast(number(b), 1), terms.atLeast(at(b, clock), number(a)));
   }
 
   private GroundTerm clock(int process, int other) {
-    PastCursor past = new PastCursor(order, process, meter);
+    PastCursor past = new PastCursor(order, process, grounding.meter);
     terms.made(run.length(process));
     for (int state = 1; state <= run.length(process); state++) {
       past.advanceTo(state);
@@ -131,91 +186,67 @@ final class StateReader {
     return pieces.build(process);
   }
 
-  private GroundTerm number(State state) {
-    return property(Expr.Property.SEQ, state);
+  /** Whether the cut has got as far as a fixed state. */
+  GroundTerm hasReached(long state) {
+    pieces.change(numberOf(state), 1);
+    return pieces.build(processOf(state));
   }
 
-  /** The value at one key, or whether the key is present. */
-  GroundTerm entry(ChangesByKey map, State state, int key, boolean presence) {
-    var place = new EntryPlace(map, state.process(), key, presence);
-    GroundTerm entry = longEntries.get(place);
-    meter.charge(10);
-    if (entry == null) {
-      entry = map.entry(state.process(), key, presence, pieces);
-      if (entry instanceof Local local && local.pieces() > SHORT_ENTRY) {
-        terms.made(local.pieces());
-        longEntries.put(place, entry);
-      }
-    }
-    return at(state, entry);
+  /** The function is a test, unless the operand is the same at every cut. */
+  GroundTerm apply(LongUnaryOperator function, GroundTerm operand) {
+    return operand instanceof Constant it
+        ? new Constant(function.applyAsLong(it.value()))
+        : byValue(operand, function, value -> new Constant(function.applyAsLong(value)));
   }
 
-  /** The same for a key that may depend on the cut: an integer, or else the code of a string. */
-  GroundTerm entry(
-      ChangesByKey map, State state, GroundTerm key, boolean isInteger, boolean presence) {
-    MapVariable changes = map.changes();
-    LongFunction<GroundTerm> entryAt =
-        value ->
-            entry(
-                map,
-                state,
-                isInteger ? changes.keyOfInteger(value) : changes.keyOfCode(value),
-                presence);
-    if (key instanceof Constant) {
-      return entryAt.apply(key.min());
+  /**
+   * The term that is, at each cut, what {@code termFor} gives for the selector's value there.
+   *
+   * @param test a lookup of keys, or a test for some listed values. Any other value must give 0
+   */
+  private GroundTerm byValue(
+      GroundTerm selector, LongUnaryOperator test, LongFunction<GroundTerm> termFor) {
+    if (selector instanceof Constant it) {
+      return termFor.apply(it.value());
     }
-    if (key instanceof Local local && (state.isFixed() || local.process() == state.process())) {
-      return pieceByPiece(local, entryAt);
+    LongStream values =
+        selector instanceof Local it
+            ? Arrays.stream(it.values(), it.first(), it.last() + 1)
+            : test instanceof KeyLookup keys
+                ? keys.support()
+                : ((ValueTest) test).only().longStream();
+    Long2ObjectMap<GroundTerm> results = new Long2ObjectOpenHashMap<>();
+    values.forEach(value -> results.computeIfAbsent(value, termFor::apply));
+    terms.made(results.size());
+    if (selector instanceof Local it
+        && results.values().stream().allMatch(result -> StepFunctions.canCombine(it, result))) {
+      terms.made(it.pieces());
+      return pieces.select(it, results::get);
     }
-    List<Part> parts = new ArrayList<>();
-    for (int held : map.keys(state.process())) {
-      long code = changes.keyCode(held);
-      String text = isInteger ? run.text(code) : "";
-      if (!isInteger || isLong(text)) {
-        long value = isInteger ? Long.parseLong(text) : code;
-        GroundTerm matches = terms.equal(key, new Constant(value));
-        parts.add(new Part(1, terms.choice(matches, entryAt.apply(value), Constant.ZERO)));
-      }
+    List<GroundTerm> cases = new ArrayList<>(List.of(Constant.ZERO));
+    for (long value : LongStream.of(results.keySet().toLongArray()).sorted().toArray()) {
+      GroundTerm matches = terms.equal(selector, new Constant(value));
+      cases.add(terms.choice(matches, results.get(value), Constant.ZERO));
     }
-    return terms.sum(0, parts);
-  }
-
-  private static boolean isLong(String text) {
-    try {
-      return Long.toString(Long.parseLong(text)).equals(text);
-    } catch (NumberFormatException _) {
-      return false;
-    }
-  }
-
-  private GroundTerm pieceByPiece(Local key, LongFunction<GroundTerm> entryAt) {
-    StepFunctions result = new StepFunctions();
-    for (int piece = key.first(); piece <= key.last(); piece++) {
-      int start = piece == key.first() ? 0 : key.states()[piece];
-      GroundTerm entry = entryAt.apply(key.values()[piece]);
-      result.add(start, entry instanceof Local local ? local.valueAt(start) : entry.min());
-      if (entry instanceof Local local) {
-        for (int next = local.pieceAt(start); local.end(next) < key.end(piece); next++) {
-          result.add(local.end(next), local.values()[next + 1]);
-        }
-      }
-    }
-    return result.build(key.process());
+    return cases.stream().allMatch(GroundTerm::isBoolean)
+        ? terms.extreme(true, cases)
+        : terms.sum(0, cases.stream().map(it -> new Part(1, it)).toList());
   }
 
   /** Reads a function of the process's state at the cut in the given state instead. */
-  GroundTerm at(State state, GroundTerm function) {
-    if (!(function instanceof Local local) || !state.isFixed() && state.number() == 0) {
+  GroundTerm at(long state, GroundTerm function) {
+    if (numberOf(state) == AT_CUT || !(function instanceof Local local)) {
       return function;
     }
-    if (state.isFixed()) {
-      return new Constant(local.valueAt(state.number()));
+    if (numberOf(state) >= 0) {
+      return new Constant(local.valueAt(numberOf(state)));
     }
+    int back = AT_CUT - numberOf(state);
     terms.made(local.pieces());
     pieces.add(0, local.values()[local.first()]);
-    int lastStart = run.length(local.process()) - state.number();
+    int lastStart = run.length(local.process()) - back;
     for (int piece = local.first(); local.end(piece) <= lastStart; piece++) {
-      pieces.add(local.end(piece) + state.number(), local.values()[piece + 1]);
+      pieces.add(local.end(piece) + back, local.values()[piece + 1]);
     }
     return pieces.build(local.process());
   }

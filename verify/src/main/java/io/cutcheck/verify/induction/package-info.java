@@ -1,6 +1,5 @@
 /**
- * Proofs by induction over the events: that a sum is conserved, or that a condition never becomes
- * true. {@link io.cutcheck.verify.induction.EventBoxes} has the idea; docs/proofs.md has the
- * argument.
+ * Induction over events, which confirms conservation laws. Start at {@link
+ * io.cutcheck.verify.induction.Induction}.
  */
 package io.cutcheck.verify.induction;

@@ -74,8 +74,11 @@ public final class CheckerLimits {
   /** The sums that a bound is tried on, if the term lacks the one that it names. */
   public static final int MOST_GUESSES = 4;
 
-  /** The entries of the index from events to the terms that they change, in an induction. */
-  public static final int MOST_ENTRIES = 24_000_000;
+  /** The products of events that an induction keeps until they cancel, at about 100 bytes each. */
+  public static final int MOST_PRODUCTS = 1 << 20;
+
+  /** The parts into which an induction halves the box of one event. */
+  public static final int MOST_PARTS_OF_A_BOX = 4096;
 
   /** The entries of an induction's vector clocks that are kept, at four bytes each. */
   public static final long MOST_KEPT_ENTRIES = 32_000_000;

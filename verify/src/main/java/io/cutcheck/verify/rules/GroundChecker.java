@@ -4,16 +4,13 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
-import io.cutcheck.verify.ground.AggregateRewriter;
+import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.ground.Grounding;
-import io.cutcheck.verify.ground.GroundingCache;
-import io.cutcheck.verify.induction.ConservationCheck;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.WindowCache;
 import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.term.GroundTerm;
-import io.cutcheck.verify.term.TermBuilder;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -24,12 +21,12 @@ import java.util.Optional;
  */
 public final class GroundChecker {
   private final HappenedBefore order;
-  private final GroundingCache columns;
+  private final RunColumns columns;
   private final WindowCache windowCache;
   private final long longestSearch;
 
   /** A search that looks like taking more than {@code longestSearch} further steps is given up. */
-  public GroundChecker(HappenedBefore order, GroundingCache columns, long longestSearch) {
+  public GroundChecker(HappenedBefore order, RunColumns columns, long longestSearch) {
     this.longestSearch = longestSearch;
     this.order = order;
     this.columns = columns;
@@ -75,21 +72,7 @@ public final class GroundChecker {
 
   /** The step {@code induction} is made here, while the compared sums are still whole. */
   private GroundTerm ground(Expr predicate, Derivation first, Meter meter) {
-    boolean byInduction = first instanceof Derivation.Induction;
-    GroundTerm term =
-        Grounding.of(
-            byInduction ? AggregateRewriter.of(predicate, order.run()) : predicate,
-            order,
-            columns,
-            new TermBuilder(meter, !byInduction),
-            meter);
-    return byInduction
-        ? ConservationCheck.linearised(
-            term,
-            order,
-            new Refuter(new LinearForms(order.run(), meter), windowCache, allowance(first), meter),
-            meter)
-        : term;
+    return Grounding.of(predicate, first instanceof Derivation.Induction, order, columns, meter);
   }
 
   private RefutationReplay refutations(LinearForms forms, Derivation first, Meter meter) {

@@ -4,7 +4,6 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.Flow;
 import io.cutcheck.query.proof.SumBound;
-import io.cutcheck.verify.induction.InvariantCheck;
 import io.cutcheck.verify.limits.InvalidStep;
 import io.cutcheck.verify.order.ChainWindows;
 import io.cutcheck.verify.order.CutInterval;
@@ -77,7 +76,6 @@ final class RefutationReplay {
       case Derivation.Induction it -> hasHints(it.rest());
       case Derivation.MutualExclusion _,
           Derivation.Factoring _,
-          Derivation.Invariant _,
           Derivation.DirectMessages _,
           Derivation.TimeSplit _,
           Derivation.SumSplit _,
@@ -101,10 +99,6 @@ final class RefutationReplay {
       // Keeping the other conjuncts only leaves fewer cuts.
       case Derivation.Conjuncts it -> replay(it.rest(), open, facts);
       case Derivation.Induction it -> replay(it.rest(), open, facts);
-      case Derivation.Invariant _ ->
-          InvariantCheck.refutes(open.term(), open.cuts().order(), refuter, meter)
-              ? List.of()
-              : List.of(open);
       case Derivation.MutualExclusion it ->
           windowCache
               .ofThinned(it.starts(), meter)

@@ -1,7 +1,6 @@
 package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.verify.induction.CaseCloser;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.ChainWindows;
 import io.cutcheck.verify.order.CutInterval;
@@ -27,7 +26,7 @@ import java.util.Optional;
  * those by splitting. Given steps enough, this always ends with no case open or with a cut at which
  * the term is true.
  */
-final class Refuter implements CaseCloser {
+final class Refuter {
 
   private final LinearForms forms;
   private final WindowCache windowCache;
@@ -57,11 +56,6 @@ final class Refuter implements CaseCloser {
       progress.divided(parts.size());
     }
     return Optional.empty();
-  }
-
-  @Override
-  public boolean isNeverTrue(GroundTerm condition, CutInterval box) {
-    return counterexample(List.of(new OpenCase(condition, box, Stage.SEARCH))).isEmpty();
   }
 
   /** What bounds and elimination leave of the case. Its term is restricted to its interval. */

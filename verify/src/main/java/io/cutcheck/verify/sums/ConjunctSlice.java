@@ -5,13 +5,11 @@ import io.cutcheck.verify.order.CausalClosure;
 import io.cutcheck.verify.order.CutConstraint;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
-import io.cutcheck.verify.term.GroundTerm.Binary;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Threshold;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
-import io.cutcheck.verify.term.Operation.Basic;
 import io.cutcheck.verify.term.TermBuilder;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -37,8 +35,7 @@ public final class ConjunctSlice implements CutConstraint {
   public ConjunctSlice(GroundTerm term, Meter meter) {
     this.meter = meter;
     this.terms = new TermBuilder(meter);
-    this.conjuncts =
-        conjunctsOf(term).stream().flatMap(it -> unshared(it).conjuncts().stream()).toList();
+    this.conjuncts = conjunctsOf(term);
     for (GroundTerm conjunct : conjuncts) {
       if (conjunct instanceof Local local) {
         guards.merge(local.process(), local, terms::and);
@@ -46,20 +43,6 @@ public final class ConjunctSlice implements CutConstraint {
         tighten(Inequality.of(threshold));
       }
     }
-  }
-
-  /** "No member reaches a constant", said of a shared maximum, is a conjunct for each member. */
-  private GroundTerm unshared(GroundTerm conjunct) {
-    return conjunct
-                instanceof
-                Threshold(
-                    Binary(Basic operation, GroundTerm most, Constant bound, _, _),
-                    _,
-                    boolean reached)
-            && operation == Basic.AT_LEAST
-            && !reached
-        ? terms.not(terms.atLeast(most, bound.value()))
-        : conjunct;
   }
 
   /** Also propagates the wide inequalities, which costs a pass over all their changes. */

@@ -6,19 +6,21 @@ import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
+import io.cutcheck.verify.term.TermBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.List;
 
 /** Adds up by how much each event changes a sum. */
 public final class EventWeightsBuilder {
-  /** With a message for more than one event in so many, an array is quicker than sorting. */
+  /** With an amount for more than one event in so many, an array is quicker than sorting. */
   private static final int DENSE = 64;
 
   private final Run run;
   private final Meter meter;
-  private final long[] dense;
+  private long[] dense;
 
   /** Without the array: what has been added, which may have an event twice. */
   private final IntArrayList events = new IntArrayList();
@@ -27,43 +29,59 @@ public final class EventWeightsBuilder {
   private boolean ascending = true;
   private long constant;
 
-  EventWeightsBuilder(Run run, boolean isDense, Meter meter) {
+  public EventWeightsBuilder(Run run, Meter meter) {
     this.run = run;
     this.meter = meter;
-    this.dense = isDense ? new long[run.events()] : null;
   }
 
   /** Starts with the term's constant, locals and messages, and leaves its other parts out. */
   public static EventWeightsBuilder ofLinearParts(GroundTerm term, Run run, Meter meter) {
-    long changes = 0;
-    for (Part part : Inequality.partsOf(term)) {
-      changes += part.term() instanceof Traffic traffic ? 2L * traffic.messages().length : 0;
-    }
-    var table = new EventWeightsBuilder(run, changes * DENSE > run.events(), meter);
+    var table = new EventWeightsBuilder(run, meter);
     table.addConstant(Inequality.constantOf(term));
     Inequality.partsOf(term).forEach(table::addIfLinear);
     return table;
   }
 
-  private void addConstant(long amount) {
+  public void addConstant(long amount) {
     constant = Math.addExact(constant, amount);
   }
 
   public void add(int event, long amount) {
+    if (amount == 0) {
+      return;
+    }
     if (dense != null) {
       dense[event] = Math.addExact(dense[event], amount);
     } else {
       ascending &= events.isEmpty() || events.topInt() <= event;
       events.add(event);
       amounts.add(amount);
+      if (!ascending && events.size() > run.events() / DENSE) {
+        spread();
+      }
     }
+  }
+
+  private void spread() {
+    dense = new long[run.events()];
+    for (int i = 0; i < events.size(); i++) {
+      add(events.getInt(i), amounts.getLong(i));
+    }
+    events.clear();
+    amounts.clear();
+  }
+
+  /** The sum, with one local for each process. */
+  public GroundTerm toTerm(TermBuilder terms) {
+    LinearForm form = toForm(0, 0);
+    return terms.sum(form.low(), List.of(new Part(form.unit(), form.weights().total(run, meter))));
   }
 
   /**
    * A local gives its changes. A message gives its weight to its send, and minus that to its
    * receive.
    */
-  private void addIfLinear(Part linear) {
+  public void addIfLinear(Part linear) {
     long factor = linear.factor();
     if (linear.term() instanceof Local local) {
       meter.charge(2L * local.pieces());

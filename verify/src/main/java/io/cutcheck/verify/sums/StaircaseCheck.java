@@ -108,14 +108,12 @@ final class StaircaseCheck {
 
   private GroundTerm total(Staircase staircase) {
     long[] levels = staircase.levels();
-    EventWeightsBuilder table = new EventWeightsBuilder(run, false, meter);
+    EventWeightsBuilder table = new EventWeightsBuilder(run, meter);
     for (int level = 0; level < staircase.events().length; level++) {
       long step = Math.subtractExact(levels[level + 1], levels[level]);
       table.add(staircase.events()[level], staircase.rising() ? step : -step);
     }
-    long start = levels[staircase.rising() ? 0 : levels.length - 1];
-    LinearForm form = table.toForm(start, start);
-    return new TermBuilder(meter)
-        .sum(start, List.of(new Part(form.unit(), form.weights().total(run, meter))));
+    table.addConstant(levels[staircase.rising() ? 0 : levels.length - 1]);
+    return table.toTerm(new TermBuilder(meter));
   }
 }

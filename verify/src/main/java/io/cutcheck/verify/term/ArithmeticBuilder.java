@@ -9,7 +9,6 @@ import io.cutcheck.verify.term.GroundTerm.Extreme;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Sum;
-import io.cutcheck.verify.term.GroundTerm.Threshold;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
 import io.cutcheck.verify.term.Operation.Basic;
 import io.cutcheck.verify.term.Operation.Weighted;
@@ -180,15 +179,14 @@ public class ArithmeticBuilder {
     return Traffic.of(messages.toIntArray(), weights.toLongArray());
   }
 
-  /** The greatest or least of one or more terms. */
+  /** The greatest or least of one or more terms. The list may be kept. */
   public final GroundTerm extreme(boolean greatest, List<GroundTerm> given) {
     if (given.size() == 1) {
       return given.getFirst();
     }
-    if (given.size() == 2
-        && isPlainCondition(given.getFirst())
-        && isPlainCondition(given.getLast())) {
-      return ofTwoConditions(greatest, given.getFirst(), given.getLast());
+    if (areOrderedConditions(given)) {
+      made(given.size());
+      return new Extreme(greatest, given, 0, 1);
     }
     List<GroundTerm> operands = new ArrayList<>(given.size() + 2);
     for (GroundTerm term : given) {
@@ -232,17 +230,17 @@ public class ArithmeticBuilder {
     return new Extreme(greatest, merged, min, max);
   }
 
-  /** The commonest case by far, which needs no sorting out. */
-  private GroundTerm ofTwoConditions(boolean any, GroundTerm a, GroundTerm b) {
-    if (a == b || isSameProcess(a, b)) {
-      return a == b ? a : combine(any ? Basic.MAX : Basic.MIN, a, b);
+  /**
+   * The commonest case by far, which needs no sorting out: local conditions, in order of process.
+   */
+  private static boolean areOrderedConditions(List<GroundTerm> operands) {
+    for (int i = 0, before = -1; i < operands.size(); i++) {
+      if (!(operands.get(i) instanceof Local it) || it.process() <= before || !it.isBoolean()) {
+        return false;
+      }
+      before = it.process();
     }
-    made(2);
-    return new Extreme(any, process(a) <= process(b) ? List.of(a, b) : List.of(b, a), 0, 1);
-  }
-
-  private static boolean isPlainCondition(GroundTerm term) {
-    return term instanceof Threshold || term instanceof Local && term.isBoolean();
+    return true;
   }
 
   /** Keeps the operand with the best worst case, and those that could beat that. */
@@ -339,7 +337,7 @@ public class ArithmeticBuilder {
   }
 
   /** Sorts locals by process, and before all other terms. */
-  private static int process(GroundTerm term) {
+  static int process(GroundTerm term) {
     return term instanceof Local local ? local.process() : Integer.MAX_VALUE;
   }
 }

@@ -1,8 +1,10 @@
 package io.cutcheck.verify.term;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * An integer function of the consistent cuts in some interval, with bounds on it there. False is 0
@@ -90,6 +92,21 @@ public sealed interface GroundTerm {
 
   /** The total weight of those of the messages that are in flight. */
   record Traffic(int[] messages, long[] weights, long min, long max) implements GroundTerm {
+    /** Those with the weight 0 are left out. */
+    public static GroundTerm of(IntList given, IntToLongFunction weight) {
+      int[] messages = new int[given.size()];
+      long[] weights = new long[messages.length];
+      int size = 0;
+      for (int i = 0; i < messages.length; i++) {
+        messages[size] = given.getInt(i);
+        weights[size] = weight.applyAsLong(messages[size]);
+        size += weights[size] != 0 ? 1 : 0;
+      }
+      return size == messages.length
+          ? of(messages, weights)
+          : of(Arrays.copyOf(messages, size), Arrays.copyOf(weights, size));
+    }
+
     public static GroundTerm of(int[] messages, long[] weights) {
       long min = 0;
       long max = 0;
@@ -134,6 +151,11 @@ public sealed interface GroundTerm {
 
   /** Whether the term is at least the bound, or with {@code reached} false, below it. */
   record Threshold(GroundTerm term, long bound, boolean reached) implements GroundTerm {
+    /** Its value where the term has this one. */
+    public long valueFor(long value) {
+      return value >= bound == reached ? 1 : 0;
+    }
+
     @Override
     public long min() {
       return 0;

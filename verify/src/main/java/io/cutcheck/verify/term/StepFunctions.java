@@ -4,6 +4,7 @@ import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 
 /** Builds functions of one process's state, one after another, piece by piece in order of state. */
@@ -43,8 +44,37 @@ public final class StepFunctions {
         process, Arrays.copyOf(states, pieces), Arrays.copyOf(values, pieces), 0, pieces - 1);
   }
 
+  /** The function with these steps, which is 0 before the first. It may share the arrays. */
+  public static GroundTerm ofSteps(int process, int[] states, long[] values, int first, int end) {
+    if (states[first] == 0) {
+      return Local.of(process, states, values, first, end - 1);
+    }
+    int[] ownStates = new int[end - first + 1];
+    long[] ownValues = new long[ownStates.length];
+    for (int piece = 1; piece < ownStates.length; piece++) {
+      ownStates[piece] = states[first + piece - 1];
+      ownValues[piece] = values[first + piece - 1];
+    }
+    return Local.of(process, ownStates, ownValues, 0, end - first);
+  }
+
+  /** In each piece of the selector, follows the constant or local that is given for its value. */
+  public GroundTerm select(Local selector, LongFunction<GroundTerm> termFor) {
+    for (int piece = selector.first(); piece <= selector.last(); piece++) {
+      int start = piece == selector.first() ? 0 : selector.states()[piece];
+      GroundTerm term = termFor.apply(selector.values()[piece]);
+      add(start, term instanceof Local local ? local.valueAt(start) : term.min());
+      if (term instanceof Local local) {
+        for (int next = local.pieceAt(start); local.end(next) < selector.end(piece); next++) {
+          add(local.end(next), local.values()[next + 1]);
+        }
+      }
+    }
+    return build(selector.process());
+  }
+
   /** Whether the two terms depend on at most one process between them, and on nothing else. */
-  static boolean canCombine(GroundTerm a, GroundTerm b) {
+  public static boolean canCombine(GroundTerm a, GroundTerm b) {
     return a instanceof Local left && b instanceof Local right
         ? left.process() == right.process()
         : (a instanceof Constant || a instanceof Local)

@@ -26,30 +26,30 @@ public final class TermBuilder extends ArithmeticBuilder {
 
   private final Map<GroundTerm, GroundTerm> negations = new IdentityHashMap<>(2);
 
-  private final boolean lifts;
-
   public TermBuilder(Meter meter) {
-    this(meter, true);
-  }
-
-  /**
-   * @param lifts false to leave each compared sum whole, and each compared minimum or maximum
-   *     shared
-   */
-  public TermBuilder(Meter meter, boolean lifts) {
     super(meter);
-    this.lifts = lifts;
   }
 
   public GroundTerm and(GroundTerm a, GroundTerm b) {
-    List<GroundTerm> two = b.conjuncts();
-    for (int own = 0; a instanceof Local && two.size() == 2 && own < 2; own++) {
-      // A key's presence meets the conditions on its entry: far too common to sort out in general.
-      if (StepFunctions.canCombine(a, two.get(own))) {
-        return extreme(false, List.of(combine(Basic.MIN, a, two.get(own)), two.get(1 - own)));
-      }
+    if (a instanceof Constant || b instanceof Constant) {
+      return a.max() == 0 || b.min() == 1 ? a : b;
     }
-    return extreme(false, List.of(a, b));
+    if (StepFunctions.canCombine(a, b)) {
+      return combine(Basic.MIN, a, b);
+    }
+    if (!(a instanceof Local || b instanceof Local)) {
+      return extreme(false, List.of(a, b));
+    }
+    // A local goes straight to its place, since loops add their conjuncts one by one.
+    Local local = (Local) (b instanceof Local ? b : a);
+    List<GroundTerm> all = new ArrayList<>((local == b ? a : b).conjuncts());
+    int place = 0;
+    while (place < all.size() && process(all.get(place)) < local.process()) {
+      place++;
+    }
+    boolean merges = place < all.size() && process(all.get(place)) == local.process();
+    all.add(place, merges ? combine(Basic.MIN, all.remove(place), local) : local);
+    return extreme(false, all);
   }
 
   public GroundTerm or(GroundTerm a, GroundTerm b) {
@@ -61,11 +61,15 @@ public final class TermBuilder extends ArithmeticBuilder {
       case Constant _, Local _ -> combine(new Weighted(-1, 1), term, Constant.ONE);
       case Threshold it -> new Threshold(it.term(), it.bound(), !it.reached());
       case Extreme it -> {
-        if (!negations.containsKey(it)) {
-          negations.put(
-              it, extreme(!it.greatest(), it.operands().stream().map(this::not).toList()));
+        GroundTerm negation = negations.get(it);
+        if (negation == null) {
+          negation = extreme(!it.greatest(), map(it.operands(), this::not));
+          // An "and" or "or" of locals alone is quicker to negate again than to keep.
+          if (!(it.operands().getLast() instanceof Local)) {
+            negations.put(it, negation);
+          }
         }
-        yield negations.get(it);
+        yield negation;
       }
       default -> new Threshold(term, 1, false);
     };
@@ -89,17 +93,6 @@ public final class TermBuilder extends ArithmeticBuilder {
     }
     if (min == 0 && max == 1) {
       return or(and(condition, then), and(not(condition), otherwise));
-    }
-    if (then instanceof Local
-        && Constant.ZERO.equals(otherwise)
-        && condition.conjuncts().size() == 2) {
-      // One function of the value's process is smaller than two.
-      for (int own = 0; own < 2; own++) {
-        if (StepFunctions.canCombine(condition.conjuncts().get(own), then)) {
-          GroundTerm selected = combine(Basic.MULTIPLY, condition.conjuncts().get(own), then);
-          return choice(condition.conjuncts().get(1 - own), selected, otherwise);
-        }
-      }
     }
     made(3);
     return new Choice(condition, then, otherwise, min, max);
@@ -133,6 +126,9 @@ public final class TermBuilder extends ArithmeticBuilder {
       return combine(Basic.AT_LEAST, a, b);
     }
     try {
+      if (a instanceof Constant || b instanceof Constant) {
+        return b instanceof Constant ? atLeast(a, b.min()) : below(b, a.min() + 1);
+      }
       return atLeast(difference(a, b), 0);
     } catch (ArithmeticException _) {
       // Two values can fit 64 bits while their difference does not.
@@ -147,13 +143,23 @@ public final class TermBuilder extends ArithmeticBuilder {
     return switch (term) {
       case Local _ -> combine(Basic.AT_LEAST, term, new Constant(bound));
       case Threshold _ -> term;
-      case Extreme _ when !lifts && !term.isBoolean() -> new Threshold(term, bound, true);
       case Extreme _, Choice _ -> lift(term, true, operand -> atLeast(operand, bound));
       case Binary it when it.operation() == Basic.DIVIDE ->
           atLeast(it.left(), Math.multiplyExact(bound, it.right().min()));
       case Sum sum -> sumAtLeast(sum, bound);
       default -> new Threshold(term, bound, true);
     };
+  }
+
+  private GroundTerm below(GroundTerm term, long bound) {
+    if (term instanceof Local) {
+      return term.min() >= bound
+          ? Constant.ZERO
+          : combine(Basic.AT_LEAST, new Constant(bound - 1), term);
+    }
+    return term instanceof Extreme && !term.isBoolean()
+        ? lift(term, false, operand -> below(operand, bound))
+        : not(atLeast(term, bound));
   }
 
   private GroundTerm sumAtLeast(Sum sum, long bound) {
@@ -168,7 +174,7 @@ public final class TermBuilder extends ArithmeticBuilder {
     if (bound == sum.min() + 1 && isOfLocals(sum)) {
       return extreme(true, sum.parts().stream().map(this::isAboveLeast).toList());
     }
-    int index = lifts ? partToLift(sum) : -1;
+    int index = partToLift(sum);
     if (index < 0) {
       return new Threshold(sum, bound, true);
     }
@@ -207,8 +213,13 @@ public final class TermBuilder extends ArithmeticBuilder {
     if (term instanceof Choice it) {
       return choice(it.condition(), test.apply(it.then()), test.apply(it.otherwise()));
     }
-    return extreme(
-        ((Extreme) term).greatest() == rising, term.operands().stream().map(test).toList());
+    return extreme(((Extreme) term).greatest() == rising, map(term.operands(), test));
+  }
+
+  private static List<GroundTerm> map(List<GroundTerm> operands, UnaryOperator<GroundTerm> change) {
+    List<GroundTerm> changed = new ArrayList<>(operands);
+    changed.replaceAll(change);
+    return changed;
   }
 
   /**

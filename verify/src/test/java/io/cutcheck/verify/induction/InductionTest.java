@@ -43,7 +43,7 @@ class InductionTest {
               .withSkew(ClockSkew.parse(seed % 3 == 0 ? "2" : "inf"));
       Status truth = new BruteForce(trace, question.skew()).status(question.query());
       seen.add(truth);
-      for (Derivation steps : List.of(INDUCTION, Derivation.INVARIANT)) {
+      for (Derivation steps : List.of(INDUCTION, Derivation.BOUNDS)) {
         assertThat(finding(trace, question, steps, Long.MAX_VALUE))
             .as("%s with skew %s on %s", steps, question.skew(), run)
             .isEqualTo(truth == Status.HELD ? Finding.Level.REFUSED : Finding.Level.IN_FULL);
@@ -57,7 +57,7 @@ class InductionTest {
   @FieldSource("BREACHES")
   void confirmsALawOfALargeRun(String breach) {
     Trace trace = RandomLedger.of(1, 24, 1_500, 30, 0).trace();
-    Derivation steps = BREACHES.indexOf(breach) < LAWS ? INDUCTION : Derivation.INVARIANT;
+    Derivation steps = BREACHES.indexOf(breach) < LAWS ? INDUCTION : Derivation.BOUNDS;
     for (String skew : List.of("inf", "40")) {
       Question question = Question.adHoc("possibly " + breach).withSkew(ClockSkew.parse(skew));
       assertThat(finding(trace, question, steps, 30_000_000)).isEqualTo(Finding.Level.IN_FULL);

@@ -19,16 +19,12 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Verifier;
 import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.ground.Grounding;
-import io.cutcheck.verify.ground.GroundingCache;
-import io.cutcheck.verify.induction.ConservationCheck;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.RunClocks;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.Restriction;
-import io.cutcheck.verify.term.TermBuilder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -67,8 +63,7 @@ class GroundCheckerTest {
 
   private record Trial(HappenedBefore order, BruteForce truth, String predicate, Random random) {
     GroundChecker checker() {
-      return new GroundChecker(
-          order, new GroundingCache(new RunColumns(order.run())), Verifier.STEPS);
+      return new GroundChecker(order, new RunColumns(order.run()), Verifier.STEPS);
     }
 
     Query query(String modality) {
@@ -85,21 +80,7 @@ class GroundCheckerTest {
           Meter meter = Meter.unlimited();
           boolean byInduction = trial.random.nextBoolean();
           GroundTerm term =
-              Grounding.of(
-                  query.predicate(),
-                  trial.order,
-                  new GroundingCache(new RunColumns(run)),
-                  new TermBuilder(meter, !byInduction),
-                  meter);
-          if (byInduction) {
-            var refuter =
-                new Refuter(
-                    new LinearForms(run, meter),
-                    null,
-                    new SearchPace.Allowance(Verifier.STEPS, false),
-                    meter);
-            term = ConservationCheck.linearised(term, trial.order, refuter, meter);
-          }
+              Grounding.of(query.predicate(), byInduction, trial.order, new RunColumns(run), meter);
           List<int[]> cuts = trial.truth.cuts();
           for (int i = 0; i < cuts.size(); i += 1 + cuts.size() / 50) {
             int[] cut = cuts.get(i);
