@@ -38,7 +38,7 @@ public final class Edges {
   }
 
   /** From each of the first so many sources to the target in the same place. */
-  static Edges between(int events, int[] sources, int[] targets, int count) {
+  public static Edges between(int events, int[] sources, int[] targets, int count) {
     int[] ends = runningTotals(tally(sources, count, events + 1));
     int[] sorted = new int[count];
     for (int edge = count - 1; edge >= 0; edge--) {

@@ -2,12 +2,18 @@ package io.cutcheck.detect.search.program;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.InFlightSum;
+import io.cutcheck.detect.formula.Linearizer;
+import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
-import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.range.Range;
+import io.cutcheck.detect.search.space.SearchSpace;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.SafePoint;
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Messages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -18,60 +24,55 @@ import java.util.Map;
 
 /**
  * Turns formulas and terms into nodes. "All" and "any" become sums that count. The step functions
- * and messages in flight of one sum may become one input, so that a move changes it with one
- * addition.
+ * and messages in flight of one sum, its <em>leaves</em>, may become one input, so that a move
+ * changes it with one addition.
  */
-public final class FormulaCompiler {
-  /** Makes the nodes for step functions and messages in flight, which are the <em>leaves</em>. */
-  public interface Inputs {
-    /** Whether this leaf of a sum is to be in one input with the others. Asked for each use. */
-    boolean merges(Term leaf);
+final class FormulaCompiler {
+  /** A leaf that is used more often than this is shared, so that its effects are not copied. */
+  private static final int MAX_COPIES = 4;
 
-    /** Whether all uses of this leaf that are not merged are to have one node. */
-    boolean shares(StepFunction leaf);
+  /** Once there are so many effects, every leaf is shared. */
+  private static final int MAX_EFFECTS_TO_COPY = 4 << 20;
 
-    /** The node of a single leaf, or of merged ones plus a constant. */
-    int add(long constant, List<Addend> leaves);
-  }
-
+  private static final int WORDS_PER_EFFECT = 3;
   private static final int STEPS_PER_PART = 20;
 
-  /** Numbers up to this can be moved to the other side of a comparison. */
-  private static final long MOST_MOVED = 1L << 61;
+  private final EventOrder order;
+  private final Events events;
+  private final int[] least;
 
-  private final ProgramNodes.Builder nodes;
-  private final Inputs inputs;
-  private final Map<Object, Integer> compiled = new IdentityHashMap<>();
-  private final Long2IntOpenHashMap constants = new Long2IntOpenHashMap();
   private final Meter meter;
+  private final MemoryLimit memory = new MemoryLimit();
+  private final ProgramNodes.Builder nodes = new ProgramNodes.Builder();
+  private final MoveEffects.Builder effects = new MoveEffects.Builder();
+  private final Map<Object, Integer> compiled = new IdentityHashMap<>();
+  private final Map<Term, Integer> copies = new IdentityHashMap<>();
+  private final Long2IntOpenHashMap constants = new Long2IntOpenHashMap();
 
-  /** The meter is polled, and not charged. */
-  public FormulaCompiler(ProgramNodes.Builder nodes, Inputs inputs, Meter meter) {
-    this.nodes = nodes;
-    this.inputs = inputs;
-    this.meter = meter;
+  FormulaCompiler(EventOrder order, SafePoint safePoint) {
+    this.order = order;
+    this.events = order.events();
+    this.least = order.least();
+    this.meter = Meter.of(Long.MAX_VALUE, safePoint);
   }
 
-  /** A node for the term, the last so far, that no other term shares. */
-  public int newSum(Term term) {
-    Addends addends = new Addends();
-    TermFactory.addends(term).forEach(addend -> addends.add(addend.factor(), addend.term()));
-    return addends.plus(TermFactory.constantOf(term));
+  Program compile(Formula formula) {
+    int root = node(formula);
+    if (root != nodes.next() - 1) {
+      nodes.sum(0, IntArrayList.of(root), LongArrayList.of(1));
+    }
+    return new Program(
+        SearchSpace.of(order), nodes.build(), effects.build(events.count()), meter.safePoint());
   }
 
   /** The node of a formula or a term. */
-  int node(Object part) {
+  private int node(Object part) {
     meter.poll(STEPS_PER_PART);
-    boolean shared =
-        part instanceof StepFunction steps
-            ? inputs.shares(steps)
-            : !(part instanceof Formula.Local || part instanceof Term.Constant);
-    int node = shared ? compiled.getOrDefault(part, -1) : -1;
-    if (node < 0) {
+
+    Integer node = compiled.get(part);
+    if (node == null) {
       node = part instanceof Formula formula ? formula(formula) : term((Term) part);
-      if (shared) {
-        compiled.put(part, node);
-      }
+      compiled.put(part, node);
     }
     return node;
   }
@@ -80,28 +81,10 @@ public final class FormulaCompiler {
     return switch (formula) {
       case Formula.Truth truth -> constant(truth.value() ? 1 : 0);
       case Formula.Local local -> node(local.holds());
-      case Formula.Compare compare -> compare(withoutOffset(compare));
+      case Formula.Compare compare -> compare(compare);
       case Formula.All all -> atLeast(all.parts().size(), all.parts());
       case Formula.Any any -> atLeast(1, any.parts());
     };
-  }
-
-  /** Makes {@code 7 - x > 0} into {@code 7 > x}, so that many such comparisons use one node. */
-  private static Formula.Compare withoutOffset(Formula.Compare compare) {
-    boolean onLeft = compare.right() instanceof Term.Constant;
-    if ((onLeft ? compare.left() : compare.right()) instanceof Term.Sum(long offset, var addends)
-        && (onLeft ? compare.right() : compare.left()) instanceof Term.Constant(long bound)
-        && addends.size() == 1
-        && Math.abs(addends.getFirst().factor()) == 1
-        && Math.abs((double) offset) + Math.abs((double) bound) < MOST_MOVED) {
-      Term bare = addends.getFirst().term();
-      long sign = addends.getFirst().factor();
-      Term number = new Term.Constant(sign * (bound - offset));
-      return onLeft == sign > 0
-          ? new Formula.Compare(compare.relation(), bare, number)
-          : new Formula.Compare(compare.relation(), number, bare);
-    }
-    return compare;
   }
 
   private int compare(Formula.Compare compare) {
@@ -128,8 +111,12 @@ public final class FormulaCompiler {
   private int term(Term term) {
     return switch (term) {
       case Term.Constant constant -> constant(constant.value());
-      case StepFunction _, InFlightSum _ -> inputs.add(0, List.of(new Addend(1, term)));
-      case Term.Sum sum -> newSum(sum);
+      case StepFunction _, InFlightSum _ -> input(0, List.of(new Addend(1, term)));
+      case Term.Sum sum -> {
+        Addends addends = new Addends();
+        sum.addends().forEach(addend -> addends.add(addend.factor(), addend.term()));
+        yield addends.plus(sum.constant());
+      }
       case Term.Product product ->
           nodes.add(NodeOperator.PRODUCT, 0, node(product.left()), node(product.right()));
       case Term.Quotient quotient ->
@@ -143,9 +130,7 @@ public final class FormulaCompiler {
   }
 
   private int extreme(Term.Extreme extreme) {
-    if (extreme.options().isEmpty()) {
-      return constant(0);
-    }
+
     List<Formula> guards = extreme.options().stream().map(Term.Option::guard).toList();
     int best = tournament(extreme.greatest(), extreme.options());
     return guards.contains(Formula.TRUE) ? best : choice(atLeast(1, guards), best, constant(0));
@@ -174,6 +159,59 @@ public final class FormulaCompiler {
     return constants.computeIfAbsent(value, (long _) -> nodes.input(value, Range.of(value)));
   }
 
+  /** One node for a sum of leaves: its value at the least cut, and its effects. */
+  private int input(long constant, List<Addend> leaves) {
+    long initial = constant;
+    Range range = Range.of(constant);
+    for (Addend leaf : leaves) {
+      Range own;
+      if (leaf.term() instanceof StepFunction steps) {
+        initial += addSteps(leaf.factor(), steps);
+        own = steps.range();
+      } else {
+        initial += addMessages(leaf.factor(), (InFlightSum) leaf.term());
+        own = ((InFlightSum) leaf.term()).range();
+      }
+      range = range.plus(own.times(leaf.factor()));
+    }
+    return nodes.input(initial, range);
+  }
+
+  private long addSteps(long factor, StepFunction steps) {
+    long initial = factor * steps.value(0);
+    for (int step = 1; step < steps.size(); step++) {
+      initial +=
+          addChange(
+              events.event(steps.process(), steps.start(step)),
+              factor * (steps.value(step) - steps.value(step - 1)));
+    }
+    return initial;
+  }
+
+  private long addMessages(long factor, InFlightSum flight) {
+    Messages messages = order.trace().messages();
+    long initial = 0;
+    for (int entry = 0; entry < flight.size(); entry++) {
+      int message = flight.message(entry);
+      initial += addChange(messages.sendEvent(message), factor * flight.weight(entry));
+      if (messages.receiveEvent(message) != Messages.LOST) {
+        initial += addChange(messages.receiveEvent(message), -factor * flight.weight(entry));
+      }
+    }
+    return initial;
+  }
+
+  /**
+   * An open event gets an effect on the next node. Returns what is added at the least cut already.
+   */
+  private long addChange(int event, long amount) {
+    if (order.isOpen(event)) {
+      memory.keep(WORDS_PER_EFFECT);
+      effects.add(event, nodes.next(), amount);
+    }
+    return events.isIn(event, least) ? amount : 0;
+  }
+
   /** A sum in the making. */
   private final class Addends {
     private final List<Addend> leaves = new ArrayList<>();
@@ -181,9 +219,11 @@ public final class FormulaCompiler {
     private final LongArrayList factors = new LongArrayList();
 
     void add(long factor, Object part) {
-      if ((part instanceof StepFunction || part instanceof InFlightSum)
-          && inputs.merges((Term) part)) {
-        leaves.add(new Addend(factor, (Term) part));
+      if (part instanceof Term leaf
+          && Linearizer.isLinear(leaf)
+          && effects.size() < MAX_EFFECTS_TO_COPY
+          && copies.merge(leaf, 1, Integer::sum) <= MAX_COPIES) {
+        leaves.add(new Addend(factor, leaf));
       } else {
         others.add(node(part));
         factors.add(factor);
@@ -192,10 +232,10 @@ public final class FormulaCompiler {
 
     int plus(long constant) {
       if (others.isEmpty()) {
-        return inputs.add(constant, leaves);
+        return input(constant, leaves);
       }
       if (!leaves.isEmpty()) {
-        others.add(inputs.add(0, leaves));
+        others.add(input(0, leaves));
         factors.add(1);
       }
       return nodes.sum(constant, others, factors);

@@ -5,10 +5,7 @@ import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.search.space.EventProjection;
 import io.cutcheck.detect.search.space.Fingerprint;
 import io.cutcheck.detect.search.space.SearchSpace;
-import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.SafePoint;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.stream.IntStream;
 
 /**
@@ -30,14 +27,7 @@ public final class Program {
 
   /** Every event of the order is a move. */
   public static Program compile(EventOrder order, Formula formula, SafePoint safePoint) {
-    ProgramNodes.Builder nodes = new ProgramNodes.Builder();
-    InputCompiler inputs = new InputCompiler(order, nodes);
-    int root =
-        new FormulaCompiler(nodes, inputs, Meter.of(Long.MAX_VALUE, safePoint)).node(formula);
-    if (root != nodes.next() - 1) {
-      nodes.sum(0, IntArrayList.of(root), LongArrayList.of(1));
-    }
-    return new Program(SearchSpace.of(order), nodes.build(), inputs.effects(), safePoint);
+    return new FormulaCompiler(order, safePoint).compile(formula);
   }
 
   /** A program just compiled, on only the events that have an effect, where that pays. */

@@ -12,7 +12,7 @@ import java.util.function.IntFunction;
  * The graph of a compiled formula. Operands come before their users, and the last node is the
  * formula. Each use of an operand has a <em>slot</em>.
  */
-public final class ProgramNodes {
+final class ProgramNodes {
   private final NodeOperator[] ops;
   private final long[] constants;
   private final Range[] ranges;
@@ -49,7 +49,7 @@ public final class ProgramNodes {
     }
   }
 
-  public int count() {
+  int count() {
     return ops.length;
   }
 
@@ -57,12 +57,12 @@ public final class ProgramNodes {
     return ops.length - 1;
   }
 
-  public NodeOperator op(int node) {
+  NodeOperator op(int node) {
     return ops[node];
   }
 
   /** An input's value at the least cut, a sum's constant, or a divisor. */
-  public long constant(int node) {
+  long constant(int node) {
     return constants[node];
   }
 
@@ -71,11 +71,11 @@ public final class ProgramNodes {
     return ranges[input];
   }
 
-  public int firstOperand(int node) {
+  int firstOperand(int node) {
     return firstOperand[node];
   }
 
-  public int operandAt(int slot) {
+  int operandAt(int slot) {
     return operands[slot];
   }
 
@@ -83,19 +83,19 @@ public final class ProgramNodes {
     return factors[slot];
   }
 
-  public int operand(int node, int index) {
+  int operand(int node, int index) {
     return operands[firstOperand[node] + index];
   }
 
-  public int firstUse(int node) {
+  int firstUse(int node) {
     return firstUse[node];
   }
 
-  public int user(int use) {
+  int user(int use) {
     return users[use];
   }
 
-  public long useFactor(int use) {
+  long useFactor(int use) {
     return useFactors[use];
   }
 
@@ -125,7 +125,7 @@ public final class ProgramNodes {
   }
 
   /** Bounds on a node that is no input, from those on its operands. Exact if those are. */
-  public Range bound(int node, IntFunction<Range> rangeOf) {
+  Range bound(int node, IntFunction<Range> rangeOf) {
     int first = firstOperand[node];
     if (ops[node] == NodeOperator.SUM) {
       Range total = Range.of(constants[node]);
@@ -153,7 +153,7 @@ public final class ProgramNodes {
     return sum;
   }
 
-  public static final class Builder {
+  static final class Builder {
     private final List<NodeOperator> ops = new ArrayList<>();
     private final LongArrayList constants = new LongArrayList();
     private final List<Range> ranges = new ArrayList<>();
@@ -162,11 +162,11 @@ public final class ProgramNodes {
     private final LongArrayList factors = new LongArrayList();
 
     /** The number that the next node gets. */
-    public int next() {
+    int next() {
       return ops.size();
     }
 
-    public int input(long initial, Range range) {
+    int input(long initial, Range range) {
       int node = add(NodeOperator.INPUT, initial);
       ranges.set(node, range);
       return node;
@@ -190,7 +190,7 @@ public final class ProgramNodes {
       return ops.size() - 1;
     }
 
-    public ProgramNodes build() {
+    ProgramNodes build() {
       return new ProgramNodes(this);
     }
   }

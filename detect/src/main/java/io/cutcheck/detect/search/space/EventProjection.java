@@ -72,7 +72,11 @@ public final class EventProjection {
         collectEdges(clocks, width, lane, from, to);
       }
     }
-    return SearchSpace.projected(order, first, events, edges());
+    return SearchSpace.projected(
+        order,
+        first,
+        events,
+        Edges.between(events.length, sources.elements(), targets.elements(), sources.size()));
   }
 
   /** Gives each open event the greatest entries of all that it needs. Other events have zeros. */
@@ -117,16 +121,5 @@ public final class EventProjection {
         }
       }
     }
-  }
-
-  private Edges edges() {
-    int[] starts = new int[events.length + 1];
-    sources.forEach(move -> starts[move]++);
-    Arrays.parallelPrefix(starts, Integer::sum);
-    int[] sorted = new int[targets.size()];
-    for (int edge = 0; edge < sorted.length; edge++) {
-      sorted[--starts[sources.getInt(edge)]] = targets.getInt(edge);
-    }
-    return new Edges(starts, sorted);
   }
 }

@@ -88,7 +88,7 @@ public final class SimulatedAnnealing {
     }
     double heaviest = Arrays.stream(weights).map(Math::abs).max().orElse(0);
     if (heaviest > 0 && Double.isFinite(heaviest)) {
-      WeightedSum sum = WeightedSum.ofChanges(rounded(pulls, heaviest), space.order().events());
+      WeightedSum sum = WeightedSum.ofChanges(rounded(weights, heaviest), space.order().events());
       Meter meter = Meter.of(Long.MAX_VALUE, program.safePoint());
       int[] cut = new MaximumClosure(space.order(), sum, meter).maximum().cut();
       for (int process = 0; process < cut.length; process++) {
@@ -98,15 +98,12 @@ public final class SimulatedAnnealing {
   }
 
   /** Rounds the running total, so that errors don't pile up over a long run. */
-  private long[] rounded(double[] pulls, double heaviest) {
-    MoveEffects effects = program.effects();
-    long[] weights = new long[space.moves()];
+  private static long[] rounded(double[] exact, double heaviest) {
+    long[] weights = new long[exact.length];
     double total = 0;
     for (int move = 0; move < weights.length; move++) {
       long before = Math.round(total);
-      for (int effect = effects.first(move); effect < effects.first(move + 1); effect++) {
-        total += pulls[effects.input(effect)] * effects.amount(effect) / heaviest * HEAVIEST_EVENT;
-      }
+      total += exact[move] / heaviest * HEAVIEST_EVENT;
       weights[move] = Math.round(total) - before;
     }
     return weights;
