@@ -27,8 +27,18 @@ public final class Schedule {
 
   /** Collects turns, joining neighbours of one process. */
   public static final class Builder {
-    private final IntArrayList processes = new IntArrayList();
-    private final IntArrayList lengths = new IntArrayList();
+    private final IntArrayList processes;
+    private final IntArrayList lengths;
+
+    public Builder() {
+      this(0);
+    }
+
+    /** With room for so many turns. */
+    public Builder(int turns) {
+      processes = new IntArrayList(turns);
+      lengths = new IntArrayList(turns);
+    }
 
     public Builder run(int process, int events) {
       int last = processes.size() - 1;

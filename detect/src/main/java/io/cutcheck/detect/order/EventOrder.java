@@ -114,8 +114,13 @@ public final class EventOrder {
 
   /** The open events in the order of their ranks. Only for a whole run is that a schedule. */
   public Schedule schedule() {
-    Schedule.Builder schedule = new Schedule.Builder();
-    for (int event : sweep) {
+    return schedule(sweep);
+  }
+
+  /** These events, one after another. */
+  public Schedule schedule(int[] inOrder) {
+    Schedule.Builder schedule = new Schedule.Builder(inOrder.length);
+    for (int event : inOrder) {
       schedule.run(events.processOf(event), 1);
     }
     return schedule.build();

@@ -1,60 +1,58 @@
 package io.cutcheck.detect.order;
 
 import io.cutcheck.trace.Events;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 
-/** Runs a whole run's events lazily: none before something that was asked for needs it. */
+/**
+ * Orders a whole run's events lazily: none comes before something that was asked for needs it. Each
+ * request begins a <em>leg</em>, within which events keep the order of their ranks.
+ */
 public final class LazyScheduler {
   private final EventOrder order;
   private final Events events;
-  private final IntConsumer onEvent;
+  private final MovingCut frontier;
+  private final int[] done;
 
-  /** By process, its first event that has not run. */
-  private final int[] next;
+  /** Counted from 1; 0 for an event that has not run. */
+  private final int[] legOfEvent;
 
-  private final IntArrayList wanted = new IntArrayList();
+  private int legs;
 
-  public LazyScheduler(EventOrder order, IntConsumer onEvent) {
+  public LazyScheduler(EventOrder order) {
     this.order = order;
     this.events = order.events();
-    this.onEvent = onEvent;
-    this.next = IntStream.range(0, events.processCount()).map(events::first).toArray();
+    this.frontier = order.rising();
+    this.done = order.least();
+    this.legOfEvent = new int[events.count()];
   }
 
-  /** Runs the event, after all that it needs. */
-  public void runThrough(int event) {
-    Edges needs = order.needs();
-    wanted.push(event);
-    while (!wanted.isEmpty()) {
-      int waiting = wanted.size();
-      int process = events.processOf(wanted.topInt());
-      if (next[process] > wanted.topInt()) {
-        wanted.popInt();
-        continue;
-      }
-      for (int edge = needs.first(next[process]); edge < needs.first(next[process] + 1); edge++) {
-        if (!hasRun(needs.target(edge))) {
-          wanted.push(needs.target(edge));
-        }
-      }
-      if (wanted.size() == waiting) {
-        onEvent.accept(next[process]++);
+  /** Runs the event, and all that it needs. Those that had not run are reported, in no order. */
+  public void runThrough(int event, IntConsumer onEvent) {
+    legs++;
+    frontier.pass(event);
+    for (int process; (process = frontier.settleNext()) != MovingCut.SETTLED; ) {
+      while (done[process] < frontier.state(process)) {
+        int next = events.event(process, ++done[process]);
+        legOfEvent[next] = legs;
+        onEvent.accept(next);
       }
     }
   }
 
-  /** Runs all other events. */
-  public void finish() {
-    for (int rank = 0; rank < order.openCount(); rank++) {
-      if (!hasRun(order.eventAt(rank))) {
-        onEvent.accept(order.eventAt(rank));
-      }
+  /** All events in order, with those that nothing has needed last. */
+  public int[] finish() {
+    int[] next = new int[legs + 3];
+    for (int event = 0; event < legOfEvent.length; event++) {
+      legOfEvent[event] = legOfEvent[event] == 0 ? legs + 1 : legOfEvent[event];
+      next[legOfEvent[event] + 1]++;
     }
-  }
-
-  private boolean hasRun(int event) {
-    return event < next[events.processOf(event)];
+    for (int leg = 1; leg < next.length; leg++) {
+      next[leg] += next[leg - 1];
+    }
+    int[] sorted = new int[legOfEvent.length];
+    for (int rank = 0; rank < sorted.length; rank++) {
+      sorted[next[legOfEvent[order.eventAt(rank)]]++] = order.eventAt(rank);
+    }
+    return sorted;
   }
 }

@@ -1,7 +1,6 @@
 package io.cutcheck.detect.search.walk;
 
 import io.cutcheck.detect.order.Edges;
-import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.LazyScheduler;
 import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.space.SearchSpace;
@@ -42,12 +41,9 @@ public final class FalseCutWalker {
   /** The whole run's schedule in which such a walker steps these lanes in turn. */
   public static Schedule replay(Program program, BitSet risky, int[] lanes) {
     SearchSpace space = program.space();
-    Schedule.Builder schedule = new Schedule.Builder();
-    EventOrder order = space.order();
-    LazyScheduler lazy =
-        new LazyScheduler(order, e -> schedule.run(order.events().processOf(e), 1));
+    LazyScheduler lazy = new LazyScheduler(space.order());
     FalseCutWalker stepper =
-        new FalseCutWalker(program, risky, move -> lazy.runThrough(space.eventOf(move)));
+        new FalseCutWalker(program, risky, move -> lazy.runThrough(space.eventOf(move), _ -> {}));
     boolean avoids = stepper.start();
     for (int lane : lanes) {
       avoids &= stepper.step(lane);
@@ -56,8 +52,7 @@ public final class FalseCutWalker {
     if (!avoids) {
       throw new IllegalStateException("an avoiding schedule could not be repeated");
     }
-    lazy.finish();
-    return schedule.build();
+    return space.order().schedule(lazy.finish());
   }
 
   public CutWalker walker() {
@@ -88,7 +83,7 @@ public final class FalseCutWalker {
       walker.undo(mark);
       return false;
     }
-    made(move);
+    made(move, move + 1);
     woken.push(lane);
     runHarmless();
     return true;
@@ -97,17 +92,23 @@ public final class FalseCutWalker {
   private void runHarmless() {
     while (!woken.isEmpty()) {
       int lane = woken.popInt();
-      int move = walker.position(lane);
-      for (; move < greatest[lane] && !risky.get(move) && walker.allows(move); move++) {
-        walker.place(lane, move + 1);
-        made(move);
+      int from = walker.position(lane);
+      int to = from;
+      while (to < greatest[lane] && !risky.get(to) && walker.allows(to)) {
+        to++;
+      }
+      if (to > from) {
+        walker.place(lane, to);
+        made(from, to);
       }
     }
   }
 
-  private void made(int move) {
-    onMove.accept(move);
-    for (int edge = neededBy.first(move); edge < neededBy.first(move + 1); edge++) {
+  private void made(int from, int to) {
+    for (int move = from; move < to; move++) {
+      onMove.accept(move);
+    }
+    for (int edge = neededBy.first(from), end = neededBy.first(to); edge < end; edge++) {
       int waiting = neededBy.target(edge);
       if (walker.position(space.laneOf(waiting)) == waiting) {
         woken.push(space.laneOf(waiting));

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -23,14 +24,17 @@ public final class GreedyScheduler {
 
   private final SearchSpace space;
   private final FalseCutWalker stepper;
+  private final BitSet risky;
   private final int[] due;
   private final IntArrayList waiting = new IntArrayList();
-  private final Schedule.Builder schedule = new Schedule.Builder();
+  private final IntArrayList made;
   private long tries;
 
   private GreedyScheduler(Program program, BitSet risky) {
+    this.risky = risky;
     space = program.space();
-    stepper = new FalseCutWalker(program, risky, move -> schedule.run(space.laneOf(move), 1));
+    made = new IntArrayList(space.moves());
+    stepper = new FalseCutWalker(program, risky, made::add);
     due = space.least();
   }
 
@@ -40,59 +44,42 @@ public final class GreedyScheduler {
     BitSet risky = monotonicity.risky();
     EventOrder order = program.space().order();
     return new GreedyScheduler(program, risky)
-        .follow(asSwept(order, risky), deadEnds)
+        .follow(order::eventAt, deadEnds)
         .or(
             () ->
                 new GreedyScheduler(program, risky)
-                    .follow(asNeeded(order, risky, monotonicity), deadEnds));
+                    .follow(IntArrayList.wrap(asNeeded(order, monotonicity))::getInt, deadEnds));
   }
 
   /** As {@link #avoid}, with a topological order of all events for its plan. */
   public static Optional<Supplier<Schedule>> along(Program program, int[] events) {
     BitSet risky = new Monotonicity(program).risky();
-    IntArrayList plan = IntArrayList.toList(Arrays.stream(events).filter(risky::get));
-    return new GreedyScheduler(program, risky).follow(plan, _ -> {});
+    return new GreedyScheduler(program, risky).follow(index -> events[index], _ -> {});
   }
 
-  private static IntArrayList asSwept(EventOrder order, BitSet risky) {
-    IntArrayList plan = new IntArrayList();
-    for (int rank = 0; rank < order.openCount(); rank++) {
-      if (risky.get(order.eventAt(rank))) {
-        plan.add(order.eventAt(rank));
-      }
-    }
-    return plan;
-  }
-
-  /** Each risky event as late as it can be: when one that leads away from true needs it. */
-  private static IntArrayList asNeeded(EventOrder order, BitSet risky, Monotonicity monotonicity) {
-    IntArrayList plan = new IntArrayList();
-    LazyScheduler lazy =
-        new LazyScheduler(
-            order,
-            event -> {
-              if (risky.get(event)) {
-                plan.add(event);
-              }
-            });
+  /** Each event as late as it can be: when one that leads away from true needs it. */
+  private static int[] asNeeded(EventOrder order, Monotonicity monotonicity) {
+    LazyScheduler lazy = new LazyScheduler(order);
     for (int rank = 0; rank < order.openCount(); rank++) {
       if (monotonicity.mayMakeFalse(order.eventAt(rank))) {
-        lazy.runThrough(order.eventAt(rank));
+        lazy.runThrough(order.eventAt(rank), _ -> {});
       }
     }
-    lazy.finish();
-    return plan;
+    return lazy.finish();
   }
 
-  /** Empty if no way was found. */
-  private Optional<Supplier<Schedule>> follow(IntArrayList plan, Consumer<int[]> deadEnds) {
+  /** The plan gives the event at each place of a topological order. Empty if no way was found. */
+  private Optional<Supplier<Schedule>> follow(IntUnaryOperator plan, Consumer<int[]> deadEnds) {
     if (!stepper.start()) {
       return Optional.empty();
     }
     CutWalker walker = stepper.walker();
     long limit = LEAST_WORK + WORK_PER_EVENT * space.moves();
-    for (int index = 0; index < plan.size() && walker.work() + tries < limit; index++) {
-      int move = plan.getInt(index);
+    for (int index = 0; index < space.moves(); index++) {
+      int move = plan.applyAsInt(index);
+      if (!risky.get(move) || walker.work() + tries >= limit) {
+        continue;
+      }
       int lane = space.laneOf(move);
       boolean waits = isBehind(lane);
       due[lane] = move + 1;
@@ -106,7 +93,7 @@ public final class GreedyScheduler {
     }
     int[] cut = walker.positions();
     if (Arrays.equals(cut, space.greatest())) {
-      return Optional.of(schedule::build);
+      return Optional.of(() -> space.order().schedule(made.elements()));
     }
     Arrays.setAll(cut, process -> cut[process] - space.order().events().first(process));
     deadEnds.accept(cut);
