@@ -134,7 +134,9 @@ public final class LogAudit implements LogFiles.LogReader {
   private void checkOrder() throws MisreadLogs {
     BitSet listed = new BitSet();
     int[] cut = new int[run.processes()];
+    int rank = 0;
     for (int event : run.topologicalOrder()) {
+      requireOfRun(run.rank(event) == rank++, "the order of events");
       for (int slot = run.firstReceipts()[event]; slot < run.firstReceipts()[event + 1]; slot++) {
         int message = run.received(slot);
         requireOfRun(

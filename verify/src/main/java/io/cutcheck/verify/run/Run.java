@@ -104,6 +104,11 @@ public final class Run {
     return trace.order();
   }
 
+  /** The event's place in the {@link #topologicalOrder}. */
+  public int rank(int event) {
+    return trace.ranks()[event];
+  }
+
   /** The code of the event's label. */
   public long label(int event) {
     return trace.labels().codeOf(event);

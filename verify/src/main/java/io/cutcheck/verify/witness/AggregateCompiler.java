@@ -101,13 +101,7 @@ final class AggregateCompiler {
     List<CompiledExpr> conditions = takeTestable();
     var index =
         new MemberSelector(
-            name,
-            scan,
-            conditions,
-            fold,
-            unbound.isEmpty() ? body : null,
-            all,
-            compiler.values().meter);
+            name, scan, conditions, fold, unbound.isEmpty() ? body : null, all, compiler.meter());
     return new AggregateLoop(name, index, fold, outerReads, nest(fold, body), compiler)::fold;
   }
 

@@ -44,7 +44,7 @@ final class AggregateLoop {
     this.fold = fold;
     this.outerReads = outerReads;
     this.inner = inner;
-    this.meter = compiler.values().meter;
+    this.meter = compiler.meter();
     for (Binding hint : compiler.hints()) {
       if (fold == Fold.ANY
           && hint.name().equals(name.text)

@@ -20,13 +20,9 @@ final class CausalOrder {
 
   private final Run run;
   private final Meter meter;
-  private final int[] order;
-  private final int[] firstReceipts;
-  private final int[] sends;
-  private final int[] position;
   private final Int2ObjectMap<CausalFuture> futures = new Int2ObjectOpenHashMap<>();
 
-  /** Null without a bound on skew, and so are the two arrays. */
+  /** Null without a bound on skew. The two arrays are filled on first use. */
   private final EventTimes times;
 
   /** By event, the one with the least timestamp among itself and all that its messages reach. */
@@ -36,28 +32,29 @@ final class CausalOrder {
   private int[] latestBefore;
 
   CausalOrder(Run run, ClockSkew skew, Meter meter) {
-    meter.charge(run.events());
     this.run = run;
     this.meter = meter;
-    order = run.topologicalOrder();
-    firstReceipts = run.firstReceipts();
-    sends = run.sendsReceived();
-    position = new int[order.length];
-    for (int i = 0; i < order.length; i++) {
-      position[order[i]] = i;
-    }
     times = skew.bound().map(bound -> new EventTimes(run, bound)).orElse(null);
-    if (times != null) {
-      spreadTimestamps();
-    }
   }
 
-  /** For two events of different processes. */
-  boolean precedes(int a, int b) {
+  /** A state 0 is before every event, and nothing is before it. */
+  boolean isBefore(long a, long b) {
+    if (PackedState.number(a) == 0
+        || PackedState.number(b) == 0
+        || PackedState.process(a) == PackedState.process(b)) {
+      return PackedState.number(a) < PackedState.number(b);
+    }
+    return precedes(PackedState.eventOf(a, run), PackedState.eventOf(b, run));
+  }
+
+  private boolean precedes(int a, int b) {
+    if (times != null && latestBefore == null) {
+      spreadTimestamps();
+    }
     if (times != null && times.precedes(earliestAfter[a], latestBefore[b])) {
       return true;
     }
-    if (position[a] > position[b]) {
+    if (run.rank(a) > run.rank(b)) {
       return false;
     }
     if ((long) futures.size() * run.processes() > MOST_KEPT_ENTRIES) {
@@ -67,6 +64,7 @@ final class CausalOrder {
   }
 
   private void spreadTimestamps() {
+    int[] order = run.topologicalOrder();
     meter.charge(8L * order.length);
     latestBefore = new int[order.length];
     Arrays.setAll(latestBefore, times::ifStamped);
@@ -75,8 +73,9 @@ final class CausalOrder {
       if (run.number(event) > 1) {
         latestBefore[event] = times.later(latestBefore[event], latestBefore[event - 1]);
       }
-      for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
-        latestBefore[event] = times.later(latestBefore[event], latestBefore[sends[slot]]);
+      for (int slot = run.firstReceipts()[event]; slot < run.firstReceipts()[event + 1]; slot++) {
+        latestBefore[event] =
+            times.later(latestBefore[event], latestBefore[run.sendsReceived()[slot]]);
       }
     }
     for (int i = order.length - 1; i >= 0; i--) {
@@ -84,8 +83,8 @@ final class CausalOrder {
       if (run.number(event) > 1) {
         earliestAfter[event - 1] = times.earlier(earliestAfter[event - 1], earliestAfter[event]);
       }
-      for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
-        int send = sends[slot];
+      for (int slot = run.firstReceipts()[event]; slot < run.firstReceipts()[event + 1]; slot++) {
+        int send = run.sendsReceived()[slot];
         earliestAfter[send] = times.earlier(earliestAfter[send], earliestAfter[event]);
       }
     }
@@ -98,31 +97,31 @@ final class CausalOrder {
     /** By process, the first event that is reached. All its later ones are too. */
     private final int[] firstReached = new int[run.processes()];
 
-    private int nextPosition;
+    private int nextRank;
 
     CausalFuture(int start) {
       meter.charge(firstReached.length / 8);
       Arrays.fill(firstReached, UNREACHED);
       firstReached[run.processOf(start)] = start;
-      nextPosition = position[start] + 1;
+      nextRank = run.rank(start) + 1;
     }
 
     boolean has(int event) {
       int process = run.processOf(event);
-      int from = nextPosition;
-      while (firstReached[process] == UNREACHED && nextPosition <= position[event]) {
-        lookAt(order[nextPosition++]);
+      int from = nextRank;
+      while (firstReached[process] == UNREACHED && nextRank <= run.rank(event)) {
+        lookAt(run.topologicalOrder()[nextRank++]);
       }
-      meter.charge(nextPosition - from);
+      meter.charge(nextRank - from);
       return firstReached[process] <= event;
     }
 
     private void lookAt(int event) {
       int process = run.processOf(event);
-      for (int slot = firstReceipts[event];
-          slot < firstReceipts[event + 1] && firstReached[process] == UNREACHED;
+      for (int slot = run.firstReceipts()[event];
+          slot < run.firstReceipts()[event + 1] && firstReached[process] == UNREACHED;
           slot++) {
-        if (firstReached[run.processOf(sends[slot])] <= sends[slot]) {
+        if (firstReached[run.processOf(run.sendsReceived()[slot])] <= run.sendsReceived()[slot]) {
           firstReached[process] = event;
         }
       }

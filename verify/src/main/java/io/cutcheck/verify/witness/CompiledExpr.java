@@ -1,5 +1,6 @@
 package io.cutcheck.verify.witness;
 
+import io.cutcheck.trace.MapVariable;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -26,7 +27,7 @@ record CompiledExpr(
   record NameRead(LoopName name, LongSupplier seen, MapKey key) {}
 
   /** An expression for the number of a key in this map. */
-  record MapKey(MapHistory map, CompiledExpr number) {}
+  record MapKey(MapVariable map, CompiledExpr number) {}
 
   /** A value that depends on the names only through these parts. */
   static CompiledExpr of(LongSupplier code, List<CompiledExpr> parts) {
@@ -79,8 +80,10 @@ record CompiledExpr(
   }
 
   /** Of a state: itself, where only this map will be read, and only at this key if one is given. */
-  CompiledExpr forMap(MapHistory map, MapKey key) {
-    LongSupplier version = () -> map.version(value());
+  CompiledExpr forMap(MapVariable map, MapKey key) {
+    // The map is the same in two states of a process that have seen the same changes.
+    LongSupplier version =
+        () -> PackedState.of(PackedState.process(value()), PackedState.endOfChanges(value(), map));
     return new CompiledExpr(
         code,
         false,

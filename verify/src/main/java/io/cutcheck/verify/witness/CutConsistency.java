@@ -3,6 +3,7 @@ package io.cutcheck.verify.witness;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
+import java.util.Arrays;
 import java.util.Optional;
 
 /** Checks, straight from the definition, that a witness is a consistent cut. */
@@ -28,17 +29,17 @@ final class CutConsistency {
 
   /** Every message that is received in the cut is sent in it. */
   private static Optional<String> missingSend(Run run, int[] cut, Meter meter) {
-    int[] firstReceipts = run.firstReceipts();
     int[] sends = run.sendsReceived();
-    for (int process = 0; process < cut.length; process++) {
+    boolean isFull = Arrays.equals(cut, run.fullCut());
+    for (int process = 0; process < cut.length && !isFull; process++) {
       meter.poll(cut[process]);
-      for (int event = run.first(process), end = event + cut[process]; event < end; event++) {
-        for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
-          if (!run.isIn(sends[slot], cut)) {
-            return Optional.of(
-                "the witness is not consistent: it has %s without the send at %s"
-                    .formatted(run.describe(event), run.describe(sends[slot])));
-          }
+      int end = run.firstReceipts()[run.first(process) + cut[process]];
+      for (int slot = run.firstReceipts()[run.first(process)]; slot < end; slot++) {
+        if (!run.isIn(sends[slot], cut)) {
+          return Optional.of(
+              "the witness is not consistent: it has %s without the send at %s"
+                  .formatted(
+                      run.describe(run.receive(run.received(slot))), run.describe(sends[slot])));
         }
       }
     }

@@ -35,33 +35,40 @@ public final class CutEvaluator {
     boolean visit(Supplier<List<BoundMember>> bound, long value);
   }
 
-  private final RunAttributes values;
+  private final Run run;
+  private final ClockSkew skew;
+  private final CausalOrder order;
+  private final Meter meter;
   private final int[] cut;
   private final List<Binding> hints;
 
   public CutEvaluator(Run run, int[] cut, ClockSkew skew, Meter meter) {
-    this(new RunAttributes(run, skew, meter), cut, List.of());
+    this(run, skew, new CausalOrder(run, skew, meter), meter, cut, List.of());
   }
 
-  private CutEvaluator(RunAttributes values, int[] cut, List<Binding> hints) {
-    this.values = values;
+  private CutEvaluator(
+      Run run, ClockSkew skew, CausalOrder order, Meter meter, int[] cut, List<Binding> hints) {
+    this.run = run;
+    this.skew = skew;
+    this.order = order;
+    this.meter = meter;
     this.cut = cut.clone();
     this.hints = hints;
   }
 
-  /** An evaluator for another cut, which shares this one's indexes of the run and its meter. */
+  /** An evaluator for another cut, which shares this one's meter and what it knows of the order. */
   public CutEvaluator at(int[] otherCut) {
-    return new CutEvaluator(values, otherCut, hints);
+    return new CutEvaluator(run, skew, order, meter, otherCut, hints);
   }
 
   /** An evaluator that tries these members first. That changes its speed, and never a value. */
   public CutEvaluator trying(List<Binding> members) {
-    return new CutEvaluator(values, cut, members);
+    return new CutEvaluator(run, skew, order, meter, cut, members);
   }
 
   /** Why this is no consistent cut at which the predicate is true, if it is none. */
   public Optional<String> witnessFault(Expr predicate) {
-    return CutConsistency.fault(values.run, values.skew, cut, values.meter)
+    return CutConsistency.fault(run, skew, cut, meter)
         .or(
             () ->
                 isTrue(predicate)
@@ -82,7 +89,7 @@ public final class CutEvaluator {
   /** The value of an expression that is used as a map's key, as that key's text. */
   public String keyText(Expr key, List<BoundMember> around) {
     CompiledExpr compiled = compiler(around).compile(key);
-    return compiled.isText() ? values.run.text(compiled.value()) : Long.toString(compiled.value());
+    return compiled.isText() ? run.text(compiled.value()) : Long.toString(compiled.value());
   }
 
   /** Visits each selected member of the aggregate, with its body's value. */
@@ -132,7 +139,7 @@ public final class CutEvaluator {
   }
 
   private ExprCompiler compiler(List<BoundMember> around) {
-    var compiler = new ExprCompiler(values, cut, hints, Map.of());
+    var compiler = new ExprCompiler(run, order, meter, cut, hints, Map.of());
     for (BoundMember bound : around) {
       var name = new LoopName(bound.name(), bound.domain());
       name.member = name.memberFor(bound.member(), bound.state(), cut);

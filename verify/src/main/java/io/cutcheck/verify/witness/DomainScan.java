@@ -3,6 +3,8 @@ package io.cutcheck.verify.witness;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.MessageStage;
 import io.cutcheck.query.Glob;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.trace.MapVariable;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -17,13 +19,13 @@ final class DomainScan {
   /** For a domain of processes or their events, those that its glob matches. */
   final int[] processes;
 
-  private final RunAttributes values;
+  private final Meter meter;
   private final Run run;
   private final int[] cut;
   private final Domain domain;
 
   /** Null, unless the members are keys of a map that has some. */
-  private final MapHistory map;
+  private final MapVariable map;
 
   /** The keys that are present once {@link #replayedProcess} has made the changes so far. */
   private final IntSet present = new IntLinkedOpenHashSet();
@@ -32,15 +34,11 @@ final class DomainScan {
   private int replayedEnd;
 
   DomainScan(Domain domain, ExprCompiler outer) {
-    this.values = outer.values();
-    this.run = values.run;
+    this.meter = outer.meter();
+    this.run = outer.run();
     this.cut = outer.cut();
     this.domain = domain;
-    map =
-        switch (domain) {
-          case Domain.PresentKeys it -> values.map(it.map().map()).orElse(null);
-          default -> null;
-        };
+    map = domain instanceof Domain.PresentKeys it ? run.map(it.map().map()).orElse(null) : null;
     CompiledExpr state = domain.source().map(outer::state).orElse(CompiledExpr.constant(0));
     source = map == null ? state : state.forMap(map, null);
     processes =
@@ -86,7 +84,7 @@ final class DomainScan {
   private boolean anyMessage(int sender, MessageStage stage, LongPredicate test) {
     int first = run.firstSent(run.first(sender));
     int end = run.firstSent(run.first(sender) + cut[sender]);
-    values.meter.charge(end - first);
+    meter.charge(end - first);
     for (int message = first; message < end; message++) {
       boolean isMember =
           switch (stage) {
@@ -103,18 +101,18 @@ final class DomainScan {
 
   /** Replays the process's changes: from where the last call stopped if it can, else afresh. */
   private IntStream keysIn(long state) {
-    int end = map.endOfChanges(state);
+    int end = PackedState.endOfChanges(state, map);
     if (replayedProcess != PackedState.process(state) || replayedEnd > end) {
       replayedProcess = PackedState.process(state);
-      replayedEnd = map.changes.first(replayedProcess);
+      replayedEnd = map.first(replayedProcess);
       present.clear();
     }
-    values.meter.charge(2L * (end - replayedEnd));
+    meter.charge(2L * (end - replayedEnd));
     for (; replayedEnd < end; replayedEnd++) {
-      if (map.changes.isRemoval(replayedEnd)) {
-        present.remove(map.changes.key(replayedEnd));
+      if (map.isRemoval(replayedEnd)) {
+        present.remove(map.key(replayedEnd));
       } else {
-        present.add(map.changes.key(replayedEnd));
+        present.add(map.key(replayedEnd));
       }
     }
     return present.intStream();

@@ -3,14 +3,18 @@ package io.cutcheck.verify.witness;
 import static io.cutcheck.verify.witness.CompiledExpr.constant;
 import static io.cutcheck.verify.witness.CompiledExpr.equality;
 import static io.cutcheck.verify.witness.CompiledExpr.of;
+import static io.cutcheck.verify.witness.PackedState.number;
+import static io.cutcheck.verify.witness.PackedState.process;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Relation;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.ValueType;
+import io.cutcheck.trace.Variable;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -21,6 +25,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongBinaryOperator;
+import java.util.function.LongToIntFunction;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Gives each form of the language its meaning at one cut, as in sections 3 and 7 of the contract.
@@ -29,30 +35,34 @@ import java.util.function.LongBinaryOperator;
  * @param scope the names in reach
  */
 record ExprCompiler(
-    RunAttributes values, int[] cut, List<Binding> hints, Map<String, LoopName> scope) {
+    Run run,
+    CausalOrder order,
+    Meter meter,
+    int[] cut,
+    List<Binding> hints,
+    Map<String, LoopName> scope) {
   private static final int MOST_PARTS = 4;
 
   /** The same with one more name, which hides any outer one. */
   ExprCompiler with(LoopName name) {
     Map<String, LoopName> inner = new HashMap<>(scope);
     inner.put(name.text, name);
-    return new ExprCompiler(values, cut, hints, inner);
+    return new ExprCompiler(run, order, meter, cut, hints, inner);
   }
 
   CompiledExpr compile(Expr expr) {
-    Run run = values.run;
     return switch (expr) {
       case Expr.IntegerLiteral it -> constant(it.value());
       case Expr.BooleanLiteral it -> constant(flag(it.value()));
       case Expr.StringLiteral it -> constant(run.code(it.value())).asText(true);
       case Expr.VariableOf it ->
           state(it.state())
-              .attribute(RunAttributes.lastAssigned(run.variable(it.variable())))
+              .attribute(lastAssigned(run.variable(it.variable())))
               .asText(isString(run.variableType(it.variable())));
-      case Expr.NameOf it -> state(it.state()).attribute(values::name).asText(true);
+      case Expr.NameOf it -> nameOf(state(it.state()), PackedState::process);
       case Expr.StateProperty it ->
           state(it.state())
-              .attribute(values.property(it.property()))
+              .attribute(property(it.property()))
               .asText(it.property() == Expr.Property.LABEL);
       case Expr.FieldOf it -> {
         IntToLongFunction field = run.field(it.field());
@@ -60,18 +70,14 @@ record ExprCompiler(
             .attribute(message -> field.applyAsLong((int) message))
             .asText(isString(run.fieldType(it.field())));
       }
-      case Expr.EnvelopeOf it ->
-          member(it.message())
-              .attribute(values.envelope(it.part()))
-              .asText(it.part() == Expr.Envelope.SRC || it.part() == Expr.Envelope.DST);
+      case Expr.EnvelopeOf it -> envelope(member(it.message()), it.part());
       case Expr.MapEntry it -> entry(it.map(), it.key(), false);
       case Expr.HasKey it -> entry(it.map(), it.key(), true).negatedIf(it.negated());
       case Expr.MapSize(Expr.MapRef map, _) ->
-          state(map.state())
-              .attribute(RunAttributes.lastAssigned(run.map(map.map()).map(MapVariable::sizes)));
+          state(map.state()).attribute(lastAssigned(run.map(map.map()).map(MapVariable::sizes)));
       case Expr.KeyName it -> key(it.name(), false);
       case Expr.Before it ->
-          binary((a, b) -> flag(values.isBefore(a, b)), state(it.earlier()), state(it.later()));
+          binary((a, b) -> flag(order.isBefore(a, b)), state(it.earlier()), state(it.later()));
       case Expr.SameState it ->
           equality(state(it.left()), state(it.right())).negatedIf(it.negated());
       case Expr.SameMessage it ->
@@ -121,14 +127,46 @@ record ExprCompiler(
     return switch (reference) {
       case StateRef.Bound it -> member(it.name());
       case StateRef.Named it -> {
-        int process = values.run.named(it.process());
+        int process = run.named(it.process());
         yield constant(PackedState.of(process, cut[process]));
       }
       case StateRef.Previous it ->
           state(it.state()).attribute(state -> PackedState.number(state) == 0 ? state : state - 1);
-      case StateRef.Sender it -> member(it.message()).attribute(values::sender);
-      case StateRef.Receiver it -> member(it.message()).attribute(values::receiver);
+      case StateRef.Sender it ->
+          member(it.message())
+              .attribute(message -> PackedState.after(run.send((int) message), run));
+      case StateRef.Receiver it ->
+          member(it.message())
+              .attribute(message -> PackedState.after(run.receive((int) message), run));
     };
+  }
+
+  /** In a state: the last value that its process has assigned, or 0. */
+  private static LongUnaryOperator lastAssigned(Optional<Variable> variable) {
+    Variable known = variable.orElse(null);
+    return state -> known == null ? 0 : known.valueAt(process(state), number(state));
+  }
+
+  private LongUnaryOperator property(Expr.Property property) {
+    return switch (property) {
+      case SEQ -> PackedState::number;
+      case LABEL -> state -> number(state) == 0 ? 0 : run.label(PackedState.eventOf(state, run));
+      case TS -> state -> run.timestampAt(process(state), number(state));
+    };
+  }
+
+  private CompiledExpr envelope(CompiledExpr message, Expr.Envelope part) {
+    return switch (part) {
+      case SRC -> nameOf(message, it -> run.processOf(run.send((int) it)));
+      case DST -> nameOf(message, it -> run.destination((int) it));
+      case LOST -> message.attribute(it -> flag(run.receive((int) it) == Run.LOST));
+      case DELIVERIES -> message.attribute(it -> run.deliveries((int) it));
+    };
+  }
+
+  private CompiledExpr nameOf(CompiledExpr member, LongToIntFunction process) {
+    long[] codes = run.names().stream().mapToLong(run::code).toArray();
+    return member.attribute(it -> codes[process.applyAsInt(it)]).asText(true);
   }
 
   private CompiledExpr member(String name) {
@@ -141,7 +179,7 @@ record ExprCompiler(
         scope.get(name).domain instanceof Domain.PresentKeys present
             ? present.map().map()
             : ((Domain.AllKeys) scope.get(name).domain).map();
-    MapVariable map = values.run.map(mapName).orElse(null);
+    MapVariable map = run.map(mapName).orElse(null);
     if (map == null) {
       return constant(0); // never evaluated, since the name has no members
     }
@@ -152,25 +190,24 @@ record ExprCompiler(
 
   /** The value at a key, or whether the key is present. An integer stands for its decimal text. */
   private CompiledExpr entry(Expr.MapRef reference, Expr keyExpr, boolean presence) {
-    MapHistory map = values.map(reference.map()).orElse(null);
+    MapVariable map = run.map(reference.map()).orElse(null);
     if (map == null) {
       return constant(0);
     }
-    MapVariable changes = map.changes;
     CompiledExpr key = compile(keyExpr);
-    CompiledExpr number =
-        key.isText()
-            ? of(() -> changes.keyOfCode(key.value()), key)
-            : of(() -> changes.keyOfInteger(key.value()), key);
-    CompiledExpr state = state(reference.state()).forMap(map, new CompiledExpr.MapKey(map, number));
+    CompiledExpr slot =
+        of(() -> key.isText() ? map.keyOfCode(key.value()) : map.keyOfInteger(key.value()), key);
+    CompiledExpr state = state(reference.state()).forMap(map, new CompiledExpr.MapKey(map, slot));
     return of(
             () -> {
-              int change = map.entry(state.value(), (int) number.value());
-              return change == MapHistory.ABSENT ? 0 : presence ? 1 : changes.value(change);
+              long at = state.value();
+              return presence
+                  ? flag(map.contains(process(at), number(at), (int) slot.value()))
+                  : map.valueAt(process(at), number(at), (int) slot.value());
             },
             state,
-            number)
-        .asText(!presence && changes.type() == ValueType.STRING);
+            slot)
+        .asText(!presence && map.type() == ValueType.STRING);
   }
 
   /** A key that is compared with a string is compared as its text. */
@@ -197,7 +234,7 @@ record ExprCompiler(
     for (Expr literal : literals) {
       listed.add(
           sought instanceof Expr.KeyName && literal instanceof Expr.IntegerLiteral it
-              ? values.run.code(Long.toString(it.value()))
+              ? run.code(Long.toString(it.value()))
               : compile(literal).value());
     }
     return of(() -> flag(listed.contains(value.value())), value);

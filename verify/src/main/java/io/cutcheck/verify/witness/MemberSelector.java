@@ -4,16 +4,15 @@ import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.witness.CompiledExpr.NameRead;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Finds the members of one loop that meet its conditions. The first time, it scans the domain. A
@@ -56,6 +55,7 @@ final class MemberSelector {
 
   private final List<LoopName> sourceNames;
   private Long2ObjectMap<LongList> table;
+  private final BitSet inDomain = new BitSet();
 
   /**
    * @param body null for a loop that has others inside it
@@ -74,6 +74,7 @@ final class MemberSelector {
     this.conditions = conditions;
     this.fold = fold;
     this.meter = meter;
+    IntStream.of(scan.processes).forEach(inDomain::set);
     reads = readsOfName(ahead);
     stepsPerMember = 4 + 2L * reads.size();
     sourceNames = scan.source.reads().stream().map(NameRead::name).toList();
@@ -208,14 +209,11 @@ final class MemberSelector {
     BitSet holders = new BitSet();
     for (NameRead read : expr.reads()) {
       if (read.name() == name) {
-        IntList ofKey = read.key().map().holders((int) read.key().number().value());
-        meter.charge(4L * ofKey.size());
-        ofKey
-            .intStream()
-            .filter(it -> Arrays.binarySearch(scan.processes, it) >= 0)
-            .forEach(holders::set);
+        read.key().map().addHolders((int) read.key().number().value(), holders);
       }
     }
+    meter.charge(8L * holders.cardinality());
+    holders.and(inDomain);
     return holders;
   }
 
