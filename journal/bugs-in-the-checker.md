@@ -15,7 +15,7 @@ the predicate is true. So the claims must be only just false. `NearMisses` makes
 - it also offers no proof, a step that needs no evidence, a schedule that is none, and a witness moved by one event.
 
 Each round of `ClaimCorpus` has tiny runs, long runs of few processes, and faulty runs of 48 to 64 processes. `FalseClaimsTest` puts 51 rounds, over 80,000
-claims, before the checker, and then before a copy that is compiled with every threshold lowered to 2. `mvn verify` runs two rounds.
+claims, before the checker, and then before a copy that is compiled with every threshold lowered to 2. `mvn verify` runs two rounds, and the kept claims described below.
 
 `CheckerBugsTest` shares the engine's harness, which now takes any module and runs on several threads. For the checker it plants more kinds of bug: an inverted
 test, and an off-by-one in either direction at every comparison, sum and difference. A bug that the committed claims do not show is tried on fresh rounds, and has
@@ -41,11 +41,36 @@ The reviewer's bug, put back into the old join, confirms 8 false claims in the f
 The altered proofs found one real bug. Under a bound on skew, a chain that repeats an event was accepted, and a flow in the empty window between the two made the
 checker throw. It could not have confirmed anything false.
 
+## No escape is tolerated
+
+The test first allowed one harmful bug in fifty to escape, since any change to a proof can bring a new one out by chance. Three were escaping on its own eight fresh rounds.
+Now none may. That took two things.
+
+**The result must repeat.** Sites were numbered in the order in which threads loaded classes, and the number seeded each bug's order of trials. Now all classes are
+initialised first, and the seed is the site's name. Two runs then differed in 1 of 4,877 bugs, probably in whether the stack or the limit ended a recursion. An overflow of
+the stack now counts as the limit, and the next two runs agreed on all 4,912.
+
+**An escape must be cheap to mend.** With `-Dkeep`, the claim that showed the bug is written to `check/src/test/false-claims` with its proof and its logs, read back, and tried on the
+bug again. `mvn verify` replays those files before both copies of the checker. Unlike the number of a round, such a file stays the same false claim when the engine or a generator changes.
+It is not shrunk, since its proof names events by number, but cheap claims are tried first and the files have a few kilobytes.
+
+**After a change to the engine or the checker, run `scripts/plant-checker-bugs SEED` with a seed that is not below, and commit what it changes.** It tries 48 fresh rounds with three
+times the usual effort, and then CI's eight. It also deletes the files whose proofs can no longer be read. That takes 46 minutes of CPU.
+
+| seed | bugs | confirm a false claim, and were caught | escaped, and now are |
+| --- | --- | --- | --- |
+| 20000 | 5,031 | 924 | 1 |
+| 30000 | 4,912 | 936 | 5 |
+| 40000 | 4,912 | 923 | 8 |
+| 50000, beside the last | 4,912 | 914 | 6, of which 3 are the same |
+
+From the second row on, an off-by-one is tried only on the claims at which it changes its comparison's outcome, so that the effort is not spent far from the edge.
+
 ## What it does not show
 
-Escapes fall as rounds are added, but there is no last one, and "no harm seen" is not "harmless": most of those only make the checker slower or weaker, but nobody has
-read them all. For the same reason the test does not demand that none escapes, which any change to a proof could break by chance. It fails if more than one in fifty of the
-harmful bugs does. Run it with `-Dfresh=48 -Dseed=N` after a change to the checker; `check/target/checker-bugs.txt` then has each escape with its claim.
+Escapes fall as claims are kept, but there is no last one. Two campaigns on the same code found 8 and 6, with 3 in common, so at least five more were there to be found. Every bug that was ever
+*seen* to confirm a false claim fails a committed test; that is not every bug that *can*. "No harm seen" is not "harmless": most of those only make the checker slower or weaker, but nobody has
+read them all. And a harmless change can still bring out an escape on CI's rounds. The test then fails every time, until the script has been run.
 
 ## Options that lost
 
