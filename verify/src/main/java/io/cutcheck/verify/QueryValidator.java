@@ -1,6 +1,5 @@
 package io.cutcheck.verify;
 
-import io.cutcheck.query.Json;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
@@ -10,6 +9,8 @@ import io.cutcheck.query.Verdict;
 import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.trace.Trace;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Finds out whether a verdict's query is valid for the run, with the very code that {@code check}
@@ -17,12 +18,14 @@ import java.util.Optional;
  * verdict is confirmed on its word.
  */
 final class QueryValidator {
-  private final Trace trace;
+  /** How {@code check} says that the run lacks a name which a suite could declare unset. */
+  private static final Pattern UNKNOWN_NAME =
+      Pattern.compile("no (?:variable|map|field) (\".*?\") in this run");
+
   private final Fitter fitter;
   private final Optional<Suite> suite;
 
   QueryValidator(Trace trace, Optional<Suite> suite) {
-    this.trace = trace;
     this.fitter = new Fitter(trace);
     this.suite = suite;
   }
@@ -57,22 +60,19 @@ final class QueryValidator {
                   .formatted(verdict.skew(), asked.get().skew())));
     }
     Question question = asked.orElse(Question.of(verdict.name(), query)).withSkew(verdict.skew());
-    return fitter.fit(question).error().map(error -> excuse(query, error).orElse(invalid(error)));
+    return fitter.fit(question).error().map(error -> excuse(error).orElse(invalid(error)));
   }
 
   /** A report does not show what its suite declares unset. */
-  private Optional<Finding> excuse(Query query, QueryError error) {
-    return new NamesRead(query.predicate())
-        .absentFrom(trace).stream()
-            .map(Json::quote)
-            .filter(name -> suite.isEmpty() && error.getMessage().contains(name + " in this run"))
-            .findFirst()
-            .map(
-                name ->
-                    Finding.inPart(
-                        "the run has no %s; taken on trust that the suite declares it unset, and that"
-                                .formatted(name)
-                            + " the query is then valid (give --suite to check that)"));
+  private Optional<Finding> excuse(QueryError error) {
+    Matcher unknown = UNKNOWN_NAME.matcher(error.getMessage());
+    return suite.isEmpty() && unknown.lookingAt()
+        ? Optional.of(
+            Finding.inPart(
+                "the run has no %s; taken on trust that the suite declares it unset, and that"
+                        .formatted(unknown.group(1))
+                    + " the query is then valid (give --suite to check that)"))
+        : Optional.empty();
   }
 
   private static Finding invalid(QueryError error) {

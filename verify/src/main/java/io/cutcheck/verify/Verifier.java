@@ -23,6 +23,7 @@ import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.rules.GroundChecker;
 import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.run.RunDigest;
 import io.cutcheck.verify.witness.CutEvaluator;
 import java.io.IOException;
 import java.util.List;
@@ -119,8 +120,7 @@ public final class Verifier {
     }
     String trusted =
         finding.isOpen() ? finding.note() : "confirming it takes verify --budget " + used;
-    String claim = ClaimDigest.digest(run, query, question.skew());
-    return new Certificate(finding, proof.admitting(new Gap(claim, trusted)));
+    return new Certificate(finding, proof.admitting(new Gap(digest(question), trusted)));
   }
 
   /**
@@ -170,9 +170,8 @@ public final class Verifier {
 
   Finding verify(Question question, Outcome outcome, Optional<Proof> given) {
     Query query = question.query();
-    ClockSkew skew = question.skew();
     Proof proof = given.orElse(Proof.UNAIDED);
-    if (proof.gap() != null && !proof.gap().claim().equals(ClaimDigest.digest(run, query, skew))) {
+    if (proof.gap() != null && !proof.gap().claim().equals(digest(question))) {
       return Finding.refused("its proof was made for another query or another run");
     }
     boolean hasEvidence =
@@ -192,6 +191,10 @@ public final class Verifier {
     return finding.level() == Finding.Level.IN_PART
         ? finding
         : Finding.inPart("the rest is taken on trust, as its proof admits: " + finding.note());
+  }
+
+  private String digest(Question question) {
+    return RunDigest.of(run, question.query().text() + " within " + question.skew());
   }
 
   private Finding check(Question question, Outcome outcome, Proof proof, Meter meter) {

@@ -96,7 +96,10 @@ public final class Grounding {
             ? names.inputs(formula, free)
             : free.stream().map(JoinFormula::member).toList();
     boolean isCostly =
-        formula.hasAggregate()
+        formula instanceof Aggregate
+            || formula.hasAggregate()
+                && formula.operands().stream()
+                    .allMatch(it -> it.hasAggregate() || names.of(it).isEmpty())
             || formula instanceof JoinFormula.Operation
                 && free.size() <= 1
                 && free.stream().allMatch(Name.States.class::isInstance);

@@ -62,7 +62,7 @@ public final class RunClocks {
         Meter.unlimited(),
         meter ->
             skew.bound()
-                .map(bound -> Ticks.of(run, bound))
+                .map(bound -> new Ticks(run, bound))
                 .filter(ticks -> ticks.count() > 0)
                 .map(ticks -> new HappenedBefore(this, ticks.count(), labels(ticks, meter)))
                 .orElseGet(() -> new HappenedBefore(this, 0, null)));

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.trace.TimestampRanks;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -48,6 +49,7 @@ public final class LogAudit implements LogFiles.LogReader {
     audit.requireOfRun(audit.values.hasNothingMore(), "fields or keys");
     audit.checkReceipts();
     audit.checkOrder();
+    audit.checkTimestampRanks();
   }
 
   @Override
@@ -150,6 +152,27 @@ public final class LogAudit implements LogFiles.LogReader {
       requireOfRun(++cut[run.processOf(event)] == run.number(event), "the order of events");
     }
     requireOfRun(Arrays.equals(cut, run.fullCut()), "the order of events");
+  }
+
+  private void checkTimestampRanks() throws MisreadLogs {
+    if (trace.timestamps().firstIncomparable() >= 0) {
+      return;
+    }
+    TimestampRanks ranks = run.timestampRanks();
+    for (int event = 0; event < run.events(); event++) {
+      int rank = ranks.of(event);
+      requireOfRun(
+          run.hasTimestamp(event)
+              ? rank > 0
+                  && compare(event, ranks.example(rank)) == 0
+                  && (rank == 1 || compare(event, ranks.example(rank - 1)) > 0)
+              : rank == 0,
+          "the order of timestamps");
+    }
+  }
+
+  private int compare(int event, int other) {
+    return run.timestamp(event).compareTo(run.timestamp(other));
   }
 
   private void require(boolean agree, String what) throws MisreadLogs {

@@ -6,6 +6,7 @@ import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Strings;
+import io.cutcheck.trace.TimestampRanks;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
@@ -33,7 +34,7 @@ public final class Run {
   /** The receive event of a message that is never received. */
   public static final int LOST = Messages.LOST;
 
-  private final Trace trace;
+  final Trace trace;
   private final Events events;
   private final Messages messages;
   private final Map<String, Long> foreignCodes = new HashMap<>();
@@ -132,6 +133,11 @@ public final class Run {
   /** The process's last {@code ts} up to this state, rounded down; or 0. */
   public long timestampAt(int process, int state) {
     return trace.timestamps().floorAt(process, state);
+  }
+
+  /** Numbers the different timestamps from 1, in order. They must be short enough to compare. */
+  public TimestampRanks timestampRanks() {
+    return trace.timestampRanks();
   }
 
   /** True only if {@link #timestampFloor} is exact for every event. */

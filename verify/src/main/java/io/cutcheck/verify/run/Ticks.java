@@ -1,12 +1,8 @@
 package io.cutcheck.verify.run;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import io.cutcheck.trace.TimestampRanks;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.Arrays;
-import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 
 /**
  * The order that a bound on clock skew adds to a run, as a chain of virtual events called ticks.
@@ -20,103 +16,33 @@ public final class Ticks {
   /** The {@link #firstAfter} of an event that precedes no tick. */
   public static final int NONE = Integer.MAX_VALUE;
 
-  private static final int MOST_BITS = 61;
+  private final TimestampRanks ranks;
 
-  /** By event, the place of its timestamp among the distinct ones, from 1; 0 if it has none. */
-  private final int[] ranks;
-
+  // By the rank of a timestamp.
   private final int[] lastBefore;
   private final int[] firstAfter;
 
-  /** Whether the skew orders two distinct timestamps, given by their places from 0. */
-  private interface SkewTest {
-    boolean precedes(int earlier, int later);
-  }
-
-  private Ticks(int[] ranks, int distinct, SkewTest test) {
-    this.ranks = ranks;
-    lastBefore = new int[distinct + 1];
-    firstAfter = new int[distinct + 1];
-    Arrays.fill(firstAfter, NONE);
-    for (int later = 0, earlier = 0, ticks = 0; later < distinct; later++) {
-      ticks += test.precedes(earlier, later) ? 1 : 0;
-      while (test.precedes(earlier, later)) {
-        firstAfter[++earlier] = ticks;
-      }
-      lastBefore[later + 1] = ticks;
-    }
-  }
-
   /** The skew is not negative. */
-  public static Ticks of(Run run, BigDecimal skew) {
-    if (run.hasIntegerTimestamps()) {
-      return ofIntegers(run, run::timestampFloor, skew);
-    }
-    int scale = 0;
-    BigDecimal least = null;
-    BigDecimal greatest = null;
-    for (int event = 0, events = run.events(); event < events; event++) {
-      if (run.hasTimestamp(event)) {
-        BigDecimal timestamp = run.timestamp(event);
-        scale = Math.max(scale, timestamp.scale());
-        least = least == null ? timestamp : least.min(timestamp);
-        greatest = greatest == null ? timestamp : greatest.max(timestamp);
-      }
-    }
-    int places = scale;
-    BigDecimal origin = least == null ? BigDecimal.ZERO : least;
-    if (least != null
-        && greatest.subtract(origin).movePointRight(places).toBigInteger().bitLength()
-            > MOST_BITS) {
-      return ofDecimals(run, skew);
-    }
-    return ofIntegers(
-        run,
-        event -> run.timestamp(event).subtract(origin).movePointRight(places).longValueExact(),
-        skew.movePointRight(places));
-  }
-
-  private static Ticks ofIntegers(Run run, IntToLongFunction timestamp, BigDecimal skew) {
-    int[] ranks = new int[run.events()];
-    var places = new Long2IntOpenHashMap();
-    for (int event = 0; event < ranks.length; event++) {
-      if (run.hasTimestamp(event)) {
-        ranks[event] = places.computeIfAbsent(timestamp.applyAsLong(event), _ -> places.size() + 1);
-      }
-    }
-    long[] sorted = places.keySet().toLongArray();
-    LongArrays.radixSort(sorted);
-    int[] sortedPlace = new int[sorted.length + 1];
-    for (int place = 0; place < sorted.length; place++) {
-      sortedPlace[places.get(sorted[place])] = place + 1;
-    }
-    Arrays.setAll(ranks, event -> sortedPlace[ranks[event]]);
+  public Ticks(Run run, BigDecimal skew) {
+    ranks = run.timestampRanks();
+    lastBefore = new int[ranks.count() + 1];
+    firstAfter = new int[lastBefore.length];
+    Arrays.fill(firstAfter, NONE);
     // Two longs differ by less than 2^64, so differences and the skew are compared unsigned.
-    long whole =
-        skew.min(new BigDecimal(Long.toUnsignedString(-1)))
-            .setScale(0, RoundingMode.FLOOR)
-            .longValue();
-    return new Ticks(
-        ranks,
-        sorted.length,
-        (earlier, later) -> Long.compareUnsigned(sorted[later] - sorted[earlier], whole) > 0);
+    long whole = skew.min(new BigDecimal(Long.toUnsignedString(-1))).longValue();
+    for (int later = 1, earlier = 1, ticks = 0; later < lastBefore.length; later++) {
+      int first = earlier;
+      while (precedes(run, ranks.example(earlier), ranks.example(later), skew, whole)) {
+        firstAfter[earlier++] = ticks + 1;
+      }
+      lastBefore[later] = ticks += earlier > first ? 1 : 0;
+    }
   }
 
-  private static Ticks ofDecimals(Run run, BigDecimal skew) {
-    BigDecimal[] sorted =
-        IntStream.range(0, run.events())
-            .filter(run::hasTimestamp)
-            .mapToObj(event -> run.timestamp(event).stripTrailingZeros())
-            .distinct()
-            .sorted()
-            .toArray(BigDecimal[]::new);
-    int[] ranks = new int[run.events()];
-    Arrays.setAll(
-        ranks, e -> run.hasTimestamp(e) ? Arrays.binarySearch(sorted, run.timestamp(e)) + 1 : 0);
-    return new Ticks(
-        ranks,
-        sorted.length,
-        (earlier, later) -> sorted[earlier].add(skew).compareTo(sorted[later]) < 0);
+  private static boolean precedes(Run run, int earlier, int later, BigDecimal skew, long whole) {
+    return run.hasIntegerTimestamps()
+        ? Long.compareUnsigned(run.timestampFloor(later) - run.timestampFloor(earlier), whole) > 0
+        : run.timestamp(earlier).add(skew).compareTo(run.timestamp(later)) < 0;
   }
 
   public int count() {
@@ -125,11 +51,11 @@ public final class Ticks {
 
   /** The last tick that the event's own timestamp puts before it, or 0. */
   public int lastBefore(int event) {
-    return lastBefore[ranks[event]];
+    return lastBefore[ranks.of(event)];
   }
 
   /** The first tick that the event's own timestamp puts after it, or {@link #NONE}. */
   public int firstAfter(int event) {
-    return firstAfter[ranks[event]];
+    return firstAfter[ranks.of(event)];
   }
 }

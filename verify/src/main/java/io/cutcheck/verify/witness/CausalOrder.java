@@ -5,7 +5,9 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Says whether one event precedes another, for {@code before}.
@@ -22,19 +24,18 @@ final class CausalOrder {
   private final Meter meter;
   private final Int2ObjectMap<CausalFuture> futures = new Int2ObjectOpenHashMap<>();
 
-  /** Null without a bound on skew. The two arrays are filled on first use. */
-  private final EventTimes times;
+  /** Null without a bound on skew. */
+  private final BigDecimal skew;
 
-  /** By event, the one with the least timestamp among itself and all that its messages reach. */
+  // By event, the ranks of the least timestamp among itself and all that its messages reach, and of
+  // the greatest among itself and all whose messages reach it. They are filled on first use.
   private int[] earliestAfter;
-
-  /** By event, the one with the greatest timestamp among itself and all whose messages reach it. */
   private int[] latestBefore;
 
   CausalOrder(Run run, ClockSkew skew, Meter meter) {
     this.run = run;
     this.meter = meter;
-    times = skew.bound().map(bound -> new EventTimes(run, bound)).orElse(null);
+    this.skew = skew.bound().orElse(null);
   }
 
   /** A state 0 is before every event, and nothing is before it. */
@@ -48,10 +49,11 @@ final class CausalOrder {
   }
 
   private boolean precedes(int a, int b) {
-    if (times != null && latestBefore == null) {
+    if (skew != null && latestBefore == null) {
       spreadTimestamps();
     }
-    if (times != null && times.precedes(earliestAfter[a], latestBefore[b])) {
+    if (skew != null
+        && CutConsistency.isEarlierByMore(run, earliestAfter[a], latestBefore[b], skew)) {
       return true;
     }
     if (run.rank(a) > run.rank(b)) {
@@ -67,25 +69,26 @@ final class CausalOrder {
     int[] order = run.topologicalOrder();
     meter.charge(8L * order.length);
     latestBefore = new int[order.length];
-    Arrays.setAll(latestBefore, times::ifStamped);
-    earliestAfter = latestBefore.clone();
+    Arrays.setAll(latestBefore, run.timestampRanks()::of);
+    earliestAfter =
+        IntStream.of(latestBefore).map(it -> it == 0 ? Integer.MAX_VALUE : it).toArray();
     for (int event : order) {
       if (run.number(event) > 1) {
-        latestBefore[event] = times.later(latestBefore[event], latestBefore[event - 1]);
+        latestBefore[event] = Math.max(latestBefore[event], latestBefore[event - 1]);
       }
       for (int slot = run.firstReceipts()[event]; slot < run.firstReceipts()[event + 1]; slot++) {
         latestBefore[event] =
-            times.later(latestBefore[event], latestBefore[run.sendsReceived()[slot]]);
+            Math.max(latestBefore[event], latestBefore[run.sendsReceived()[slot]]);
       }
     }
     for (int i = order.length - 1; i >= 0; i--) {
       int event = order[i];
       if (run.number(event) > 1) {
-        earliestAfter[event - 1] = times.earlier(earliestAfter[event - 1], earliestAfter[event]);
+        earliestAfter[event - 1] = Math.min(earliestAfter[event - 1], earliestAfter[event]);
       }
       for (int slot = run.firstReceipts()[event]; slot < run.firstReceipts()[event + 1]; slot++) {
         int send = run.sendsReceived()[slot];
-        earliestAfter[send] = times.earlier(earliestAfter[send], earliestAfter[event]);
+        earliestAfter[send] = Math.min(earliestAfter[send], earliestAfter[event]);
       }
     }
   }

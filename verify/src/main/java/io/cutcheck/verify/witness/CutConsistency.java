@@ -2,7 +2,9 @@ package io.cutcheck.verify.witness;
 
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.trace.TimestampRanks;
 import io.cutcheck.verify.run.Run;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -24,7 +26,7 @@ final class CutConsistency {
       }
     }
     return missingSend(run, cut, meter)
-        .or(() -> skew.bound().flatMap(it -> beyondSkew(run, new EventTimes(run, it), cut)));
+        .or(() -> skew.bound().flatMap(it -> beyondSkew(run, it, cut)));
   }
 
   /** Every message that is received in the cut is sent in it. */
@@ -47,22 +49,34 @@ final class CutConsistency {
   }
 
   /** The greatest timestamp inside is at most the least one outside, plus the skew. */
-  private static Optional<String> beyondSkew(Run run, EventTimes times, int[] cut) {
-    int inside = EventTimes.NONE;
-    int outside = EventTimes.NONE;
+  private static Optional<String> beyondSkew(Run run, BigDecimal skew, int[] cut) {
+    TimestampRanks ranks = run.timestampRanks();
+    int inside = 0;
+    int outside = Integer.MAX_VALUE;
     for (int process = 0; process < cut.length; process++) {
       int edge = run.first(process) + cut[process];
       for (int event = run.first(process); event < edge; event++) {
-        inside = times.later(inside, times.ifStamped(event));
+        inside = Math.max(inside, ranks.of(event));
       }
       for (int event = edge, end = run.first(process + 1); event < end; event++) {
-        outside = times.earlier(outside, times.ifStamped(event));
+        outside = ranks.of(event) == 0 ? outside : Math.min(outside, ranks.of(event));
       }
     }
-    return times.precedes(outside, inside)
+    return isEarlierByMore(run, outside, inside, skew)
         ? Optional.of(
-            "the witness is not consistent: it has %s without %s, which is earlier by more than the skew"
-                .formatted(run.describe(inside), run.describe(outside)))
+            "the witness is not consistent: it has an event at ts %s without one at %s, which is earlier by more than the skew"
+                .formatted(
+                    run.timestamp(ranks.example(inside)), run.timestamp(ranks.example(outside))))
         : Optional.empty();
+  }
+
+  /** Compares two timestamps, given by their ranks. */
+  static boolean isEarlierByMore(Run run, int earlier, int later, BigDecimal skew) {
+    TimestampRanks ranks = run.timestampRanks();
+    return earlier < later
+        && run.timestamp(ranks.example(earlier))
+                .add(skew)
+                .compareTo(run.timestamp(ranks.example(later)))
+            < 0;
   }
 }

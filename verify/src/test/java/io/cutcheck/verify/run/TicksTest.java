@@ -33,7 +33,7 @@ class TicksTest {
     Run run = new Run(logs.trace());
     for (String bound : List.of("0", "0.2", "1", "1.5", "18446744073709551614", "1e40")) {
       BigDecimal skew = new BigDecimal(bound);
-      Ticks ticks = Ticks.of(run, skew);
+      Ticks ticks = new Ticks(run, skew);
       for (int e = 0; e < times.size(); e++) {
         for (int f = 0; f < times.size(); f++) {
           assertThat(ticks.firstAfter(e) <= ticks.lastBefore(f))
