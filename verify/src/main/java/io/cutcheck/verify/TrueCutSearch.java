@@ -17,7 +17,6 @@ import io.cutcheck.verify.rules.GroundChecker;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Looks for a cut at which a predicate is true, in the hope that there is none. It replays the
@@ -55,29 +54,10 @@ record TrueCutSearch(
 
         Attempt joining = share -> joins.trueCut(predicate, joins.allCuts(skew), plan, share);
         Attempt grounding = share -> ground.trueCut(predicate, step, share);
-        yield step instanceof Derivation.Join || isPlain(step) && hasPairs(predicate)
+        yield step instanceof Derivation.Join
             ? either(joining, grounding)
             : either(grounding, joining);
       }
-    };
-  }
-
-  /** Whether the step tells grounding nothing that it could use. */
-  private static boolean isPlain(Derivation step) {
-    return step instanceof Derivation.Bounds
-        || step instanceof Derivation.Elimination
-        || (step instanceof Derivation.Cases || step instanceof Derivation.Conjuncts)
-            && parts(step).allMatch(TrueCutSearch::isPlain);
-  }
-
-  private static Stream<Derivation> parts(Derivation step) {
-    return switch (step) {
-      case Derivation.Cases it ->
-          Stream.concat(it.cases().stream().map(Derivation.Case::refutation), Stream.of(it.rest()));
-      case Derivation.StateSplit it -> it.cases().stream();
-      case Derivation.Conjuncts it -> Stream.of(it.rest());
-      case Derivation.CountWeakening it -> Stream.of(it.rest());
-      default -> Stream.empty();
     };
   }
 
@@ -85,9 +65,7 @@ record TrueCutSearch(
   Optional<int[]> on(Schedule schedule, Expr predicate) {
     Attempt joining = share -> joins.trueCutOn(predicate, skew, schedule, share);
     Attempt grounding = share -> ground.trueCutOn(predicate, schedule, share);
-    return isRelational(predicate) || hasPairs(predicate)
-        ? either(joining, grounding)
-        : either(grounding, joining);
+    return isRelational(predicate) ? either(joining, grounding) : either(grounding, joining);
   }
 
   private Optional<int[]> either(Attempt first, Attempt second) {
@@ -101,7 +79,8 @@ record TrueCutSearch(
   }
 
   /**
-   * Whether it joins keys, earlier states or several clauses, which grounding writes out at length.
+   * Whether it joins pairs, keys, earlier states or several clauses, which grounding writes out at
+   * length.
    */
   private static boolean isRelational(Expr expr) {
     boolean joins =
@@ -113,18 +92,8 @@ record TrueCutSearch(
         || expr.children().stream().anyMatch(TrueCutSearch::isRelational);
   }
 
-  /** Whether it asks for some pair of processes, of which grounding would write out all. */
-  private static boolean hasPairs(Expr expr) {
-    return expr instanceof Expr.Aggregate it
-        ? (it.fold() == Fold.ANY || it.fold() == Fold.ALL)
-            && it.clauses().stream()
-                .anyMatch(clause -> clause.domain() instanceof Domain.ProcessPairs)
-        : expr.children().stream().anyMatch(TrueCutSearch::hasPairs);
-  }
-
   private static boolean isOfTheCut(Domain domain) {
     return domain instanceof Domain.Processes
-        || domain instanceof Domain.ProcessPairs
         || domain instanceof Domain.MessageSet set && set.stage() == MessageStage.IN_FLIGHT;
   }
 }

@@ -53,8 +53,14 @@ public final class ReadEvaluator extends Evaluator {
   }
 
   private void readVariable(int count) {
-    table.index.stepsAt(state.processes, state.from, count, firstStep);
-    if (Arrays.equals(state.from, 0, count, state.to, 0, count)) {
+    // If no process has a second step, a step has its process's number.
+    boolean isSteady = table.steps() == table.processes.length;
+    if (isSteady) {
+      System.arraycopy(state.processes, 0, firstStep, 0, count);
+    } else {
+      table.index.stepsAt(state.processes, state.from, count, firstStep);
+    }
+    if (isSteady || Arrays.equals(state.from, 0, count, state.to, 0, count)) {
       System.arraycopy(firstStep, 0, lastStep, 0, count);
     } else {
       table.index.stepsAt(state.processes, state.to, count, lastStep);

@@ -7,11 +7,10 @@ import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 
 /**
  * The {@link StepTable}s of one run. Each is made when it is first read, and the most recently used
@@ -65,7 +64,11 @@ public final class RunColumns {
   }
 
   public IntArrayList allMessages() {
-    return IntArrayList.wrap(IntStream.range(0, run.messages()).toArray());
+    int[] all = new int[run.messages()];
+    for (int message = 0; message < all.length; message++) {
+      all[message] = message;
+    }
+    return IntArrayList.wrap(all);
   }
 
   /** Divides each group of messages into groups that agree on the attribute. */
@@ -74,36 +77,42 @@ public final class RunColumns {
     List<IntArrayList> divided = new ArrayList<>();
     for (IntArrayList group : groups) {
       meter.charge(10 + 4L * group.size());
-      var byValue = new Long2ObjectOpenHashMap<IntArrayList>(4, 0.5f);
-      for (int i = 0; i < group.size(); i++) {
-        int message = group.getInt(i);
-        long value = attribute.applyAsLong(message);
-        IntArrayList alike = byValue.get(value);
-        if (alike == null) {
-          byValue.put(value, alike = new IntArrayList(2));
-          divided.add(alike);
-        }
-        alike.add(message);
+      int[] messages = group.elements();
+      IntArrayList sizes = new IntArrayList();
+      int[] parts = partsOf(messages, group.size(), attribute, sizes);
+      int[][] members = sizes.intStream().mapToObj(int[]::new).toArray(int[][]::new);
+      distribute(messages, parts, members, sizes.elements());
+      for (int[] alike : members) {
+        divided.add(IntArrayList.wrap(alike));
       }
     }
     return divided;
   }
 
-  /** Reads a field, or a part of the envelope, from a message. */
-  public IntToLongFunction attribute(Expr read) {
-    return read instanceof Expr.FieldOf it
-        ? run.field(it.field())
-        : envelope(((Expr.EnvelopeOf) read).part());
+  /** Numbers the messages' values in order of arrival, and counts how many have each. */
+  private static int[] partsOf(
+      int[] messages, int count, IntToLongFunction attribute, IntArrayList sizes) {
+    // With room to spare, a few values seldom collide.
+    var numbers = new Long2IntOpenHashMap(Math.min(count, 256));
+    numbers.defaultReturnValue(-1);
+    int[] parts = new int[count];
+    for (int i = 0; i < count; i++) {
+      long value = attribute.applyAsLong(messages[i]);
+      int part = numbers.get(value);
+      if (part < 0) {
+        numbers.put(value, part = sizes.size());
+        sizes.add(0);
+      }
+      parts[i] = part;
+      sizes.elements()[part]++;
+    }
+    return parts;
   }
 
-  public IntToLongFunction envelope(Expr.Envelope part) {
-    long[] names = run.names().stream().mapToLong(run::code).toArray();
-    return switch (part) {
-      case SRC -> message -> names[run.processOf(run.send(message))];
-      case DST -> message -> names[run.destination(message)];
-      case LOST -> message -> run.receive(message) == Run.LOST ? 1 : 0;
-      case DELIVERIES -> run::deliveries;
-    };
+  private static void distribute(int[] messages, int[] parts, int[][] members, int[] left) {
+    for (int i = parts.length - 1; i >= 0; i--) {
+      members[parts[i]][--left[parts[i]]] = messages[i];
+    }
   }
 
   /** A variable that the run lacks is null. */

@@ -33,6 +33,7 @@ import java.util.function.UnaryOperator;
  * @param guards other such conditions
  * @param proves whether what is true in terms of the table is true of the binding. It is not for a
  *     state's twin, whose range only overlaps the state's
+ * @param given a condition, in terms of the table, that is true throughout each row of the scan
  * @param restriction a condition on the bindings, which the table does not see to
  */
 record Access(
@@ -42,6 +43,7 @@ record Access(
     List<JoinFormula> links,
     List<JoinFormula> guards,
     boolean proves,
+    JoinFormula given,
     JoinFormula restriction) {
 
   /** Messages come from an index, if a conjunct tests a field that is a string, such as a kind. */
@@ -55,15 +57,16 @@ record Access(
         scan = next -> Scans.messages(context, (Name.Messages) name, field, test, next);
       }
     }
-    return of(List.of(name), scan, it -> it, Constant.TRUE);
+    return of(List.of(name), scan, it -> it, Constant.TRUE, Constant.TRUE);
   }
 
   private static Access of(
       List<Name> names,
       UnaryOperator<Sink> scan,
       UnaryOperator<JoinFormula> inTable,
+      JoinFormula given,
       JoinFormula only) {
-    return new Access(names, scan, inTable, List.of(), List.of(), true, only);
+    return new Access(names, scan, inTable, List.of(), List.of(), true, given, only);
   }
 
   /** The entry's state and key together. It is a conjunct, so it is not 0 in any binding. */
@@ -74,6 +77,7 @@ record Access(
         next ->
             Scans.holders(context, entry.table(), entry.state(), key, keyOf(entry), trimmed, next),
         it -> it,
+        trimmed ? entry : Constant.TRUE,
         Constant.TRUE);
   }
 
@@ -102,6 +106,7 @@ record Access(
         List.of(JoinFormula.compare(Operator.EQUAL, Axis.PROCESS, term, entry.state())),
         List.of(JoinFormula.compare(Operator.EQUAL, Axis.STATE, term, entry.state())),
         false,
+        new Read(term, entry.table(), entry.key()),
         Constant.TRUE);
   }
 
@@ -128,6 +133,7 @@ record Access(
         List.of(JoinFormula.of(Operator.EQUAL, key, entry.key())),
         List.of(),
         true,
+        trimmed ? new Read(entry.state(), entry.table(), key) : Constant.TRUE,
         Constant.TRUE);
   }
 
@@ -152,6 +158,7 @@ record Access(
         List.of(state),
         next -> Scans.members(context, state, next),
         formula -> formula.rewritten(it -> it.equals(entry) ? Constant.FALSE : it),
+        Constant.TRUE,
         new Read(entry.state(), entry.table().everHeld(), entry.key()).negated());
   }
 }

@@ -88,6 +88,14 @@ abstract class LoopNest {
     return batch;
   }
 
+  /** Notes in all rows that these conjuncts are true. */
+  final void settle(RowBatch batch, int mask) {
+    int[] masks = batch.members(slot);
+    for (int row = 0, size = batch.size; row < size; row++) {
+      masks[row] &= ~mask;
+    }
+  }
+
   /**
    * @param value what else is read of the bindings
    */
@@ -119,7 +127,12 @@ abstract class LoopNest {
     List<TableSpec> specs =
         accesses.stream().map(it -> TableSpec.of(this, it, ready, rest.isEmpty())).toList();
     Sink next = tests(names, ready, rest.isEmpty(), bind(rest, waiting, false, value, last));
-    return isFirst ? scan(specs.getFirst(), next) : join(specs, next);
+    if (!isFirst) {
+      return join(specs, next);
+    }
+    int settled = specs.getFirst().settled();
+    return scan(
+        specs.getFirst(), settled == 0 ? next : Sink.of(batch -> settle(batch, settled), next));
   }
 
   private static List<Conjunct> takeReady(List<Conjunct> waiting, List<Name> unbound) {

@@ -73,7 +73,7 @@ final class Scans {
    * Binds a state and a key to each series of a table.
    *
    * @param keyOf gives the name's number for a key of the table, or none
-   * @param trimmed whether to leave out the states before and after all in which it is not 0
+   * @param trimmed whether to give only the stretches of states in which it is not 0
    */
   static Sink holders(
       BlockContext context,
@@ -125,13 +125,19 @@ final class Scans {
     int process = table.processes[series];
     int from = firstState(context, (Name.States) path.name(), process);
     int to = lastState(context, process);
-    if (trimmed) {
-      int last = table.firstStep[series + 1] - 1;
-      int start = table.states[table.firstStep[series]];
-      from = Math.max(from, start == 0 ? 0 : start + path.back());
-      to = table.values[last] == 0 ? Math.min(to, table.states[last] + path.back() - 1) : to;
+    if (!trimmed) {
+      buffer.add(row, process, from, to);
+      return;
     }
-    buffer.add(row, process, from, to);
+    for (int step = table.firstStep[series], end = table.firstStep[series + 1];
+        step < end;
+        step++) {
+      if (table.values[step] != 0) {
+        int start = table.states[step] == 0 ? 0 : table.states[step] + path.back();
+        int last = step + 1 == end ? to : table.states[step + 1] + path.back() - 1;
+        buffer.add(row, process, Math.max(from, start), Math.min(to, last));
+      }
+    }
   }
 
   private static int firstState(BlockContext context, Name.States name, int process) {

@@ -82,13 +82,13 @@ final class TableJoin implements Sink {
       copy.copy(batch);
     }
     int count = 0;
-    int[] masks = batch.members(nest.slot);
+
     for (int row = 0; row < batch.size; row++) {
-      masks[row] &= ~settled;
       kept[count] = row;
       count += buckets[row] == BucketIndex.ABSENT ? 0 : 1;
     }
     batch.keep(kept, count);
+    nest.settle(batch, settled);
     descend(batch, 0);
     if (other != null && copy.size > 0) {
       other.push(copy);
@@ -119,7 +119,7 @@ final class TableJoin implements Sink {
     table = new CandidateTable(context, spec.access().names(), nest.slot, keys);
     nest.scan(spec, table).push(nest.start(context.unit()));
     tree = new ZoneTree(context, table);
-    settled = spec.hashed() | Conjunct.mask(spec.own()) & ~table.open;
+    settled = spec.settled() | Conjunct.mask(spec.own()) & ~table.open;
     Map<Boolean, List<Conjunct>> tests =
         spec.onZones().stream().collect(Collectors.partitioningBy(Conjunct::needsOrder));
     EvaluatorCompiler zones = new EvaluatorCompiler(context, this::onZone);

@@ -24,7 +24,7 @@ import java.util.Set;
  * @param own those about the table alone, which its rows are filtered by
  * @param keys the table's sides of the equalities that it is hashed by
  * @param probes their other sides
- * @param hashed the mask of the conjuncts that a match of those settles
+ * @param settled the mask of the conjuncts that the scan or a match of those settles
  * @param onZones those that are tested on summaries
  * @param isLast whether no name of the nest is left to bind
  */
@@ -33,7 +33,7 @@ record TableSpec(
     List<Conjunct> own,
     List<JoinFormula> keys,
     List<JoinFormula> probes,
-    int hashed,
+    int settled,
     List<Conjunct> onZones,
     boolean isLast) {
 
@@ -48,14 +48,16 @@ record TableSpec(
     List<JoinFormula> keys = new ArrayList<>();
     List<JoinFormula> probes = new ArrayList<>();
     List<Conjunct> onZones = new ArrayList<>();
-    int hashed = 0;
+    int settled = 0;
     for (Conjunct conjunct : conjuncts) {
       JoinFormula formula = conjunct.formula();
       int side = hashedSide(formula, nest, access.names());
-      if (side >= 0) {
+      if (formula.equals(access.given())) {
+        settled |= conjunct.bit();
+      } else if (side >= 0) {
         keys.add(formula.operands().get(side));
         probes.add(formula.operands().get(1 - side));
-        hashed |= conjunct.bit();
+        settled |= conjunct.bit();
       } else if (!formula.hasAggregate()) {
         boolean isOwn = access.names().containsAll(formula.names());
         if (isOwn) {
@@ -74,7 +76,7 @@ record TableSpec(
                     || name instanceof Name.States it && it.isCurrent() && nest.canSplit(it))
         .flatMap(name -> Presence.of(name).stream())
         .forEach(present -> onZones.add(new Conjunct(present, 0)));
-    return new TableSpec(access, own, keys, probes, hashed, onZones, isLast);
+    return new TableSpec(access, own, keys, probes, settled, onZones, isLast);
   }
 
   /** Which side of an equality reads the table alone, while the other does not read it; or -1. */

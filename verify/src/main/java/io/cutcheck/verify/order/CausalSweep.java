@@ -2,8 +2,6 @@ package io.cutcheck.verify.order;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
-import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * Carries labels along the order that processes and messages give, in one pass over a run. The
@@ -14,39 +12,53 @@ import java.util.BitSet;
 final class CausalSweep {
   private static final int ENTRIES_BETWEEN_POLLS = 3 << 14;
 
+  /** By event, the length of the longest causal chain that ends in it. */
+  final int[] lamportTimes;
+
   private final Run run;
   private final int[] entries;
 
   CausalSweep(Run run) {
     this.run = run;
-    int[] firstReceipts = run.firstReceipts();
-    int[] order = run.topologicalOrder();
-    int[] places = new int[order.length];
-    int size = 0;
-    for (int event : order) {
-      places[event] = size;
-      size += 3 * Math.max(1, firstReceipts[event + 1] - firstReceipts[event]);
-    }
-    entries = new int[size];
-    for (int process = 0; process < run.processes(); process++) {
-      list(run.first(process), run.first(process + 1), places);
+    this.lamportTimes = new int[run.events()];
+    this.entries = new int[3 * entryCount(run.firstReceipts())];
+    for (int rank = 0, at = 0; rank < run.events(); rank += ENTRIES_BETWEEN_POLLS) {
+      at = list(rank, Math.min(run.events(), rank + ENTRIES_BETWEEN_POLLS), at);
     }
   }
 
-  private void list(int first, int end, int[] places) {
-    int[] firstReceipts = run.firstReceipts();
-    int[] sends = run.sendsReceived();
-    for (int event = first; event < end; event++) {
-      int slot = firstReceipts[event];
-      int at = places[event];
-      do {
-        boolean receives = slot < firstReceipts[event + 1];
-        int other = receives ? sends[slot] : Math.max(first, event - 1);
-        entries[at++] = event;
-        entries[at++] = event == first ? other : event - 1;
-        entries[at++] = other;
-      } while (++slot < firstReceipts[event + 1]);
+  private static int entryCount(int[] firstReceipts) {
+    int count = 0;
+    for (int event = 1; event < firstReceipts.length; event++) {
+      count += Math.max(1, firstReceipts[event] - firstReceipts[event - 1]);
     }
+    return count;
+  }
+
+  private int list(int firstRank, int endRank, int start) {
+    int[] order = run.topologicalOrder();
+    int[] firstReceipts = run.firstReceipts();
+    int[] sends = run.sendsReceived().length == 0 ? new int[1] : run.sendsReceived();
+    int[] times = lamportTimes;
+    int at = start;
+    for (int rank = firstRank; rank < endRank; rank++) {
+      int event = order[rank];
+      int previous = Math.max(event - 1, run.first(run.processOf(event)));
+      int slot = firstReceipts[event];
+      int end = firstReceipts[event + 1];
+      int time = times[previous];
+      do {
+        // All ones if the event receives, so that choosing by it needs no branch.
+        int receives = slot - end >> 31;
+        int other = sends[slot & receives] & receives | previous & ~receives;
+        entries[at++] = event;
+        entries[at++] = previous;
+        entries[at++] = other;
+        time = Math.max(time, times[other]);
+      } while (++slot < end);
+      times[event] = time + 1;
+    }
+    return at;
   }
 
   /**
@@ -87,41 +99,21 @@ final class CausalSweep {
     return spread(labels, meter);
   }
 
-  /** By event, the most of the counted events on one path that ends with it. */
-  int[] depths(BitSet counted) {
-    long[] words = Arrays.copyOf(counted.toLongArray(), run.events() / Long.SIZE + 1);
-    int[] depths = new int[run.events()];
-    for (int from = 0; from < entries.length; from += ENTRIES_BETWEEN_POLLS) {
-      deepen(depths, words, from, Math.min(entries.length, from + ENTRIES_BETWEEN_POLLS));
-    }
-    return depths;
-  }
-
-  private void deepen(int[] depths, long[] counted, int from, int to) {
-    for (int at = from; at < to; at += 3) {
-      int event = entries[at];
-      int before = Math.max(depths[entries[at + 1]], depths[entries[at + 2]]);
-      depths[event] = Math.max(depths[event], before + (int) (counted[event >> 6] >>> event & 1));
-    }
-  }
-
-  /** A longest chain among the counted events, from their {@link #depths}. */
-  int[] longestChain(BitSet counted, int[] depths) {
+  int[] longestChain() {
     int[] firstReceipts = run.firstReceipts();
     int[] sends = run.sendsReceived();
     int event = 0;
-    for (int other = 1; other < depths.length; other++) {
-      event = depths[other] > depths[event] ? other : event;
+    for (int process = 1; process <= run.processes(); process++) {
+      int last = Math.max(0, run.first(process) - 1);
+      event = last > event && lamportTimes[last] > lamportTimes[event] ? last : event;
     }
-    int[] chain = new int[depths.length == 0 ? 0 : depths[event]];
+    int[] chain = new int[run.events() == 0 ? 0 : lamportTimes[event]];
     for (int left = chain.length; left > 0; ) {
-      if (counted.get(event)) {
-        chain[--left] = event;
-      }
+      chain[--left] = event;
       // Following a message where there is a choice takes the chain past more processes.
       int send = -1;
       for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
-        send = depths[sends[slot]] == left ? Math.max(send, sends[slot]) : send;
+        send = lamportTimes[sends[slot]] == left ? Math.max(send, sends[slot]) : send;
       }
       event = send >= 0 ? send : event - 1;
     }

@@ -7,7 +7,6 @@ import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.Ticks;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.BitSet;
 
 /**
  * The logical clocks of one run, which are built when first needed and shared by its questions. The
@@ -46,11 +45,8 @@ public final class RunClocks {
 
   synchronized LongestChain longestChain(Meter meter) {
     if (longestChain == null) {
-      BitSet all = new BitSet();
-      all.set(0, run.events());
-      int[] times = sweep().depths(all);
-      int[] events = sweep.longestChain(all, times);
-      longestChain = new LongestChain(events, sweep.labels(events, meter), times);
+      int[] events = sweep().longestChain();
+      longestChain = new LongestChain(events, sweep.labels(events, meter), sweep.lamportTimes);
     }
     return longestChain;
   }

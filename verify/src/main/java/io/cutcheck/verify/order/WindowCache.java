@@ -4,7 +4,6 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.MeteredCache;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
 import java.util.Optional;
 
 /** The windows of chains through a whole run. Questions about one run often share a chain. */
@@ -46,10 +45,8 @@ public final class WindowCache {
     return ChainWindows.ofLongestChain(whole, most, meter);
   }
 
-  /** The windows of a long chain among these events. */
-  public ChainWindows along(BitSet events, Meter meter) {
-    meter.charge(3L * whole.run().events());
-    int[] chain = clocks.sweep().longestChain(events, clocks.sweep().depths(events));
-    return ofThinned(chain, meter).orElseThrow();
+  /** A few thousand windows of that chain which, unlike those, keep to the ticks and have spans. */
+  public ChainWindows alongLongestChain(Meter meter) {
+    return ofThinned(clocks.longestChain(meter).events(), meter).orElseThrow();
   }
 }

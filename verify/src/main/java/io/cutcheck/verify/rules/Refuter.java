@@ -10,7 +10,6 @@ import io.cutcheck.verify.sums.ConjunctSlice;
 import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
-import io.cutcheck.verify.term.RelevantEvents;
 import io.cutcheck.verify.term.Restriction;
 import io.cutcheck.verify.term.WindowBounds;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -103,8 +102,8 @@ final class Refuter {
         open.term(), windowCache.ofLongestChain(true, meter), open.cuts().run(), meter)) {
       return Optional.of(List.of());
     }
-    BitSet relevant = new RelevantEvents(open.term(), open.cuts(), meter).asSet();
-    List<OpenCase> windows = byWindows(open, windowCache.along(relevant, meter));
+
+    List<OpenCase> windows = byWindows(open, windowCache.alongLongestChain(meter));
     long width = open.cuts().width();
     return Optional.of(windows)
         .filter(_ -> windows.stream().allMatch(it -> 4 * it.cuts().width() <= 3 * width));
