@@ -92,11 +92,7 @@ final class CausalSweep {
 
   /** Labels against the given events, each of which happens before the next. */
   ChainLabels labels(int[] chain, Meter meter) {
-    ChainLabels labels = ChainLabels.blank(run);
-    for (int position = 1; position <= chain.length; position++) {
-      labels.set(chain[position - 1], position, position);
-    }
-    return spread(labels, meter);
+    return spread(ChainLabels.blank(run, 0).with(chain), meter);
   }
 
   int[] longestChain() {

@@ -78,31 +78,13 @@ public final class ChainWindows implements Windows {
         IntStream.of(events)
             .takeWhile(event -> order.isEvent(event) && order.isIn(event, cuts.upper()))
             .toArray();
-    if (chain.length > 0 && cuts.isWhole() && !order.hasTicks()) {
-      return ofWholeRun(cuts, chain, meter);
+    if (chain.length > 0 && cuts.isWhole()) {
+      meter.charge(6L * order.run().events());
+      return ChainLabels.of(cuts, chain, meter)
+          .map(labels -> new ChainWindows(cuts, chain, cuts.allProcesses(), labels, 0));
     }
     ChainWindows windows = unlabelled(cuts, chain, cuts.allProcesses(), meter);
     return windows.labelByClosure(meter) ? Optional.of(windows) : Optional.empty();
-  }
-
-  /** Where only messages order the events, two passes along a topological order are quicker. */
-  private static Optional<ChainWindows> ofWholeRun(CutInterval whole, int[] chain, Meter meter) {
-    Run run = whole.run();
-    meter.charge(6L * run.events());
-    ChainLabels labels = whole.order().clocks.sweep().labels(chain, meter);
-    int[] past = labels.past().labels;
-    for (int i = 0; i < chain.length; i++) {
-      int before = run.number(chain[i]) > 1 ? past[chain[i] - 1] : 0;
-      for (int slot = run.firstReceipts()[chain[i]];
-          slot < run.firstReceipts()[chain[i] + 1];
-          slot++) {
-        before = Math.max(before, past[run.sendsReceived()[slot]]);
-      }
-      if (before != i) {
-        return Optional.empty();
-      }
-    }
-    return Optional.of(new ChainWindows(whole, chain, whole.allProcesses(), labels, 0));
   }
 
   /**

@@ -30,11 +30,12 @@ public final class HappenedBefore {
 
   /** The order whose only cuts are those of a schedule, which must be faultless. */
   public HappenedBefore along(Schedule schedule) {
-    ChainLabels positions = ChainLabels.blank(run);
+    ChainLabels positions = ChainLabels.blank(run, run.events());
     int[] next = first.clone();
     for (int turn = 0, done = 0; turn < schedule.turns(); turn++) {
       for (int step = 0; step < schedule.length(turn); step++, done++) {
         positions.set(next[schedule.process(turn)]++, done, done + 1);
+        positions.set(run.events() + done, done + 1, done + 1);
       }
     }
     return new HappenedBefore(clocks, run.events(), positions);
@@ -87,11 +88,8 @@ public final class HappenedBefore {
     if (processOf(event) == processOf(needed)) {
       return needed <= event;
     }
-    if (processOf(event) == tickProcess()) {
-      return firstTickAfter(needed) <= number(event);
-    }
-    if (processOf(needed) == tickProcess()) {
-      return number(needed) <= lastTickBefore(event);
+    if (Math.max(event, needed) >= run.events()) {
+      return firstTickAfter(needed) <= lastTickBefore(event);
     }
     for (int slot = run.firstReceipts()[event]; slot < run.firstReceipts()[event + 1]; slot++) {
       if (run.sendsReceived()[slot] == needed) {
@@ -101,12 +99,12 @@ public final class HappenedBefore {
     return false;
   }
 
-  /** The last tick in the past of an event of the run, or 0. */
+  /** The last tick in the past of an event, which may be that tick; or 0. */
   public int lastTickBefore(int event) {
     return ticks == null ? 0 : ticks.past().labels[event];
   }
 
-  /** The first tick in the future of an event of the run, or one beyond the last. */
+  /** The first tick in its future, or one beyond the last. */
   public int firstTickAfter(int event) {
     int beyond = first[processes()] - first[tickProcess()] + 1;
     return ticks == null ? beyond : Math.min(beyond, ticks.future().labels[event]);

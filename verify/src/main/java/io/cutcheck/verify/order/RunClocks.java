@@ -7,6 +7,7 @@ import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.Ticks;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.stream.IntStream;
 
 /**
  * The logical clocks of one run, which are built when first needed and shared by its questions. The
@@ -65,7 +66,9 @@ public final class RunClocks {
   }
 
   private ChainLabels labels(Ticks ticks, Meter meter) {
-    ChainLabels labels = ChainLabels.blank(run);
+    ChainLabels labels =
+        ChainLabels.blank(run, ticks.count())
+            .with(IntStream.range(run.events(), run.events() + ticks.count()).toArray());
     for (int event = 0, events = run.events(); event < events; event++) {
       labels.set(event, ticks.lastBefore(event), ticks.firstAfter(event));
     }

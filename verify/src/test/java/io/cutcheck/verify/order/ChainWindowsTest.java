@@ -27,6 +27,37 @@ class ChainWindowsTest {
     }
   }
 
+  /** A tick stands for no event of the run, so brute force has none: closures are the reference. */
+  @Test
+  void underSkewAgreeWithClosures() {
+    int chains = 0;
+    for (int seed = 0; seed < 2000; seed++) {
+      var clocks = new RunClocks(new Run(RandomRuns.withHistory(seed % 50, 3, 24).trace()));
+      HappenedBefore order = clocks.order(ClockSkew.parse("7"));
+      CutInterval whole = CutInterval.whole(order);
+      Meter meter = Meter.unlimited();
+      int[] chain = new Random(seed).ints(3, 0, (int) whole.width()).distinct().toArray();
+      boolean isChain =
+          IntStream.range(1, chain.length)
+              .allMatch(
+                  i -> order.isIn(chain[i - 1], whole.with(meter, chain[i]).orElseThrow().lower()));
+      Optional<ChainWindows> windows = ChainWindows.of(whole, chain, meter);
+      assertThat(windows.isPresent()).as("seed " + seed).isEqualTo(isChain);
+      for (int window = 0; isChain && window <= chain.length; window++) {
+        int[] outside = Arrays.copyOfRange(chain, window, chain.length);
+        CutInterval own =
+            whole
+                .with(meter, Arrays.copyOf(chain, window))
+                .flatMap(it -> it.without(meter, outside))
+                .orElseThrow();
+        assertThat(windows.get().span(window, window).lower()).isEqualTo(own.lower());
+        assertThat(windows.get().span(window, window).upper()).isEqualTo(own.upper());
+      }
+      chains += isChain && order.hasTicks() ? 1 : 0;
+    }
+    assertThat(chains).isGreaterThan(100);
+  }
+
   @Test
   void agreeWithBruteForce() {
     int chains = 0;
