@@ -3,16 +3,14 @@ package io.cutcheck.detect.closure;
 import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.MovingCut;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * Looks for a schedule on which a sum stays low. A stretch of the schedule that rises too high is
@@ -26,43 +24,45 @@ import java.util.stream.IntStream;
 public final class LowSumScheduler {
   private static final long WORK_PER_EVENT = 24;
   private static final long LEAST_WORK = 1 << 16;
+  private static final long[] LOWEST = {-1};
   private static final int NONE = -1;
 
-  // What a place of the stretch is marked with, unless with a node of the network.
-  private static final int FIRST = -1;
-  private static final int LAST = -2;
+  /** Places in the schedule, the cuts at both ends, and what the first of those weighs. */
+  private record Stretch(int from, int to, int[] least, int[] greatest, long before) {}
 
-  /** Places in the schedule, and what all events before them weigh. */
-  private record Stretch(int from, int to, long before) {}
-
+  private final EventOrder order;
   private final Events events;
-  private final Edges needs;
-  private final Meter meter;
-  private final long[] weightOfEvent;
+  private final MixMaximiser maximiser;
+  private final long unit;
+  private final long[] changeOf;
   private final int[] schedule;
-  private final int[] placeOf;
-  private final int[] marks;
-  private final IntArrayList needed = new IntArrayList();
 
-  private LowSumScheduler(EventOrder order, long[] weightOfEvent, Meter meter) {
-    this.meter = meter;
+  /** By event of one stretch: the length of its longest chain there. Otherwise 0. */
+  private final int[] lengthOf;
+
+  private LowSumScheduler(EventOrder order, LinearConstraint constraint, Meter meter) {
+    WeightedSum sum = new WeightedSum(constraint, order.events());
+    this.order = order;
     this.events = order.events();
-    this.needs = order.needs();
-    this.weightOfEvent = weightOfEvent;
-    this.schedule = IntStream.range(0, order.openCount()).map(order::eventAt).toArray();
-    this.placeOf = order.ranks().clone();
-    this.marks = new int[schedule.length];
+    this.maximiser = new MixMaximiser(order, List.of(sum), meter);
+    this.unit = sum.unit();
+    this.changeOf = constraint.weights(events);
+    this.schedule = order.trace().order().clone();
+    this.lengthOf = new int[schedule.length];
   }
 
   /** The events of a whole run, in an order in which the sum never reaches its bound. */
   public static Optional<int[]> below(EventOrder order, LinearConstraint sum, Meter meter) {
-    LowSumScheduler scheduler = new LowSumScheduler(order, sum.weights(order.events()), meter);
+    LowSumScheduler scheduler = new LowSumScheduler(order, sum, meter);
     long bound = sum.bound() - sum.sumAt(order.least());
-    return bound > 0 && scheduler.lower(bound) ? Optional.of(scheduler.schedule) : Optional.empty();
+    return bound > 0 && scheduler.lower(bound, meter)
+        ? Optional.of(scheduler.schedule)
+        : Optional.empty();
   }
 
-  private boolean lower(long bound) {
-    Deque<Stretch> todo = new ArrayDeque<>(List.of(new Stretch(0, schedule.length, 0)));
+  private boolean lower(long bound, Meter meter) {
+    Deque<Stretch> todo = new ArrayDeque<>();
+    todo.push(new Stretch(0, schedule.length, order.least(), order.greatest(), 0));
     long workLeft = LEAST_WORK + WORK_PER_EVENT * schedule.length;
     while (!todo.isEmpty()) {
       Stretch stretch = todo.pop();
@@ -71,127 +71,84 @@ public final class LowSumScheduler {
       }
       workLeft -= stretch.to - stretch.from;
       meter.charge(4L * (stretch.to - stretch.from));
-      int middle = divide(stretch);
-      long valley = stretch.before;
-      for (int place = stretch.from; place < middle; place++) {
-        valley += weightOfEvent[schedule[place]];
-      }
+      MixMaximiser.Optimum lowest = lowestAround(middleOfLongestChain(stretch), stretch);
+      int middle = moveToFront(lowest.cut(), stretch);
+      long valley = unit * lowest.sums()[0];
       if (workLeft < 0 || middle == stretch.from || middle == stretch.to || valley >= bound) {
         return false;
       }
-      todo.push(new Stretch(middle, stretch.to, valley));
-      todo.push(new Stretch(stretch.from, middle, stretch.before));
+      todo.push(new Stretch(middle, stretch.to, lowest.cut(), stretch.greatest, valley));
+      todo.push(new Stretch(stretch.from, middle, stretch.least, lowest.cut(), stretch.before));
     }
     return true;
   }
 
   private boolean staysBelow(Stretch stretch, long bound) {
-    long weight = stretch.before;
-    for (int place = stretch.from; place < stretch.to && weight < bound; place++) {
-      weight += weightOfEvent[schedule[place]];
+    long change = stretch.before;
+    for (int place = stretch.from; place < stretch.to && change < bound; place++) {
+      change += changeOf[schedule[place]];
     }
-    return weight < bound;
+    return change < bound;
   }
 
-  /** Moves a light closed part of the stretch to its front, and returns where that ends. */
-  private int divide(Stretch stretch) {
-    int pivot = middleOfLongestChain(stretch);
-    Arrays.fill(marks, stretch.from, stretch.to, 0);
+  /**
+   * Of the stretch's cuts that have the pivot and nothing that needs it, or of all if it is none.
+   */
+  private MixMaximiser.Optimum lowestAround(int pivot, Stretch stretch) {
+    MovingCut past = order.frontierAt(true, stretch.least);
+    MovingCut future = order.frontierAt(false, stretch.greatest);
     if (pivot != NONE) {
-      markPastAndFuture(stretch, pivot);
+      past.pass(pivot);
+      future.moveTo(events.processOf(pivot), events.numberOf(pivot));
+      Edges neededBy = order.neededBy();
+      for (int edge = neededBy.first(pivot); edge < neededBy.first(pivot + 1); edge++) {
+        future.pass(neededBy.target(edge));
+      }
+      past.settle();
+      future.settle();
     }
-    FlowNetwork network = networkOfTheRest(stretch);
-    SlidingWindowFlow.solve(network, 0, ClosureTuning.DEFAULT, meter);
-    boolean[] chosen = network.reachOfSurplus();
+    return maximiser.maximise(LOWEST, past.cut(), future.cut());
+  }
+
+  /** Moves the events of the cut to the front of the stretch, and returns where they end. */
+  private int moveToFront(int[] cut, Stretch stretch) {
     IntArrayList last = new IntArrayList();
     int next = stretch.from;
     for (int place = stretch.from; place < stretch.to; place++) {
-      if (marks[place] == FIRST || marks[place] != LAST && chosen[marks[place]]) {
+      lengthOf[schedule[place]] = 0;
+      if (events.isIn(schedule[place], cut)) {
         schedule[next++] = schedule[place];
       } else {
         last.add(schedule[place]);
       }
     }
     last.getElements(0, schedule, next, last.size());
-    for (int place = stretch.from; place < stretch.to; place++) {
-      placeOf[schedule[place]] = place;
-    }
     return next;
   }
 
-  /** A place that a later one needs, or {@link #NONE}. */
+  /** An event that a later one of the stretch needs, or {@link #NONE}. */
   private int middleOfLongestChain(Stretch stretch) {
-    int[] lengths = marks;
-    int end = stretch.from;
+    int end = schedule[stretch.from];
     for (int place = stretch.from; place < stretch.to; place++) {
-      int before = longestNeeded(stretch, place);
-      lengths[place] = before == NONE ? 0 : lengths[before] + 1;
-      end = lengths[place] > lengths[end] ? place : end;
+      int event = schedule[place];
+      int before = longestNeeded(event);
+      lengthOf[event] = before == NONE ? 1 : lengthOf[before] + 1;
+      end = lengthOf[event] > lengthOf[end] ? event : end;
     }
-    int middle = longestNeeded(stretch, end);
-    while (middle != NONE && lengths[middle] > lengths[end] / 2) {
-      middle = longestNeeded(stretch, middle);
+    int middle = longestNeeded(end);
+    while (middle != NONE && lengthOf[middle] > (lengthOf[end] + 1) / 2) {
+      middle = longestNeeded(middle);
     }
     return middle;
   }
 
-  private int longestNeeded(Stretch stretch, int place) {
-    int longest = NONE;
-    for (int i = collectNeeded(stretch, place) - 1; i >= 0; i--) {
-      int other = needed.getInt(i);
-      longest = longest == NONE || marks[other] > marks[longest] ? other : longest;
+  private int longestNeeded(int event) {
+    int longest = events.numberOf(event) > 1 && lengthOf[event - 1] > 0 ? event - 1 : NONE;
+    Edges needs = order.needs();
+    for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
+      int other = needs.target(edge);
+      longest = lengthOf[other] > (longest == NONE ? 0 : lengthOf[longest]) ? other : longest;
     }
     return longest;
-  }
-
-  private void markPastAndFuture(Stretch stretch, int pivot) {
-    marks[pivot] = LAST;
-    for (int place = pivot + 1; place < stretch.to; place++) {
-      for (int i = collectNeeded(stretch, place) - 1; i >= 0; i--) {
-        marks[place] = Math.min(marks[place], marks[needed.getInt(i)]);
-      }
-    }
-    marks[pivot] = FIRST;
-    for (int place = pivot; place >= stretch.from; place--) {
-      for (int i = marks[place] == FIRST ? collectNeeded(stretch, place) - 1 : -1; i >= 0; i--) {
-        marks[needed.getInt(i)] = FIRST;
-      }
-    }
-  }
-
-  /** Marks the unmarked places with their nodes. The heaviest closed set is the lightest here. */
-  private FlowNetwork networkOfTheRest(Stretch stretch) {
-    LongArrayList weights = new LongArrayList();
-    IntArrayList firstOut = IntArrayList.of(0);
-    IntArrayList heads = new IntArrayList();
-    for (int place = stretch.from; place < stretch.to; place++) {
-      if (marks[place] == 0) {
-        for (int i = collectNeeded(stretch, place) - 1; i >= 0; i--) {
-          if (marks[needed.getInt(i)] != FIRST) {
-            heads.add(marks[needed.getInt(i)]);
-          }
-        }
-        marks[place] = weights.size();
-        weights.add(-weightOfEvent[schedule[place]]);
-        firstOut.add(heads.size());
-      }
-    }
-    return new FlowNetwork(
-        weights.size(), weights.toLongArray(), firstOut.toIntArray(), heads.toIntArray());
-  }
-
-  /** Fills {@code needed} with the places of the stretch that this one needs, and counts them. */
-  private int collectNeeded(Stretch stretch, int place) {
-    int event = schedule[place];
-    needed.clear();
-    if (events.numberOf(event) > 1 && placeOf[event - 1] >= stretch.from) {
-      needed.add(placeOf[event - 1]);
-    }
-    for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
-      if (placeOf[needs.target(edge)] >= stretch.from) {
-        needed.add(placeOf[needs.target(edge)]);
-      }
-    }
-    return needed.size();
   }
 }
