@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaEvaluator;
+import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.induction.EventInduction;
 import io.cutcheck.detect.join.column.RunIndexes;
@@ -117,8 +118,12 @@ class EventInductionTest {
         new EventInduction(context, context.meter()).termsOf(sum);
     terms.ifPresent(
         it ->
-            IntStream.range(0, it.events().size())
-                .forEach(at -> amounts[it.events().getInt(at)] = it.amounts().getLong(at)));
+            System.arraycopy(
+                new LinearConstraint(it.linear(), 0, false).weights(context.trace().events()),
+                0,
+                amounts,
+                0,
+                amounts.length));
     return terms.filter(it -> it.products().isEmpty()).isPresent();
   }
 

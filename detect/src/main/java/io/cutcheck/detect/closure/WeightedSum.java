@@ -1,12 +1,11 @@
 package io.cutcheck.detect.closure;
 
+import io.cutcheck.detect.formula.EventChanges;
 import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.query.proof.SumId;
 import io.cutcheck.trace.Events;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -40,13 +39,11 @@ public final class WeightedSum {
 
   /** The sum that each event changes by so much. */
   public static WeightedSum ofChanges(long[] changeOfEvent, Events events) {
-    StepFunction.Builder builder = new StepFunction.Builder();
-    IntFunction<StepFunction> partOf =
-        p ->
-            StepFunction.accumulating(
-                p, changeOfEvent, events.first(p), events.first(p + 1), builder);
-    List<StepFunction> parts = IntStream.range(0, events.processCount()).mapToObj(partOf).toList();
-    return new WeightedSum(new LinearConstraint(parts, 0, false), events);
+    EventChanges changes = new EventChanges(events);
+    for (int event = 0; event < changeOfEvent.length; event++) {
+      changes.add(event, changeOfEvent[event]);
+    }
+    return new WeightedSum(new LinearConstraint(changes.drain(), 0, false), events);
   }
 
   private static StepFunction divided(StepFunction part, long divisor) {

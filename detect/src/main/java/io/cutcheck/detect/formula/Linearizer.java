@@ -2,11 +2,7 @@ package io.cutcheck.detect.formula;
 
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.query.Relation;
-import io.cutcheck.trace.Events;
-import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -21,6 +17,8 @@ public final class Linearizer {
   private final FormulaFactory formulas;
   private final TermFactory terms;
   private final Map<Term, Collected> collected = new IdentityHashMap<>();
+
+  private EventChanges changes;
 
   public Linearizer(Trace trace, FormulaFactory formulas) {
     this.trace = trace;
@@ -49,22 +47,6 @@ public final class Linearizer {
     Collected whole = spread(rest.isEmpty() ? sum : terms.sum(TermFactory.constantOf(sum), linear));
     whole.parts.forEach(part -> rest.add(new Addend(1, part)));
     return terms.sum(whole.constant, rest);
-  }
-
-  /**
-   * The sum that has this value at the empty cut, and that these events change by these amounts.
-   */
-  public Term ofChanges(long first, IntArrayList changing, LongArrayList amounts) {
-    formulas.meter().charge(changing.size());
-    SparseChanges changes = new SparseChanges(changing.size());
-    for (int at = 0; at < changing.size(); at++) {
-      changes.add(changing.getInt(at), amounts.getLong(at));
-    }
-    return terms.sum(
-        first,
-        changes.byProcess(trace.events()).stream()
-            .map(it -> new Addend(1, TermFactory.of(it)))
-            .toList());
   }
 
   /** Whether this is a linear sum of more than two processes' values, or of messages. */
@@ -116,63 +98,24 @@ public final class Linearizer {
   }
 
   private Collected spread(Term sum) {
+    if (changes == null) {
+      changes = new EventChanges(trace.events());
+    }
     long constant = TermFactory.constantOf(sum);
     long size = 0;
     for (Addend addend : TermFactory.addends(sum)) {
-      constant += addend.term() instanceof StepFunction steps ? steps.value(0) : 0;
-      size +=
-          addend.term() instanceof StepFunction steps
-              ? steps.size()
-              : ((InFlightSum) addend.term()).size();
+      if (addend.term() instanceof StepFunction steps) {
+        constant += steps.value(0);
+        size += steps.size();
+        changes.add(steps, 1);
+      } else if (addend.term() instanceof InFlightSum flight) {
+        size += flight.size();
+        changes.add(flight, addend.factor(), trace.messages());
+      }
     }
+    List<StepFunction> parts = changes.drain();
     formulas.meter().charge(size);
-    List<StepFunction> all =
-        size > trace.events().count() / 16 ? dense(sum) : sparse(sum, (int) size);
-    List<StepFunction> parts = all.stream().filter(part -> part.size() > 1).toList();
     parts.forEach(part -> formulas.memory().keep(12 + part.size()));
     return new Collected(parts, constant);
-  }
-
-  private List<StepFunction> dense(Term sum) {
-    Events events = trace.events();
-    long[] weights = new long[events.count()];
-    for (Addend addend : TermFactory.addends(sum)) {
-      if (addend.term() instanceof StepFunction part) {
-        part.addChanges(addend.factor(), weights, events.first(part.process()));
-      } else {
-        addChanges((InFlightSum) addend.term(), addend.factor(), weights);
-      }
-    }
-    StepFunction.Builder builder = new StepFunction.Builder();
-    List<StepFunction> parts = new ArrayList<>();
-    for (int process = 0; process < events.processCount(); process++) {
-      parts.add(
-          StepFunction.accumulating(
-              process, weights, events.first(process), events.first(process + 1), builder));
-    }
-    return parts;
-  }
-
-  private void addChanges(InFlightSum flight, long factor, long[] weights) {
-    Messages messages = trace.messages();
-    for (int entry = 0; entry < flight.size(); entry++) {
-      int message = flight.message(entry);
-      weights[messages.sendEvent(message)] += factor * flight.weight(entry);
-      if (messages.receiveEvent(message) != Messages.LOST) {
-        weights[messages.receiveEvent(message)] -= factor * flight.weight(entry);
-      }
-    }
-  }
-
-  private List<StepFunction> sparse(Term sum, int size) {
-    SparseChanges changes = new SparseChanges(2 * size);
-    for (Addend addend : TermFactory.addends(sum)) {
-      if (addend.term() instanceof StepFunction steps) {
-        changes.add(steps, trace.events());
-      } else {
-        changes.add((InFlightSum) addend.term(), addend.factor(), trace.messages());
-      }
-    }
-    return changes.byProcess(trace.events());
   }
 }

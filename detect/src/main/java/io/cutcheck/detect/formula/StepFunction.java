@@ -34,18 +34,6 @@ public final class StepFunction implements Term {
     this.greatest = high;
   }
 
-  /** The running total of a stretch of changes, one for each event of the process. */
-  public static StepFunction accumulating(
-      int process, long[] changes, int from, int to, Builder result) {
-    result.start(process, to - from);
-    long total = 0;
-    for (int event = from; event < to; event++) {
-      total += changes[event];
-      result.set(event - from + 1, total);
-    }
-    return result.build();
-  }
-
   /** Adds each step's height, times the factor, to the event that makes it. */
   void addChanges(long factor, long[] changes, int firstEvent) {
     for (int step = 1; step < starts.length; step++) {

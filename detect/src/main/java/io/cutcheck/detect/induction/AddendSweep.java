@@ -178,8 +178,6 @@ final class AddendSweep {
     }
     if (!root.change.isSingle()) {
       narrow(root.blurringCell(true));
-    } else if (halved.isEmpty()) {
-      total.add(event, factor * root.change.least());
     } else if (!root.change.isZero()) {
       product.clear();
       product.add(event);

@@ -8,9 +8,7 @@ import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Reachability;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.query.meter.Meter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,12 +26,12 @@ import java.util.Optional;
 public final class EventInduction {
   /**
    * What a sum has beyond its value at the empty cut. It is linear if there are no products; if
-   * there are, the terms from some rank on may be missing.
+   * there are, only the earliest terms can be relied on.
    *
-   * @param events those that add something whatever else the cut has, each with its amount
+   * @param linear by process, what its events add whatever else the cut has
    * @param products sets of concurrent events that add something more, or less, together
    */
-  public record Terms(IntArrayList events, LongArrayList amounts, List<IntList> products) {}
+  public record Terms(List<StepFunction> linear, List<IntList> products) {}
 
   /** A sum with more addends than this is multiplied out, so that an event touches few of them. */
   private static final int WIDE_SUM = 8;
@@ -81,11 +79,7 @@ public final class EventInduction {
   private void add(Term term, long factor, List<Term> multipliers) {
     if (term instanceof StepFunction steps && multipliers.isEmpty()) {
       meter.charge(steps.size());
-      int beforeFirst = context.trace().events().first(steps.process()) - 1;
-      for (int step = 1; step < steps.size(); step++) {
-        total.add(
-            beforeFirst + steps.start(step), factor * (steps.value(step) - steps.value(step - 1)));
-      }
+      total.linear.add(steps, factor);
     } else if (term instanceof Term.Sum(long constant, List<Term.Addend> addends)) {
       total.expect(addends.size());
       add(TermFactory.ONE, factor * constant, multipliers);

@@ -1,10 +1,10 @@
 package io.cutcheck.detect.induction;
 
+import io.cutcheck.detect.formula.EventChanges;
 import io.cutcheck.detect.order.Reachability;
 import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
@@ -25,9 +25,7 @@ final class Polynomial {
   private final Reachability reachability;
 
   /** The terms of one event. */
-  private final long[] amountOf;
-
-  private final IntArrayList touched = new IntArrayList();
+  final EventChanges linear;
 
   /** The terms of several events, which ascend. No amount is 0. */
   private Object2LongLinkedOpenHashMap<IntList> products = new Object2LongLinkedOpenHashMap<>();
@@ -37,22 +35,13 @@ final class Polynomial {
   Polynomial(Events events, Reachability reachability) {
     this.events = events;
     this.reachability = reachability;
-    this.amountOf = new long[events.count()];
-  }
-
-  void add(int event, long amount) {
-    if (amount != 0) {
-      if (amountOf[event] == 0) {
-        touched.add(event);
-      }
-      amountOf[event] += amount;
-    }
+    this.linear = new EventChanges(events);
   }
 
   /** The events are copied. */
   void add(IntList factors, long amount) {
     if (factors.size() == 1) {
-      add(factors.getInt(0), amount);
+      linear.add(factors.getInt(0), amount);
       return;
     }
     int[] sorted = factors.toIntArray();
@@ -100,22 +89,12 @@ final class Polynomial {
     return false;
   }
 
-  /** Returns the terms whose events are all wanted, and leaves none at all. */
+  /** Returns the terms, less the products that have an unwanted event, and leaves none at all. */
   EventInduction.Terms drain(IntPredicate wanted) {
     List<IntList> kept =
         products.keySet().stream().filter(it -> it.intStream().allMatch(wanted)).toList();
-    var terms = new EventInduction.Terms(new IntArrayList(), new LongArrayList(), kept);
-    for (int at = 0; at < touched.size(); at++) {
-      int event = touched.getInt(at);
-      if (amountOf[event] != 0 && wanted.test(event)) {
-        terms.events().add(event);
-        terms.amounts().add(amountOf[event]);
-      }
-      amountOf[event] = 0;
-    }
-    touched.clear();
     mostProducts = FREE_PRODUCTS;
     products = new Object2LongLinkedOpenHashMap<>();
-    return terms;
+    return new EventInduction.Terms(linear.drain(), kept);
   }
 }

@@ -53,7 +53,7 @@ public final class LawRule implements Rule<WrittenGoal> {
       terms.ifPresent(it -> addSuspects(it, goal.order(), suspects));
       if (terms.isPresent()
           && terms.get().products().isEmpty()
-          && (terms.get().events().isEmpty() || candidate.hope() == Hope.LINEAR)) {
+          && (terms.get().linear().isEmpty() || candidate.hope() == Hope.LINEAR)) {
         replacements.put(candidate.place(), replacement(candidate, terms.get(), context));
       } else {
         misses++;
@@ -76,13 +76,10 @@ public final class LawRule implements Rule<WrittenGoal> {
   /** The earliest event that changes the sum, and the earliest that do so only together. */
   private static void addSuspects(
       EventInduction.Terms terms, EventOrder order, List<IntList> suspects) {
-    int[] ranks = order.ranks();
-    terms
-        .events()
-        .intStream()
-        .map(event -> ranks[event])
-        .min()
-        .ifPresent(rank -> suspects.add(IntList.of(order.eventAt(rank))));
+    terms.linear().stream()
+        .map(part -> IntList.of(order.events().event(part.process(), part.start(1))))
+        .min(earliestFirst(order))
+        .ifPresent(suspects::add);
     terms.products().stream().min(earliestFirst(order)).ifPresent(suspects::add);
   }
 
@@ -95,7 +92,13 @@ public final class LawRule implements Rule<WrittenGoal> {
 
   private static Object replacement(
       Candidate candidate, EventInduction.Terms terms, PlanningContext context) {
-    Term form = context.linearizer().ofChanges(candidate.first(), terms.events(), terms.amounts());
+    terms.linear().forEach(context.terms()::account);
+    Term form =
+        context
+            .terms()
+            .sum(
+                candidate.first(),
+                terms.linear().stream().map(it -> new Term.Addend(1, it)).toList());
     return candidate.place() instanceof Formula.Compare compare
         ? context.formulas().compare(compare.relation(), form, 0)
         : form;

@@ -1,7 +1,7 @@
 package io.cutcheck.detect.rules.possibly;
 
+import io.cutcheck.detect.formula.EventChanges;
 import io.cutcheck.detect.formula.Formula;
-import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.limits.EngineLimits;
@@ -171,14 +171,13 @@ final class StaircaseBuilder {
     return best;
   }
 
-  /** The staircase as a linear sum. */
-  static Term asSum(Staircase staircase, Linearizer linearizer) {
+  /** Adds the staircase's steps to the changes, and returns its value at the empty cut. */
+  static long addTo(EventChanges changes, Staircase staircase) {
     long[] levels = staircase.levels();
-    LongArrayList heights = new LongArrayList(levels.length);
     for (int step = 1; step < levels.length; step++) {
-      heights.add((levels[step] - levels[step - 1]) * (staircase.rising() ? 1 : -1));
+      long height = levels[step] - levels[step - 1];
+      changes.add(staircase.events()[step - 1], staircase.rising() ? height : -height);
     }
-    long atStart = staircase.rising() ? levels[0] : levels[levels.length - 1];
-    return linearizer.ofChanges(atStart, IntArrayList.wrap(staircase.events()), heights);
+    return staircase.rising() ? levels[0] : levels[levels.length - 1];
   }
 }

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.rules.possibly;
 
+import io.cutcheck.detect.formula.EventChanges;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.Term;
@@ -37,6 +38,7 @@ public final class StaircaseRule implements Rule<PossiblyGoal> {
     }
     int sign = relation == Relation.AT_LEAST ? 1 : -1;
     List<Staircase> staircases = new ArrayList<>();
+    EventChanges steps = new EventChanges(context.trace().events());
     List<Term.Addend> above = new ArrayList<>();
     List<Term.Addend> guess = new ArrayList<>();
     for (Term.Addend addend : sum.addends()) {
@@ -44,13 +46,14 @@ public final class StaircaseRule implements Rule<PossiblyGoal> {
       if (addend.term() instanceof Term.Extreme extreme) {
         Staircase staircase = new StaircaseBuilder(extreme, factor, context).build();
         staircases.add(staircase);
-        above.add(new Term.Addend(1, StaircaseBuilder.asSum(staircase, context.linearizer())));
+        above.add(new Term.Addend(1, new Term.Constant(StaircaseBuilder.addTo(steps, staircase))));
         guess.add(new Term.Addend(factor, extreme.options().getFirst().value()));
       } else {
         above.add(new Term.Addend(factor, addend.term()));
         guess.add(above.getLast());
       }
     }
+    steps.drain().forEach(part -> above.add(new Term.Addend(1, part)));
     long needed = sign * (bound - sum.constant());
     Optional<Conclusion> upper = reach(goal, above, needed, context);
     if (upper.isEmpty() || goal.isSettledBy(upper.get())) {
