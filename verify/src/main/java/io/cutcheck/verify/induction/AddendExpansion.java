@@ -9,11 +9,11 @@ import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Writes one addend as a polynomial. Take the events that can change it in one order. Its value at
@@ -28,28 +28,42 @@ final class AddendExpansion {
   /** An event's past is first taken from the receives of so many events up to it. */
   private static final int FEW_EVENTS = 4;
 
-  /** A process with more open events than this is narrowed by the order before it is halved. */
+  /** The order is asked at once about a process with more open events than this. */
+  private static final int MOST_OPEN = 64;
+
+  /** It is asked about one with more than this before the box is halved. */
   private static final int FEW_OPEN = 3;
 
-  /** One with more than this is narrowed before anything else. */
-  private static final int MOST_OPEN = 64;
+  /**
+   * Asking about fewer pays only if the box then needs no halving. While that mostly fails, it is
+   * tried for one event in so many.
+   */
+  private static final int STAKE = 32;
+
+  private static final int MOST_CREDIT = 8 * STAKE;
+  private static final int NOT_IN_ADDEND = -1;
 
   /** The addend's events on one process, as far as they have been passed. */
   private static final class Track {
-    int process;
+    final int process;
+
+    /** Its number among the addend's tracks. */
+    int index;
 
     /** State 0, and then the state after each event. A <em>place</em> is an index here. */
-    final IntArrayList states = new IntArrayList();
+    int[] states = new int[4];
 
     /** For each place, a place of every track that is known to be in its past. */
-    final IntArrayList pasts = new IntArrayList();
+    int[] pasts = {};
+
+    int last = NOT_IN_ADDEND;
 
     // The places of the present part of the box.
     int least;
     int greatest;
 
-    int last() {
-      return states.size() - 1;
+    Track(int process) {
+      this.process = process;
     }
   }
 
@@ -58,7 +72,11 @@ final class AddendExpansion {
   private final Meter meter;
   private final EventEffect effect;
   private final Track[] trackOf;
-  private final List<Track> tracks = new ArrayList<>();
+
+  /** The first so many are the present addend's, in order of process. */
+  private final Track[] tracks;
+
+  private int width;
 
   /** Each has a time in its high half and an event in the low. */
   private final LongArrayList events = new LongArrayList();
@@ -71,36 +89,45 @@ final class AddendExpansion {
   private Track own;
   private final int[] past;
   private int partsLeft;
+  private int credit;
+
+  /** The addend's value once all the events so far are done. */
+  private long value;
 
   AddendExpansion(Precedence order, Meter meter) {
     this.order = order;
     this.run = order.order.run();
     this.meter = meter;
     this.effect = new EventEffect(run, meter);
-    this.trackOf = new Track[run.processes()];
+    this.trackOf = IntStream.range(0, run.processes()).mapToObj(Track::new).toArray(Track[]::new);
+    this.tracks = new Track[run.processes()];
     this.past = new int[run.processes()];
   }
 
   void expand(Part newAddend, Polynomial into) {
     addend = newAddend;
     sum = into;
-    tracks.forEach(track -> track.states.clear());
-    tracks.clear();
+    while (width > 0) {
+      tracks[--width].last = NOT_IN_ADDEND;
+    }
     events.clear();
     product.clear();
     collect(addend.term());
-    if ((long) events.size() * tracks.size() > CheckerLimits.MOST_KEPT_ENTRIES) {
+    if ((long) events.size() * width > CheckerLimits.MOST_KEPT_ENTRIES) {
       throw new TooManyProducts();
     }
-    meter.charge((16L + tracks.size()) * events.size());
+    meter.charge((16L + width) * events.size());
     Arrays.sort(events.elements(), 0, events.size());
-    tracks.sort(Comparator.comparingInt(track -> track.process));
-    for (Track track : tracks) {
-      track.pasts.clear();
-      track.pasts.size(tracks.size());
-      setRange(track, 0, 0);
+    for (int i = 0; i < width; i++) {
+      tracks[i].index = i;
+      past[i] = 0;
     }
-    sum.linear.addConstant(Math.multiplyExact(addend.factor(), effect.valueAtTop(addend.term())));
+    for (int i = 0; i < width; i++) {
+      keepPast(tracks[i]);
+      setRange(tracks[i], 0, 0);
+    }
+    value = effect.valueAtTop(addend.term());
+    sum.linear.addConstant(Math.multiplyExact(addend.factor(), value));
     for (int i = 0; i < events.size(); i++) {
       if (i == 0 || events.getLong(i) != events.getLong(i - 1)) {
         pass((int) events.getLong(i));
@@ -122,50 +149,61 @@ final class AddendExpansion {
         }
       }
     } else {
-      term.operands().forEach(this::collect);
+      List<GroundTerm> operands = term.operands();
+      for (int i = 0; i < operands.size(); i++) {
+        collect(operands.get(i));
+      }
     }
   }
 
   private void note(int event, int process) {
     events.add((long) order.timeOf(event) << Integer.SIZE | event);
-    if (trackOf[process] == null) {
-      trackOf[process] = new Track();
-      trackOf[process].process = process;
-    }
-    if (trackOf[process].states.isEmpty()) {
-      trackOf[process].states.add(0);
-      tracks.add(trackOf[process]);
+    if (trackOf[process].last == NOT_IN_ADDEND) {
+      trackOf[process].last = 0;
+      int index = width++;
+      for (; index > 0 && tracks[index - 1].process > process; index--) {
+        tracks[index] = tracks[index - 1];
+      }
+      tracks[index] = trackOf[process];
     }
   }
 
   private void pass(int event) {
     own = trackOf[run.processOf(event)];
-    int before = run.first(own.process) + own.states.topInt() - 1;
-    own.pasts.getElements(own.last() * tracks.size(), past, 0, tracks.size());
-    if (mostOpen() > 0) {
-      learnFromReceives(Math.max(before + 1, event + 1 - FEW_EVENTS), event);
+    int state = event - run.first(own.process) + 1;
+    boolean isAnyOpen = false;
+    for (int i = 0; i < width; i++) {
+      past[i] = own.pasts[own.last * width + i];
+      isAnyOpen |= past[i] < tracks[i].last;
     }
-    own.states.add(event - run.first(own.process) + 1);
-    past[tracks.indexOf(own)] = own.last();
+    if (isAnyOpen) {
+      learnFromReceives(event + 1 - Math.min(FEW_EVENTS, state - own.states[own.last]), event);
+    }
+    own.states = IntArrays.grow(own.states, own.last + 2);
+    own.states[++own.last] = state;
+    past[own.index] = own.last;
     enterBox(MOST_OPEN);
-    if (effect.isSteady(addend.term(), own.process)) {
-      sum.linear.add(event, Math.multiplyExact(addend.factor(), effect.change(addend.term())));
+    long before = value;
+    boolean isSteady = effect.isSteady(addend.term(), own.process);
+    value = effect.top();
+    if (isSteady) {
+      sum.linear.add(event, Math.multiplyExact(addend.factor(), Math.subtractExact(value, before)));
     } else {
-      learnFromLabels();
-      enterBox(FEW_OPEN);
+      boolean asks = ++credit > 0;
+      enterBox(asks ? 0 : FEW_OPEN);
       partsLeft = CheckerLimits.MOST_PARTS_OF_A_BOX;
       addChanges();
+      boolean wasHalved = partsLeft < CheckerLimits.MOST_PARTS_OF_A_BOX - 1;
+      credit = Math.min(MOST_CREDIT, credit + (!asks ? 0 : wasHalved ? -STAKE : STAKE));
     }
-    own.pasts.addElements(own.pasts.size(), past, 0, tracks.size());
+    keepPast(own);
   }
 
-  /** The most events on one track that come earlier, and are not known to be in the past. */
-  private int mostOpen() {
-    int most = 0;
-    for (int i = 0; i < tracks.size(); i++) {
-      most = Math.max(most, tracks.get(i).last() - past[i]);
+  private void keepPast(Track track) {
+    track.pasts = IntArrays.grow(track.pasts, (track.last + 1) * width);
+    for (int i = 0; i < width; i++) {
+      track.pasts[track.last * width + i] = past[i];
     }
-    return most;
   }
 
   private void learnFromReceives(int firstEvent, int lastEvent) {
@@ -173,58 +211,44 @@ final class AddendExpansion {
     for (int slot = slots[firstEvent]; slot < slots[lastEvent + 1]; slot++) {
       int send = run.sendsReceived()[slot];
       Track sender = trackOf[run.processOf(send)];
-      if (sender != null && !sender.states.isEmpty()) {
-        int found =
-            Arrays.binarySearch(
-                sender.states.elements(), 0, sender.states.size(), run.number(send));
+      if (sender.last > 0) {
+        int found = Arrays.binarySearch(sender.states, 0, sender.last + 1, run.number(send));
         learn(sender, found >= 0 ? found : -found - 2);
-      }
-    }
-  }
-
-  private void learnFromLabels() {
-    for (int i = 0; i < tracks.size(); i++) {
-      Track track = tracks.get(i);
-      if (past[i] < track.last()
-          && order.surelyNeeds(
-              own.process, own.states.topInt(), track.process, track.states.topInt())) {
-        learn(track, track.last());
       }
     }
   }
 
   /** That place is in the present event's past, and so is its own past. */
   private void learn(Track track, int place) {
-    for (int i = 0; i < tracks.size(); i++) {
-      past[i] = Math.max(past[i], track.pasts.getInt(place * tracks.size() + i));
+    for (int i = 0; i < width; i++) {
+      past[i] = Math.max(past[i], track.pasts[place * width + i]);
     }
   }
 
   /** First asks the order about each track that has more open events than allowed. */
   private void enterBox(int allowed) {
-    for (int i = 0; i < tracks.size(); i++) {
-      Track track = tracks.get(i);
-      for (int end = track.last() - past[i] > allowed ? track.last() : 0; past[i] < end; ) {
+    for (int i = 0; i < width; i++) {
+      Track track = tracks[i];
+      for (int end = track.last - past[i] > allowed ? track.last : 0; past[i] < end; ) {
         int middle = (past[i] + end + 1) >>> 1;
         meter.charge(20);
-        if (order.needs(
-            own.process, own.states.topInt(), track.process, track.states.getInt(middle))) {
+        if (order.needs(own.process, own.states[own.last], track.process, track.states[middle])) {
           learn(track, middle);
         } else {
           end = middle - 1;
         }
       }
     }
-    for (int i = 0; i < tracks.size(); i++) {
-      setRange(tracks.get(i), past[i], tracks.get(i).last());
+    for (int i = 0; i < width; i++) {
+      setRange(tracks[i], past[i], tracks[i].last);
     }
   }
 
   private void setRange(Track track, int least, int greatest) {
     track.least = least;
     track.greatest = greatest;
-    effect.lower[track.process] = track.states.getInt(least);
-    effect.upper[track.process] = track.states.getInt(greatest);
+    effect.lower[track.process] = track.states[least];
+    effect.upper[track.process] = track.states[greatest];
   }
 
   private void addChanges() {
@@ -254,23 +278,23 @@ final class AddendExpansion {
     if (factor == 0) {
       return;
     }
-    if (index == tracks.size()) {
+    if (index == width) {
       sum.add(product, factor);
       return;
     }
-    Track track = tracks.get(index);
+    Track track = tracks[index];
     if (track == own || track.least > past[index]) {
       addProductsWith(track, track.least, index, factor);
     } else {
       addProducts(index + 1, factor);
     }
-    if (track.greatest < track.last()) {
+    if (track.greatest < track.last) {
       addProductsWith(track, track.greatest + 1, index, Math.negateExact(factor));
     }
   }
 
   private void addProductsWith(Track track, int place, int index, long factor) {
-    product.add(run.first(track.process) + track.states.getInt(place) - 1);
+    product.add(run.first(track.process) + track.states[place] - 1);
     addProducts(index + 1, factor);
     product.popInt();
   }

@@ -65,6 +65,11 @@ final class EventEffect {
     return (depends & ENTANGLED) == 0;
   }
 
+  /** The value of the last term at the top of its box. */
+  long top() {
+    return top;
+  }
+
   /** The amount, just after the term was found to be steady. */
   long change(GroundTerm term) {
     if ((depends & EVENT) == 0) {

@@ -85,8 +85,16 @@ public sealed interface GroundTerm {
     }
 
     public int pieceAt(int state) {
-      int found = Arrays.binarySearch(states, first + 1, last + 1, state);
-      return found >= 0 ? found : -found - 2;
+      int low = first;
+      for (int high = last; low < high; ) {
+        int middle = (low + high + 1) >>> 1;
+        if (states[middle] <= state) {
+          low = middle;
+        } else {
+          high = middle - 1;
+        }
+      }
+      return low;
     }
   }
 
