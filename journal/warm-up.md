@@ -65,6 +65,41 @@ So a `check` of **one run on one core**, with no `--budget`, now uses only the q
 to a node, or from the second run on: warm, that code is a third slower. The ten hard sums and a short search took no longer for it, in one noisy trial each.
 A limit of 160 bytes doubled the time, in one trial. I did not look into the last row; the JDK's own collections were among what it left out.
 
+## A second look: several cores, and which flags go
+
+Eight cores were only three times as fast as one, and nobody knew why. The questions' own times gave it away: they added up to 34 s on eight cores and to
+16 on one. Code that the quick compiler makes for profiling counts every branch in memory that all threads share. Starting the optimising compiler sooner,
+as two flags did, only shortened that stage. The cure is the one that a single core already had.
+
+Medians of six, side by side on an idle machine, with the engine of `2da0e4fb`:
+
+| one payments run, seconds | both compilers | only the quick one: G1 | parallel collector | serial |
+| --- | --- | --- | --- | --- |
+| two cores | 17.1 | 9.6 | 9.1 | 9.7 |
+| eight cores | 6.8 | 4.7 | 4.6 | 5.0 |
+
+| one core, only the quick compiler | seconds |
+| --- | --- |
+| as it was | 17.7 |
+| waiting for the compiler (`-Xbatch`), and loops compiled after 4,000 turns instead of 60,000 | 16.1 |
+| and a class archive trained on a question of each form | 15.7 |
+| and an AOT cache without profiles in its place | 16.1 |
+| the archive, without the extra inlining | 17.5 |
+| the archive, with a young generation of 48 MiB | 16.0 |
+
+The cache and the archive can't be told apart there. On a run of 10,000 events they took 2.3 and 2.5 s against 2.9, so the cache is back, without profiles.
+
+**Up to six runs now get only the quick compiler.** Five payments runs took 67 s with it and 65 with both, six yardstick runs 24.5 and 26.4, and eight payments runs
+on four cores 33.7 and 35.0. The price is paid by a long search on a few runs, unless `--budget` announces it.
+
+**Six flags went.** Without the four on loops, five runs took 2 s longer and each later run 0.4 s less. The two that scaled thresholds on several cores made no difference (34.5 against 35.0).
+The four thresholds stay on one core, where they save 2 to 5 s, and the limits on inlining stay. Four thresholds for the quick compiler came in.
+
+**What failed: three tiers.** With an AOT cache, HotSpot starts the methods that it saw in training on code that only counts calls, and profiles them after a delay that can be set.
+That should give quick code for most methods and optimised code for the hot few. It cut the optimising compiler's time from 8 s to 3, once I had found that loops ignore the delay.
+But four runs took 54.2 s against 55.6, and the last of them 10.6 against 9.4. There are no hot few: a thousand methods are each a little warm.
+Fewer passes of loop optimisation saved about a seventh of the compiler's time in one noisy trial, which is 2% of eight runs, and I left it.
+
 ## Memory
 
 The trace takes 200 MiB, its caches raise that to 690, and a check allocates 3.6 GB. G1 grows the heap for each large array rather than collect, up to its maximum, so
