@@ -42,6 +42,8 @@
     <test.methods>concurrent</test.methods>
     <test.classes.with.nodes>concurrent</test.classes.with.nodes>
     <test.threads.a.core>0.5</test.threads.a.core>
+    <!-- scripts/reports puts the agent that measures coverage here. -->
+    <test.agent/>
   </properties>
 
   <dependencyManagement>
@@ -303,7 +305,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <argLine>${test.agent} --enable-native-access=ALL-UNNAMED</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <!-- Threads, since several JVMs would need Maven itself to run on Java 25. -->
           <properties>
