@@ -3,21 +3,33 @@ package io.cutcheck.trace;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Works on text eight bytes at a time. Arrays must have {@link #SLACK} spare bytes at the end. */
 final class ByteWords {
   static final int SLACK = 64;
-  static final int COPY_OVERRUN = 24;
+
+  /** A text of up to three words is handled without a loop, whose end would be mispredicted. */
+  static final int SHORT_BYTES = 24;
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ONES = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
+  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
   // Secret, so that nobody can prepare names that collide. No result depends on a hash's value.
   private static final long SEED_A = ThreadLocalRandom.current().nextLong();
   private static final long SEED_B = ThreadLocalRandom.current().nextLong();
+  private static final long SEED_C = ThreadLocalRandom.current().nextLong();
+
+  /** Entry {@code 16 + n} selects a word's first n bytes: none below 0, and all above 8. */
+  private static final long[] MASKS = new long[16 + SHORT_BYTES + 1];
+
+  static {
+    Arrays.setAll(MASKS, at -> at <= 16 ? 0 : -1L >>> 64 - 8 * Math.min(at - 16, 8));
+  }
 
   private ByteWords() {}
 
@@ -29,9 +41,9 @@ final class ByteWords {
     WORDS.set(bytes, at, word);
   }
 
-  /** Selects a word's first bytes, from 0 to 8 of them. */
+  /** Selects a word's first bytes. The count may be from -16 to {@link #SHORT_BYTES}. */
   static long mask(int count) {
-    return ~(-1L << count * 4 << count * 4);
+    return MASKS[16 + count];
   }
 
   /** The first quote, backslash, control character or byte outside ASCII. */
@@ -62,10 +74,12 @@ final class ByteWords {
     return at;
   }
 
-  /** The value of the word's first bytes, which are digits: summed in pairs, fours and eights. */
+  /**
+   * The value of the word's first 1 to 8 bytes, which are digits: summed in pairs, fours and
+   * eights.
+   */
   static long decimal(long word, int count) {
-    int unused = 32 - 4 * count;
-    long digits = (word & 0x0f * ONES) << unused << unused;
+    long digits = (word & 0x0f * ONES) << -8 * count;
     long pairs = digits * (10 << 8 | 1) >>> 8 & 0x00ff00ff00ff00ffL;
     long fours = pairs * (100 << 16 | 1) >>> 16 & 0x0000ffff0000ffffL;
     return fours * (10_000L << 32 | 1) >>> 32;
@@ -82,41 +96,50 @@ final class ByteWords {
     }
   }
 
-  /** The NH function of UMAC (Black et al. 1999), which needs no product of over 64 bits. */
+  /** The high bits are the best mixed. */
   static long hash(long first, long second) {
-    long a = first ^ SEED_A;
-    long b = second ^ SEED_B;
-    return ((a & 0xffffffffL) * (a >>> 32) + (b & 0xffffffffL) * (b >>> 32)) * 0x9e3779b97f4a7c15L;
+    return (mix(first ^ SEED_A) + mix(second ^ SEED_B)) * GOLDEN_RATIO;
   }
 
-  /** The high bits are the best mixed. */
+  /** The NH function of UMAC (Black et al. 1999), which needs no product of over 64 bits. */
+  private static long mix(long word) {
+    return (word & 0xffffffffL) * (word >>> 32);
+  }
+
   static long hash(byte[] bytes, int from, int length) {
     long hash = length;
     int at = from;
-    for (; at + 8 < from + length; at += 8) {
+    int left = length;
+    for (; left > SHORT_BYTES; left -= 8, at += 8) {
       hash = hash(word(bytes, at), hash);
     }
-    return hash(word(bytes, at) & mask(from + length - at), hash);
+    return (hash + mixShort(bytes, at, left)) * GOLDEN_RATIO;
   }
 
-  /** Copies whole words, and so may write up to {@link #COPY_OVERRUN} more bytes. */
+  private static long mixShort(byte[] bytes, int at, int length) {
+    return mix(word(bytes, at) & mask(length) ^ SEED_A)
+        + mix(word(bytes, at + 8) & mask(length - 8) ^ SEED_B)
+        + mix(word(bytes, at + 16) & mask(length - 16) ^ SEED_C);
+  }
+
+  /** Copies whole words, and so may write up to {@link #SHORT_BYTES} more bytes. */
   static void copy(byte[] source, int from, byte[] target, int to, int length) {
     putWord(target, to, word(source, from));
     putWord(target, to + 8, word(source, from + 8));
     putWord(target, to + 16, word(source, from + 16));
-    if (length > COPY_OVERRUN) {
+    if (length > SHORT_BYTES) {
       System.arraycopy(source, from, target, to, length);
     }
   }
 
   static boolean equal(byte[] one, int from, byte[] other, int otherFrom, int length) {
-    int at = 0;
-    long difference = 0;
-    for (; at + 8 < length; at += 8) {
-      difference |= word(one, from + at) ^ word(other, otherFrom + at);
+    if (length > SHORT_BYTES) {
+      return Arrays.equals(one, from, from + length, other, otherFrom, otherFrom + length);
     }
-    long last = word(one, from + at) ^ word(other, otherFrom + at);
-    return (difference | last & mask(length - at)) == 0;
+    return ((word(one, from) ^ word(other, otherFrom)) & mask(length)
+            | (word(one, from + 8) ^ word(other, otherFrom + 8)) & mask(length - 8)
+            | (word(one, from + 16) ^ word(other, otherFrom + 16)) & mask(length - 16))
+        == 0;
   }
 
   /** Decodes UTF-8 that is valid, except that an escape may have put a lone surrogate in it. */

@@ -42,20 +42,32 @@ final class ColumnBuilder extends RecordBuffer {
   }
 
   void add(int position, long value) {
-    reserve(FULL_BYTES);
-    int gap = position - lastPosition;
-    long change = value - lastValue;
-    int entry = ((int) change << GAP_BITS | gap) << 1;
-    if (gap <= GAP_MASK && entry >> GAP_BITS + 1 == change) {
-      ByteWords.putWord(bytes, end, entry);
-      end += Integer.BYTES;
-    } else {
-      ByteWords.putWord(bytes, end, position << 1 | 1);
-      ByteWords.putWord(bytes, end + Integer.BYTES, value);
-      end += FULL_BYTES;
+    if (!addBriefly(position - lastPosition, value - lastValue)) {
+      addInFull(position, value);
     }
     lastPosition = position;
     lastValue = value;
+    count(value);
+  }
+
+  private boolean addBriefly(int gap, long change) {
+    int entry = ((int) change << GAP_BITS | gap) << 1;
+    if (gap > GAP_MASK || entry >> GAP_BITS + 1 != change || end + Long.BYTES > limit) {
+      return false;
+    }
+    ByteWords.putWord(bytes, end, entry);
+    end += Integer.BYTES;
+    return true;
+  }
+
+  private void addInFull(int position, long value) {
+    reserve(FULL_BYTES);
+    ByteWords.putWord(bytes, end, position << 1 | 1);
+    ByteWords.putWord(bytes, end + Integer.BYTES, value);
+    end += FULL_BYTES;
+  }
+
+  private void count(long value) {
     least = Math.min(least, value);
     greatest = Math.max(greatest, value);
     size++;

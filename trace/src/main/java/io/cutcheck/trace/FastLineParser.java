@@ -19,6 +19,9 @@ final class FastLineParser {
     1, 10, 100, 1000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
   };
 
+  /** A number below this starts with a zero, which JSON forbids. */
+  private static final int[] LEAST_OF_LENGTH = {0, 0, 10, 100, 1000, 10_000, 100_000, 1_000_000};
+
   private final PartialTrace partial;
   private final ShapeStep.Place start;
   private final JsonCursor json = new JsonCursor();
@@ -57,10 +60,15 @@ final class FastLineParser {
       if (step.value == ShapeStep.END_OF_EVENT) {
         return at + step.length;
       }
-      int end =
-          step.value >= ShapeStep.STRING
-              ? string(step, line, at + step.length)
-              : bare(step, line, from, at + step.length);
+      int end;
+      if (step.value == ShapeStep.INTEGER) {
+        end = integer(line, at + step.length);
+        end = end != STUCK && store(step, number) ? end : STUCK;
+      } else if (step.value >= ShapeStep.STRING) {
+        end = string(step, line, at + step.length);
+      } else {
+        end = bare(step, line, from, at + step.length);
+      }
       if (end == STUCK) {
         step = step.alternative;
       } else {
@@ -97,10 +105,6 @@ final class FastLineParser {
   }
 
   private int bare(ShapeStep step, byte[] line, int lineStart, int from) {
-    if (step.value == ShapeStep.INTEGER) {
-      int end = integer(line, from);
-      return end != STUCK && store(step, number) ? end : STUCK;
-    }
     return switch (step.value) {
       case ShapeStep.NOTHING -> from;
       case ShapeStep.SEQ -> sequenceNumber(line, from);
@@ -116,21 +120,20 @@ final class FastLineParser {
 
   /** False for a name that is repeated in its object. */
   private boolean store(ShapeStep step, long value) {
-    ColumnBuilder column = step.column;
     if (step.map != null) {
       step.map.put(state, key, value);
       return true;
     }
-    int owner = step.isField ? partial.message(step.addressed) : state;
+    return store(
+        step.column, step.isField ? partial.message(step.addressed) : state, step.isField, value);
+  }
+
+  private boolean store(ColumnBuilder column, int owner, boolean isField, long value) {
     if (column.lastOwner == owner) {
       return false;
     }
     column.lastOwner = owner;
-    if (step.isField) {
-      partial.add(column, owner, value);
-    } else {
-      partial.assign(column, state, value);
-    }
+    partial.assign(column, owner, isField, value);
     return true;
   }
 
@@ -196,18 +199,26 @@ final class FastLineParser {
     return json.position();
   }
 
-  /** Takes up to 18 digits, which can't overflow. What follows them is the next step's business. */
+  /** What follows the digits is the next step's business. */
   private int integer(byte[] line, int from) {
+    long word = ByteWords.word(line, from);
+    int count = ByteWords.leadingDigits(word);
+    number = ByteWords.decimal(word, count);
+    return (count & 7) != 0 && number >= LEAST_OF_LENGTH[count]
+        ? from + count
+        : longInteger(line, from);
+  }
+
+  /** Takes a sign, and up to 18 digits, which can't overflow. */
+  private int longInteger(byte[] line, int from) {
     int first = line[from] == '-' ? from + 1 : from;
     int end = first;
     long value = 0;
-    int count;
-    do {
+    for (int count = 8; count == 8; end += count) {
       long word = ByteWords.word(line, end);
       count = ByteWords.leadingDigits(word);
-      value = value * POWERS_OF_TEN[count] + ByteWords.decimal(word, count);
-      end += count;
-    } while (count == 8);
+      value = count == 0 ? value : value * POWERS_OF_TEN[count] + ByteWords.decimal(word, count);
+    }
     number = first == from ? value : -value;
     return end == first || end - first > 18 || line[first] == '0' && end - first > 1 ? STUCK : end;
   }

@@ -31,7 +31,7 @@ final class IdPartitions {
   }
 
   private void append(RecordBuffer partition, JsonString id) {
-    partition.reserve(HEADER_BYTES + id.length + ByteWords.COPY_OVERRUN);
+    partition.reserve(HEADER_BYTES + id.length + ByteWords.SHORT_BYTES);
     ByteWords.putWord(partition.bytes, partition.end, (long) size++ << 32 | id.length);
     ByteWords.copy(id.bytes, id.from, partition.bytes, partition.end + HEADER_BYTES, id.length);
     partition.end += HEADER_BYTES + id.length;

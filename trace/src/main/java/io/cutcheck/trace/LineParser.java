@@ -188,13 +188,10 @@ final class LineParser {
       ValueType type = json.typeOfNext();
       ColumnBuilder column = column(columns, name, type);
       long value = value(type);
-      if (!endValue(ShapeStep.valueOf(type), column, null)) {
-        continue;
-      }
-      if (columns == partial.fields) {
-        partial.add(column, partial.message(LogKey.TO.isIn(seen)), value);
-      } else {
-        partial.assign(column, state(), value);
+      if (endValue(ShapeStep.valueOf(type), column, null)) {
+        boolean isField = columns == partial.fields;
+        partial.assign(
+            column, isField ? partial.message(LogKey.TO.isIn(seen)) : state(), isField, value);
       }
     }
   }

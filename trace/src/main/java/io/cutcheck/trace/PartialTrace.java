@@ -139,16 +139,12 @@ final class PartialTrace {
         MemoryAccount.NAME + 8L * processCount + (long) MemoryAccount.TEXT_BYTE * name.length);
   }
 
-  /** Adds an assignment, unless it repeats the process's last. */
-  void assign(ColumnBuilder variable, int state, long value) {
-    if (!variable.endsWith(value, initialState)) {
-      add(variable, state, value);
+  /** Adds a field's value, or a variable's unless it repeats the process's last. */
+  void assign(ColumnBuilder column, int position, boolean isField, long value) {
+    if (isField || !column.endsWith(value, initialState)) {
+      memory.spend(MemoryAccount.VALUE);
+      column.add(position, value);
     }
-  }
-
-  void add(ColumnBuilder column, int position, long value) {
-    memory.spend(MemoryAccount.VALUE);
-    column.add(position, value);
   }
 
   /** The message that is being read. It is counted at its {@code to}, which may be any key. */

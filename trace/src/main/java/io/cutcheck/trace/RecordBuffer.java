@@ -9,14 +9,14 @@ class RecordBuffer {
   private static final int SMALLEST_BLOCK = 64;
   private static final int LARGEST_BLOCK = 1 << 13;
 
-  // The next record is written here, after a call of reserve.
+  // The next record is written at the end, and must not pass the limit.
   byte[] bytes;
   int end;
+  int limit;
 
   private final SlabAllocator allocator;
   private final List<Block> full = new ArrayList<>(0);
   private int start;
-  private int limit;
 
   RecordBuffer(SlabAllocator allocator) {
     this.allocator = allocator;

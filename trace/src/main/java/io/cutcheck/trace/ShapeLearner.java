@@ -56,8 +56,8 @@ final class ShapeLearner {
       return;
     }
     int textEnd = meaning.value() >= ShapeStep.STRING ? from + 1 : from;
-    while (place != null && textEnd - position > ShapeStep.MOST_TEXT_BYTES) {
-      follow(ShapeStep.MOST_TEXT_BYTES, MORE_TEXT, null);
+    while (place != null && textEnd - position > ByteWords.SHORT_BYTES) {
+      follow(ByteWords.SHORT_BYTES, MORE_TEXT, null);
     }
     if (place != null) {
       follow(textEnd - position, meaning, stateAfter(meaning, keys));

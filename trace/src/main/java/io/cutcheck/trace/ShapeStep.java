@@ -5,8 +5,6 @@ package io.cutcheck.trace;
  * that may follow one place in a line are a linked list.
  */
 final class ShapeStep {
-  static final int MOST_TEXT_BYTES = 24;
-
   // What the value is. These are not an enum because a switch on one costs two more loads.
   static final int NOTHING = 0;
   static final int END_OF_EVENT = 1;
@@ -85,9 +83,9 @@ final class ShapeStep {
     this.isField = meaning.isField;
     this.addressed = meaning.addressed;
     this.next = next;
-    mask0 = ByteWords.mask(Math.min(length, 8));
-    mask1 = ByteWords.mask(Math.clamp(length - 8, 0, 8));
-    mask2 = ByteWords.mask(Math.clamp(length - 16, 0, 8));
+    mask0 = ByteWords.mask(length);
+    mask1 = ByteWords.mask(length - 8);
+    mask2 = ByteWords.mask(length - 16);
     word0 = ByteWords.word(line, from) & mask0;
     word1 = ByteWords.word(line, from + 8) & mask1;
     word2 = ByteWords.word(line, from + 16) & mask2;

@@ -12,6 +12,9 @@ final class StringTable {
 
   private static final int HEAD_BYTES = 15;
 
+  /** Up to here a table is kept very sparse, since a second probe is a mispredicted branch. */
+  private static final int SPARSE_SLOTS = 1 << 14;
+
   private byte[] texts = new byte[2 * ByteWords.SLACK];
   private int[] starts = new int[9];
 
@@ -19,7 +22,7 @@ final class StringTable {
   private long[] heads = new long[16];
 
   /** Open addressing; a slot holds a number plus one. At most a quarter full, for speed. */
-  private int[] slots = new int[32];
+  private int[] slots = new int[256];
 
   private int size;
 
@@ -127,17 +130,12 @@ final class StringTable {
   }
 
   private static long firstWord(byte[] bytes, int from, int length) {
-    return ByteWords.word(bytes, from) & ByteWords.mask(lesser(length, 8));
+    return ByteWords.word(bytes, from) & ByteWords.mask(Math.min(length, HEAD_BYTES));
   }
 
   private static long secondWord(byte[] bytes, int from, int length) {
-    long mask = ByteWords.mask(lesser(length, HEAD_BYTES) - lesser(length, 8));
-    return ByteWords.word(bytes, from + 8) & mask | (long) lesser(length, HEAD_BYTES + 1) << 56;
-  }
-
-  /** Without a branch, which the processor could not predict. */
-  private static int lesser(int one, int other) {
-    return other + (one - other & one - other >> 31);
+    long mask = ByteWords.mask(Math.min(length, HEAD_BYTES) - 8);
+    return ByteWords.word(bytes, from + 8) & mask | (long) Math.min(length, HEAD_BYTES + 1) << 56;
   }
 
   private boolean matches(int number, byte[] bytes, int from, int length) {
@@ -165,7 +163,7 @@ final class StringTable {
   private void grow() {
     heads = Arrays.copyOf(heads, 4 * size);
     starts = Arrays.copyOf(starts, 2 * size + 1);
-    slots = new int[8 * size];
+    slots = new int[Math.max(8 * size, Math.min(64 * size, SPARSE_SLOTS))];
     for (int number = 0; number < size; number++) {
       place(number);
     }

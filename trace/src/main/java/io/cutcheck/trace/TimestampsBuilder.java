@@ -32,7 +32,8 @@ final class TimestampsBuilder {
   void add(int event, DecimalNumber number) {
     add(event, number.floor());
     if (number.fraction() != 0) {
-      part.add(fractions, event, number.fraction());
+      part.memory.spend(MemoryAccount.VALUE);
+      fractions.add(event, number.fraction());
     }
     if (number.whole() != null) {
       part.memory.spend(MemoryAccount.OVERSIZED_TIMESTAMP + number.whole().precision());
