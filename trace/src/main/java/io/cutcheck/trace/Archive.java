@@ -1,14 +1,26 @@
 package io.cutcheck.trace;
 
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
-/** The files of a folder or a tar that may matter to a run, readable in any order. */
-interface Archive extends Closeable {
+/**
+ * The files of a folder or a tar that may matter to a run, readable in any order.
+ *
+ * @param entries in order of path
+ * @param tar the open file, or null if they are in none. In a tar the logs may lie one folder down
+ */
+record Archive(List<Entry> entries, Closeable tar) implements Closeable {
   /** The most entries that are kept, whatever the limit on processes. */
-  int MOST_ENTRIES = 1 << 17;
+  static final int MOST_ENTRIES = 1 << 17;
 
   interface Content {
     InputStream open() throws IOException;
@@ -29,17 +41,58 @@ interface Archive extends Closeable {
     }
   }
 
-  List<Entry> entries();
+  Archive {
+    entries = entries.stream().sorted(Comparator.comparing(Entry::path)).toList();
+  }
 
-  /** Whether the logs may lie one folder down. */
-  boolean mayHaveTopFolder();
+  static Archive inMemory(Map<String, byte[]> files) {
+    var entries = new ArrayList<Entry>();
+    files.forEach(
+        (path, bytes) ->
+            entries.add(new Entry(path, bytes.length, () -> new ByteArrayInputStream(bytes))));
+    entries.removeIf(entry -> !matters(entry.path));
+    return new Archive(entries, null);
+  }
+
+  /** Links to files are followed: they are on the user's own disk. */
+  static Archive ofFolder(Path folder) throws IOException, RejectedRun {
+    var entries = new ArrayList<Entry>();
+    list(folder, "", entries);
+    return new Archive(entries, null);
+  }
+
+  private static void list(Path folder, String prefix, List<Entry> entries)
+      throws IOException, RejectedRun {
+    try (var children = Files.newDirectoryStream(folder)) {
+      for (Path child : children) {
+        String path = prefix + child.getFileName();
+        if (matters(path) && Files.isRegularFile(child)) {
+          entries.add(new Entry(path, Files.size(child), () -> Files.newInputStream(child)));
+        } else if (Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS) && Files.isReadable(child)) {
+          list(child, path + "/", entries);
+        } else if (matters(path)) {
+          entries.add(new Entry(path, 0, null));
+        }
+        requireFew(entries);
+      }
+    }
+  }
 
   static boolean matters(String path) {
     String name = path.substring(path.lastIndexOf('/') + 1);
     return name.contains(".jsonl") || name.equals(Manifest.FILE);
   }
 
-  static RejectedRun tooManyEntries() {
-    return new RejectedRun(Problem.Code.TOO_LARGE, "more than " + MOST_ENTRIES + " files", null);
+  static void requireFew(List<Entry> entries) throws RejectedRun {
+    if (entries.size() > MOST_ENTRIES) {
+      throw new RejectedRun(Problem.Code.TOO_LARGE, "more than " + MOST_ENTRIES + " files", null);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (tar != null) {
+      tar.close();
+    }
   }
 }

@@ -15,13 +15,14 @@ import java.util.List;
 final class LogDigest {
   private LogDigest() {}
 
-  static String of(RunFiles files, Limits limits) throws IOException, RejectedRun {
+  static String of(List<RunFiles.Log> logs, LogInput input, Limits limits)
+      throws IOException, RejectedRun {
     MessageDigest run = sha256();
     MessageDigest content = sha256();
     byte[] chunk = new byte[1 << 17];
     long total = 0;
-    for (RunFiles.Log log : files.logs()) {
-      LogInput input = files.open(log);
+    for (RunFiles.Log log : logs) {
+      input.start(log);
       try {
         int count;
         do {

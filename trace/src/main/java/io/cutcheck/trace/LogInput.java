@@ -13,10 +13,15 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
  * never mistaken for damage.
  */
 final class LogInput implements Closeable {
+  private final Runnable progressHook;
   private Compression compression;
   private InputStream stored;
   private InputStream gzip;
   private ZstdDecoder zstd;
+
+  LogInput(Runnable progressHook) {
+    this.progressHook = progressHook;
+  }
 
   void start(RunFiles.Log log) throws IOException {
     closeLog();
@@ -78,6 +83,7 @@ final class LogInput implements Closeable {
 
     @Override
     public int read(byte[] into, int from, int length) {
+      progressHook.run();
       try {
         return stored.read(into, from, length);
       } catch (IOException e) {

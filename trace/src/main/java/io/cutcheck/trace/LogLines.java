@@ -15,12 +15,14 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class LogLines implements Closeable {
   private final RunFiles files;
   private final List<RunFiles.Log> logs;
+  private final LogInput input;
   private final Limits limits;
   private final JsonCursor json = new JsonCursor();
 
   private LogLines(RunFiles files, Limits limits) {
     this.files = files;
     this.logs = files.logs();
+    this.input = files.newInput();
     this.limits = limits;
   }
 
@@ -43,7 +45,8 @@ public final class LogLines implements Closeable {
     var buffer = new LineBuffer(limits, new AtomicLong());
     long line = 1;
     int number = 0;
-    buffer.start(files.open(logs.get(process)));
+    input.start(logs.get(process));
+    buffer.start(input);
     try {
       while (buffer.next()) {
         byte[] bytes = buffer.bytes();
@@ -133,6 +136,8 @@ public final class LogLines implements Closeable {
 
   @Override
   public void close() throws IOException {
-    files.close();
+    try (files) {
+      input.close();
+    }
   }
 }

@@ -3,7 +3,6 @@ package io.cutcheck.trace;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -18,18 +17,19 @@ final class RunFiles implements Closeable {
   }
 
   private final Archive archive;
-  private final LogInput input = new LogInput();
+  private final Runnable progressHook;
   private final List<Problem> problems = new ArrayList<>();
   private final List<String> ignored = new ArrayList<>();
   private final TreeMap<String, Log> logs = new TreeMap<>();
   private Archive.Entry manifest;
 
-  private RunFiles(Archive archive) {
+  private RunFiles(Archive archive, Runnable progressHook) {
+    this.progressHook = progressHook;
     this.archive = archive;
   }
 
   static RunFiles open(RunSource source, Limits limits) throws IOException, RejectedRun {
-    var files = new RunFiles(source.open());
+    var files = new RunFiles(source.open(), source.progressHook);
     try {
       files.sort(limits);
       return files;
@@ -50,9 +50,8 @@ final class RunFiles implements Closeable {
   }
 
   private void sort(Limits limits) throws RejectedRun {
-    var entries = new ArrayList<>(archive.entries());
-    entries.sort(Comparator.comparing(Archive.Entry::path));
-    String home = archive.mayHaveTopFolder() ? home(entries) : "";
+    List<Archive.Entry> entries = archive.entries();
+    String home = archive.tar() != null ? home(entries) : "";
     for (Archive.Entry entry : entries) {
       String shown = entry.path().substring(entry.path().startsWith(home) ? home.length() : 0);
       Compression compression = Compression.of(entry.name());
@@ -122,15 +121,9 @@ final class RunFiles implements Closeable {
     return List.copyOf(logs.values());
   }
 
-  /** Valid until the next log is opened. */
-  LogInput open(Log log) throws IOException {
-    input.start(log);
-    return input;
-  }
-
-  /** An input of the caller's own, for reading beside other threads. */
+  /** For reading logs on one thread. */
   LogInput newInput() {
-    return new LogInput();
+    return new LogInput(progressHook);
   }
 
   /** Null if there is none. */
@@ -155,8 +148,6 @@ final class RunFiles implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (archive) {
-      input.close();
-    }
+    archive.close();
   }
 }

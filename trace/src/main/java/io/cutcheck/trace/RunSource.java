@@ -14,10 +14,16 @@ public final class RunSource {
     Archive open() throws IOException, RejectedRun;
   }
 
+  final Runnable progressHook;
   private final String name;
   private final Opener opener;
 
   private RunSource(String name, Opener opener) {
+    this(name, opener, () -> {});
+  }
+
+  private RunSource(String name, Opener opener, Runnable progressHook) {
+    this.progressHook = progressHook;
     this.name = name;
     this.opener = opener;
   }
@@ -33,7 +39,7 @@ public final class RunSource {
         name,
         () ->
             Files.isDirectory(folderOrTar)
-                ? FolderArchive.open(folderOrTar)
+                ? Archive.ofFolder(folderOrTar)
                 : TarArchive.open(folderOrTar));
   }
 
@@ -47,12 +53,14 @@ public final class RunSource {
   /** Files in memory, which may be compressed. */
   public static RunSource ofFiles(String name, Map<String, byte[]> fileNameToBytes) {
     var files = Map.copyOf(fileNameToBytes);
-    return new RunSource(name, () -> FolderArchive.inMemory(files));
+    return new RunSource(name, () -> Archive.inMemory(files));
   }
 
-  /** Calls the hook before each buffer is read. It may block, or throw to stop the reading. */
+  /**
+   * Calls the hook before each buffer of a log is read. It may block, or throw to stop the reading.
+   */
   public RunSource withProgressHook(Runnable hook) {
-    return new RunSource(name, () -> new HookedArchive(open(), hook));
+    return new RunSource(name, opener, hook);
   }
 
   public String name() {

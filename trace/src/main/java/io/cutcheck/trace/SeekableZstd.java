@@ -5,7 +5,6 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
@@ -90,40 +89,22 @@ final class SeekableZstd {
     return content[content.length - 1];
   }
 
-  /** A range of the content, which is known to exist. */
-  InputStream slice(long start, long length) {
-    return new InputStream() {
-      private long position = start;
-      private Frame frame;
-
-      @Override
-      public int read() throws IOException {
-        byte[] one = new byte[1];
-        return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
-      }
-
-      @Override
-      public int read(byte[] into, int from, int wanted) throws IOException {
-        long left = start + length - position;
-        if (left == 0) {
-          return wanted == 0 ? 0 : -1;
-        }
-        if (frame == null || position == content[frame.number() + 1]) {
-          frame = frameAt(position);
-        }
-        int offset = (int) (position - content[frame.number()]);
-        int count = (int) Math.min(Math.min(wanted, left), frame.bytes().length - offset);
-        System.arraycopy(frame.bytes(), offset, into, from, count);
-        position += count;
-        return count;
-      }
+  /** The content, for one thread. It keeps the frame that it is in. */
+  RandomAccessBytes newReader() {
+    Frame[] current = {last};
+    return (into, position) -> {
+      Frame frame = current[0] = frameAt(position, current[0]);
+      int offset = (int) (position - content[frame.number()]);
+      int count = Math.min(into.remaining(), frame.bytes().length - offset);
+      into.put(frame.bytes(), offset, count);
+      return count;
     };
   }
 
-  private Frame frameAt(long position) throws IOException {
+  private Frame frameAt(long position, Frame known) throws IOException {
     int found = Arrays.binarySearch(content, position);
     int number = found >= 0 ? found : -found - 2;
-    Frame frame = last;
+    Frame frame = known;
     if (frame.number() != number) {
       frame = new Frame(number, decompress(number));
       last = frame;
@@ -147,7 +128,7 @@ final class SeekableZstd {
 
   private static ByteBuffer read(FileChannel channel, long position, int size) throws IOException {
     byte[] bytes = new byte[size];
-    new FileSlice(channel, position, size).readNBytes(bytes, 0, size);
+    RandomAccessBytes.of(channel).slice(position, size).readNBytes(bytes, 0, size);
     return ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
   }
 }

@@ -1,9 +1,9 @@
 package io.cutcheck.trace;
 
-import static io.cutcheck.trace.TarHeader.BLOCK;
-
+import io.cutcheck.trace.Archive.Entry;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,17 +15,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
+import org.apache.commons.compress.archivers.tar.TarConstants;
+import org.apache.commons.compress.archivers.tar.TarUtils;
 
 /**
  * An index of a tar file, which {@link TarCompression} may have compressed. Nothing is extracted,
  * so no path in it can reach the disk.
  *
- * <p>General tar readers take a missing end marker, or a zeroed header, for the end of the archive.
- * Here that would silently give a shorter run, so the marker must be there, and only zeros after
- * it.
+ * <p>Commons Compress reads the headers of one entry at a time. Left to itself it would take a
+ * missing end marker, or a zeroed header, for the end of the archive. That would silently give a
+ * shorter run, so here the marker must be there, and only zeros after it.
  */
-final class TarArchive implements Archive {
-  private static final int MOST_EXTENSION_BYTES = 1 << 20;
+final class TarArchive {
+  private static final int BLOCK = TarConstants.DEFAULT_RCDSIZE;
+  private static final int MOST_HEADER_BYTES = 1 << 18;
   private static final int MOST_PATH_CHARS = 1024;
 
   /** Hard links let a small tar name one large file many times. */
@@ -42,39 +47,20 @@ final class TarArchive implements Archive {
   private final List<Entry> entries = new ArrayList<>();
   private final Map<String, Entry> byPath = new HashMap<>();
   private long position;
-
   private long contentBytes;
 
-  private TarArchive(FileChannel channel) throws IOException {
+  /** Leaves the channel open. */
+  TarArchive(FileChannel channel) throws IOException, RejectedRun {
     this.channel = channel;
     this.frames = SeekableZstd.of(channel);
     this.fileSize = frames.isPresent() ? frames.get().size() : channel.size();
-  }
-
-  static TarArchive open(Path file) throws IOException, RejectedRun {
-    if (Files.exists(file) && !Files.isRegularFile(file)) {
-      throw new IOException(file + " is a pipe or a device; save the tar to a file first");
-    }
-    FileChannel channel = FileChannel.open(file);
     try {
-      var tar = new TarArchive(channel);
-      tar.index();
-      return tar;
-    } catch (IOException | RejectedRun | RuntimeException e) {
-      channel.close();
-      throw e;
-    }
-  }
-
-  private void index() throws IOException, RejectedRun {
-    try {
-      while (readEntry()) {
-        if (entries.size() > MOST_ENTRIES) {
-          throw Archive.tooManyEntries();
-        }
+      for (byte[] block; !isZero(block = read(BLOCK)); ) {
+        position -= BLOCK;
+        add(readHeaders(block));
+        Archive.requireFew(entries);
         if (contentBytes > MOST_EXPANSION * fileSize) {
-          String message = "the tar has too many hard links";
-          throw new RejectedRun(Problem.Code.TOO_LARGE, message, null);
+          throw new RejectedRun(Problem.Code.TOO_LARGE, "the tar has too many hard links", null);
         }
       }
       readEnd();
@@ -85,65 +71,74 @@ final class TarArchive implements Archive {
     }
   }
 
+  static Archive open(Path file) throws IOException, RejectedRun {
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new IOException(file + " is a pipe or a device; save the tar to a file first");
+    }
+    FileChannel channel = FileChannel.open(file);
+    try {
+      return new Archive(new TarArchive(channel).entries, channel);
+    } catch (IOException | RejectedRun | RuntimeException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
   private boolean isCompressed() throws IOException {
     String start =
-        HexFormat.of().formatHex(new FileSlice(channel, 0, channel.size()).readNBytes(4));
+        HexFormat.of()
+            .formatHex(RandomAccessBytes.of(channel).slice(0, channel.size()).readNBytes(4));
     return frames.isEmpty() && (start.startsWith("1f8b") || start.equals("28b52ffd"));
   }
 
-  /** Reads a header with the extensions before it; false at the first block of the end marker. */
-  private boolean readEntry() throws IOException {
-    var extended = new HashMap<String, String>();
-    for (boolean first = true; ; first = false) {
-      byte[] block = read(BLOCK);
-      if (first && isZero(block)) {
-        return false;
+  /** Reads a header with the extensions before it, and moves to the entry's content. */
+  private TarArchiveEntry readHeaders(byte[] firstBlock) throws IOException {
+    long start = position;
+    InputStream headers =
+        bytes().unchecked().slice(start, Math.min(fileSize - start, MOST_HEADER_BYTES));
+    try (var tar =
+        new TarArchiveInputStream(headers, "UTF-8") {
+          // The library reads on into the content of a sparse file.
+          @Override
+          protected byte[] readRecord() throws IOException {
+            byte[] block = super.readRecord();
+            position = start + getBytesRead();
+            return block;
+          }
+        }) {
+      TarArchiveEntry header = TarUtils.verifyCheckSum(firstBlock) ? tar.getNextEntry() : null;
+      if (header != null && header.isCheckSumOK()) {
+        return header;
       }
-      TarHeader header = TarHeader.parse(block);
-      switch (header.type()) {
-        case 'x', 'X' -> {
-          extended.clear();
-          extended.putAll(TarHeader.paxRecords(extension(header)));
-        }
-        case 'L' -> extended.put("path", TarHeader.text(extension(header), 0, (int) header.size()));
-        case 'K' ->
-            extended.put("linkpath", TarHeader.text(extension(header), 0, (int) header.size()));
-        default -> {
-          add(header, extended);
-          return true;
-        }
-      }
+    } catch (UncheckedIOException diskFailure) {
+      throw diskFailure.getCause();
+    } catch (BadLogException damagedFrame) {
+      throw damagedFrame;
+    } catch (IOException | RuntimeException _) {
+      // The library's own words would quote the damaged bytes.
+      throw BadLogException.malformed("a header can't be read");
     }
+    throw BadLogException.malformed("a header's checksum is wrong");
   }
 
-  private void add(TarHeader header, Map<String, String> extended) {
-    String written =
-        extended.getOrDefault("GNU.sparse.name", extended.getOrDefault("path", header.path()));
-    long stated =
-        extended.containsKey("size") ? TarHeader.decimal(extended.get("size")) : header.size();
-    long size = header.type() >= '1' && header.type() <= '6' ? 0 : stated;
+  private void add(TarArchiveEntry header) {
+    byte type = header.getLinkFlag();
+    long size = type >= TarConstants.LF_LINK && type <= TarConstants.LF_FIFO ? 0 : header.getSize();
     long start = position;
     skip(size);
-    String path = normalise(written);
-    if (header.type() == '5'
-        || header.type() == 'g'
-        || written.endsWith("/")
-        || !Archive.matters(path)) {
+    String path = normalise(header.getName());
+    if (header.isDirectory() || !Archive.matters(path)) {
       return;
     }
-
     if (path.length() > MOST_PATH_CHARS) {
       throw BadLogException.malformed("the path " + BadLogException.quote(path) + " is too long");
     }
-    boolean sparse = extended.keySet().stream().anyMatch(key -> key.startsWith("GNU.sparse."));
     Entry entry = new Entry(path, 0, null);
-    if (header.type() == '1') {
-      Entry target =
-          byPath.getOrDefault(
-              normalise(extended.getOrDefault("linkpath", header.linkTarget())), entry);
+    if (header.isLink()) {
+      Entry target = byPath.getOrDefault(normalise(header.getLinkName()), entry);
       entry = new Entry(path, target.size(), target.content());
-    } else if (!sparse && "07\0".indexOf(header.type()) >= 0) {
-      entry = new Entry(path, size, () -> slice(start, size));
+    } else if (!header.isSparse() && "07\0".indexOf(type) >= 0) {
+      entry = new Entry(path, size, () -> bytes().slice(start, size));
       boundaries.addAll(List.of(start, start + size));
     }
     contentBytes += entry.size();
@@ -169,23 +164,14 @@ final class TarArchive implements Archive {
     } while (position < fileSize);
   }
 
-  private byte[] extension(TarHeader header) throws IOException {
-    if (header.size() > MOST_EXTENSION_BYTES) {
-      throw BadLogException.malformed("an extended header has " + header.size() + " bytes");
-    }
-    return read((int) header.size());
-  }
-
   private byte[] read(int size) throws IOException {
     long start = position;
     skip(size);
-    return slice(start, size).readNBytes(size);
+    return bytes().slice(start, size).readNBytes(size);
   }
 
-  private InputStream slice(long start, long size) {
-    return frames.isPresent()
-        ? frames.get().slice(start, size)
-        : new FileSlice(channel, start, size);
+  private RandomAccessBytes bytes() {
+    return frames.isPresent() ? frames.get().newReader() : RandomAccessBytes.of(channel);
   }
 
   boolean isSeekableZstd() {
@@ -198,29 +184,17 @@ final class TarArchive implements Archive {
   }
 
   private void skip(long size) {
-    long padded = (size + BLOCK - 1) / BLOCK * BLOCK;
-    if (padded > fileSize - position) {
+    if (Math.ceilDiv(size, BLOCK) > (fileSize - position) / BLOCK) {
       throw BadLogException.malformed("it is cut off");
     }
-    position += padded;
+    position += Math.ceilDiv(size, BLOCK) * BLOCK;
   }
 
   private static boolean isZero(byte[] bytes) {
     return Arrays.equals(bytes, 0, bytes.length, ZEROS, 0, bytes.length);
   }
 
-  @Override
-  public List<Entry> entries() {
+  List<Entry> entries() {
     return entries;
-  }
-
-  @Override
-  public boolean mayHaveTopFolder() {
-    return true;
-  }
-
-  @Override
-  public void close() throws IOException {
-    channel.close();
   }
 }

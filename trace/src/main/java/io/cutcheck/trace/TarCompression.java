@@ -38,7 +38,8 @@ public final class TarCompression {
     if (Files.size(tar) < LEAST_PLAIN_BYTES) {
       return false;
     }
-    try (TarArchive archive = TarArchive.open(tar)) {
+    try (var channel = FileChannel.open(tar)) {
+      var archive = new TarArchive(channel);
       long plain =
           archive.entries().stream()
               .filter(entry -> Compression.of(entry.name()) == Compression.NONE)
@@ -62,8 +63,8 @@ public final class TarCompression {
    */
   public static void compress(Path tar, OutputStream out, Runnable hook) throws IOException {
     var ends = new TreeSet<Long>();
-    try (TarArchive archive = TarArchive.open(tar)) {
-      ends.addAll(archive.boundaries());
+    try (var channel = FileChannel.open(tar)) {
+      ends.addAll(new TarArchive(channel).boundaries());
     } catch (RejectedRun e) {
       throw new IOException(tar + " is no longer a sound tar", e);
     }
@@ -106,7 +107,7 @@ public final class TarCompression {
     try (FileChannel channel = FileChannel.open(file)) {
       Optional<SeekableZstd> frames = SeekableZstd.of(channel);
       if (frames.isPresent()) {
-        reader.read(frames.get().size(), frames.get().slice(0, frames.get().size()));
+        reader.read(frames.get().size(), frames.get().newReader().slice(0, frames.get().size()));
       }
       return frames.isPresent();
     } catch (BadLogException e) {

@@ -4,8 +4,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.List;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.apache.commons.compress.archivers.tar.TarConstants;
@@ -15,11 +14,10 @@ final class TarWriter {
   private TarWriter() {}
 
   static void write(Archive archive, OutputStream out) throws IOException {
-    var entries = new ArrayList<>(archive.entries());
-    entries.sort(Comparator.comparing(Archive.Entry::path));
+    List<Archive.Entry> entries = archive.entries();
     // A folder whose logs all lie one level down is malformed, and must stay so as a tar.
     boolean nested = entries.stream().anyMatch(entry -> !entry.folder().isEmpty());
-    String top = nested && !archive.mayHaveTopFolder() ? "run/" : "";
+    String top = nested && archive.tar() == null ? "run/" : "";
     var buffered = new BufferedOutputStream(out, 1 << 16);
     var tar = new TarArchiveOutputStream(buffered, "UTF-8");
     tar.setLongFileMode(TarArchiveOutputStream.LONGFILE_POSIX);

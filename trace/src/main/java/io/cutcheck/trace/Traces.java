@@ -34,8 +34,9 @@ public final class Traces {
    * digest if they have the same logs, however those are packed. The logs are not parsed.
    */
   public static String digest(RunSource source, Limits limits) throws RejectedRun, IOException {
-    try (var files = RunFiles.open(source, limits)) {
-      return LogDigest.of(files, limits);
+    try (var files = RunFiles.open(source, limits);
+        var input = files.newInput()) {
+      return LogDigest.of(files.logs(), input, limits);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

@@ -37,10 +37,10 @@ class ReaderFuzzTest {
   @FuzzTest(maxDuration = "5m")
   void tars(byte[] input) throws IOException {
     byte[] repaired = input.clone();
-    for (int at = 0; at + TarHeader.BLOCK <= input.length; at += TarHeader.BLOCK) {
+    for (int at = 0; at + 512 <= input.length; at += 512) {
       if (input[at + 257] == 'u') {
         Arrays.fill(repaired, at + 148, at + 156, (byte) ' ');
-        int sum = new String(repaired, at, TarHeader.BLOCK, ISO_8859_1).chars().sum();
+        int sum = new String(repaired, at, 512, ISO_8859_1).chars().sum();
         System.arraycopy("%06o".formatted(sum).getBytes(ISO_8859_1), 0, repaired, at + 148, 6);
       }
     }
