@@ -8,6 +8,7 @@ import io.cutcheck.query.JsonForm.Tuple;
 import java.io.IOException;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -18,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -29,6 +31,28 @@ import java.util.stream.Stream;
 public final class RecordJson {
   private static final Pattern WORD_START = Pattern.compile("(?<=[a-z])(?=[A-Z])");
 
+  /**
+   * One component of a record.
+   *
+   * @param inlinePrefix null unless it is {@link Inline}
+   */
+  private record Component(String key, String inlinePrefix, Type type, Method accessor) {
+    static Component of(RecordComponent it) {
+      Key key = it.getAnnotation(Key.class);
+      Inline inline = it.getAnnotation(Inline.class);
+      return new Component(
+          key != null ? key.value() : snakeCase(it.getName()),
+          inline != null ? inline.value() : null,
+          it.getGenericType(),
+          it.getAccessor());
+    }
+  }
+
+  /** A proof may have a hundred thousand records, and looking into a class takes microseconds. */
+  private static final Map<Class<?>, List<Component>> COMPONENTS = new ConcurrentHashMap<>();
+
+  private static final Map<String, String> SNAKE_CASES = new ConcurrentHashMap<>();
+
   private RecordJson() {}
 
   public static void write(Record record, JsonGenerator json) throws IOException {
@@ -39,21 +63,21 @@ public final class RecordJson {
 
   private static void writeKeys(Object record, String prefix, JsonGenerator json)
       throws IOException {
-    for (RecordComponent component : record.getClass().getRecordComponents()) {
+    for (Component component : componentsOf(record.getClass())) {
       Object value = valueOf(component, record);
-      if (value != null && component.getAnnotation(Inline.class) instanceof Inline inline) {
-        writeKeys(value, inline.value(), json);
+      if (value != null && component.inlinePrefix != null) {
+        writeKeys(value, component.inlinePrefix, json);
       } else if (value != null) {
-        json.writeFieldName(prefix + keyOf(component));
-        writeValue(value, component.getGenericType(), json);
+        json.writeFieldName(prefix + component.key);
+        writeValue(value, component.type, json);
       }
     }
   }
 
   /** Null for an empty optional. */
-  private static Object valueOf(RecordComponent component, Object record) {
+  private static Object valueOf(Component component, Object record) {
     try {
-      return switch (component.getAccessor().invoke(record)) {
+      return switch (component.accessor.invoke(record)) {
         case Optional<?> optional -> optional.orElse(null);
         case OptionalInt optional -> optional.isPresent() ? optional.getAsInt() : null;
         case null -> null;
@@ -83,7 +107,7 @@ public final class RecordJson {
       }
       case Record tuple when tuple.getClass().isAnnotationPresent(Tuple.class) -> {
         json.writeStartArray();
-        for (RecordComponent component : tuple.getClass().getRecordComponents()) {
+        for (Component component : componentsOf(tuple.getClass())) {
           json.writeNumber(((Number) valueOf(component, tuple)).longValue());
         }
         json.writeEndArray();
@@ -140,30 +164,29 @@ public final class RecordJson {
   }
 
   private static Object readTuple(Class<?> type, long[] numbers, String key) {
-    RecordComponent[] components = type.getRecordComponents();
-    if (numbers.length != components.length) {
-      throw new IllegalArgumentException("expected " + components.length + " integers for " + key);
+    List<Component> components = componentsOf(type);
+    if (numbers.length != components.size()) {
+      throw new IllegalArgumentException("expected " + components.size() + " integers for " + key);
     }
     Object[] values = new Object[numbers.length];
-    Arrays.setAll(values, at -> read(components[at].getType(), numbers[at], key));
+    Arrays.setAll(values, at -> read(components.get(at).type, numbers[at], key));
     return construct(type, values);
   }
 
   private static Object readKeys(Class<?> type, Map<?, ?> keys, String prefix) {
-    return construct(
-        type, Stream.of(type.getRecordComponents()).map(it -> read(it, keys, prefix)).toArray());
+    return construct(type, componentsOf(type).stream().map(it -> read(it, keys, prefix)).toArray());
   }
 
-  private static Object read(RecordComponent component, Map<?, ?> keys, String prefix) {
-    if (!(component.getAnnotation(Inline.class) instanceof Inline inline)) {
-      String key = prefix + keyOf(component);
-      return read(component.getGenericType(), keys.get(key), key);
-    } else if (component.getType() != Optional.class) {
-      return readKeys(component.getType(), keys, inline.value());
+  private static Object read(Component component, Map<?, ?> keys, String prefix) {
+    if (component.inlinePrefix == null) {
+      String key = prefix + component.key;
+      return read(component.type, keys.get(key), key);
+    } else if (component.type instanceof Class<?> plain) {
+      return readKeys(plain, keys, component.inlinePrefix);
     }
-    Class<?> type = (Class<?>) elementOf(component.getGenericType());
-    return Optional.ofNullable(keys.get(inline.value() + keyOf(type.getRecordComponents()[0])))
-        .map(_ -> readKeys(type, keys, inline.value()));
+    Class<?> type = (Class<?>) elementOf(component.type);
+    return Optional.ofNullable(keys.get(component.inlinePrefix + componentsOf(type).getFirst().key))
+        .map(_ -> readKeys(type, keys, component.inlinePrefix));
   }
 
   private static Class<?> taggedIn(Map<?, ?> keys, Class<?> sealed) {
@@ -183,7 +206,7 @@ public final class RecordJson {
 
   private static Object construct(Class<?> record, Object[] values) {
     Class<?>[] types =
-        Stream.of(record.getRecordComponents()).map(RecordComponent::getType).toArray(Class[]::new);
+        componentsOf(record).stream().map(it -> it.accessor.getReturnType()).toArray(Class[]::new);
     try {
       return record.getConstructor(types).newInstance(values);
     } catch (InvocationTargetException e) {
@@ -211,12 +234,13 @@ public final class RecordJson {
     return ((ParameterizedType) listOrOptional).getActualTypeArguments()[0];
   }
 
-  private static String keyOf(RecordComponent component) {
-    Key key = component.getAnnotation(Key.class);
-    return key != null ? key.value() : snakeCase(component.getName());
+  private static List<Component> componentsOf(Class<?> record) {
+    return COMPONENTS.computeIfAbsent(
+        record, _ -> Stream.of(record.getRecordComponents()).map(Component::of).toList());
   }
 
   private static String snakeCase(String name) {
-    return WORD_START.matcher(name).replaceAll("_").toLowerCase(Locale.ROOT);
+    return SNAKE_CASES.computeIfAbsent(
+        name, _ -> WORD_START.matcher(name).replaceAll("_").toLowerCase(Locale.ROOT));
   }
 }

@@ -116,7 +116,7 @@ public final class Diagnoser {
           withMargin ? List.of("The run has no usable timestamps, and so no margin.") : List.of());
     }
     Meter meter = meter();
-    timestampOrder = timestampOrder == null ? TimestampOrder.of(trace, meter) : timestampOrder;
+    timestampOrder = timestampOrder == null ? TimestampOrder.of(trace) : timestampOrder;
     List<String> sentences = new ArrayList<>();
     Optional<Boolean> happened = withinLimits(() -> happened(question, meter, sentences));
     Optional<BigDecimal> margin =

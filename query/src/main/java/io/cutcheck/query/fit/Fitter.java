@@ -24,13 +24,11 @@ import java.util.Optional;
 public final class Fitter {
   private final Trace trace;
   private final ColumnBounds columns;
-  private final OccurringStrings strings;
   private LeastSkew leastSkew;
 
   public Fitter(Trace trace) {
     this.trace = trace;
     this.columns = new ColumnBounds(trace);
-    this.strings = new OccurringStrings(trace);
   }
 
   public Fit fit(Question question) {
@@ -51,7 +49,7 @@ public final class Fitter {
       return new Fit(query, Optional.of(query.source().locate(e)), List.of());
     }
     List<String> warnings = new ArrayList<>(SelfContradictions.in(query));
-    warnings.addAll(QueryWarnings.about(query, schema, columns, strings));
+    warnings.addAll(QueryWarnings.about(query, schema, columns));
     if (trace.events().count() == 0) {
       warnings.add("this run has no events, so only its initial state was checked");
     }

@@ -24,10 +24,10 @@ import java.util.function.IntPredicate;
  * "maybe". For guards on one state or one message it is exact, since each occurs in some cut.
  */
 final class GuardSolver {
-  /** A prime above any count. Stepping by it visits all blocks, and spreads over the senders. */
+  /** A prime above any count. Stepping by it visits all blocks. */
   private static final long STRIDE = 2_654_435_761L;
 
-  private static final int BLOCK_MESSAGES = 64;
+  private static final int BLOCK = 64;
 
   private final RunSchema schema;
   private final Trace trace;
@@ -139,18 +139,29 @@ final class GuardSolver {
     Messages messages = trace.messages();
     IntPredicate ofItsKind = kindTest(name);
     boolean lostToo = stage != Expr.MessageStage.RECEIVED;
-    int blocks = Math.ceilDiv(messages.count(), BLOCK_MESSAGES);
+    return anyScattered(
+        messages.count(),
+        message -> {
+          if (message % BLOCK == 0) {
+            evaluator.charge();
+          }
+          return ofItsKind.test(message)
+              && (lostToo || messages.receiveEvent(message) != Messages.LOST)
+              && test.test(message);
+        });
+  }
+
+  /**
+   * Whether a number below the count passes the test. Messages are numbered by sender, so in plain
+   * order a kind that only the last processes send would be found last.
+   */
+  static boolean anyScattered(int count, IntPredicate test) {
+    int blocks = Math.ceilDiv(count, BLOCK);
     for (int turn = 0; turn < blocks; turn++) {
-      int first = (int) (turn * STRIDE % blocks) * BLOCK_MESSAGES;
-      int end = Math.min(first + BLOCK_MESSAGES, messages.count());
-      for (int message = first; message < end; message++) {
-        if (ofItsKind.test(message)
-            && (lostToo || messages.receiveEvent(message) != Messages.LOST)
-            && test.test(message)) {
-          return true;
-        }
+      int first = (int) (turn * STRIDE % blocks) * BLOCK;
+      if (anyBetween(first, Math.min(first + BLOCK, count), test)) {
+        return true;
       }
-      evaluator.charge();
     }
     return false;
   }

@@ -2,7 +2,6 @@ package io.cutcheck.query.fit;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Envelope;
-import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Messages;
@@ -10,52 +9,23 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
  * The strings that a variable, map, field, label or name ever has in one run. A column is scanned
- * only until the wanted string shows, and the next question goes on from there.
+ * only until the wanted string shows.
  */
-final class OccurringStrings {
-  private static final int MOST_SCANS = 256;
+record OccurringStrings(RunSchema schema, Trace trace) {
   private static final int MOST_SAMPLES = 1000;
 
-  /** The codes seen so far in the first {@code done} parts of a column. */
-  private static final class Scan {
-    final BitSet codes = new BitSet();
-    int done;
-
-    void add(int from, int to, IntToLongFunction values) {
-      for (int at = from; at < to; at++) {
-        codes.set((int) values.applyAsLong(at));
-      }
-    }
-  }
-
-  /** Adds the codes of one part of a column: a process, or a stripe of the messages. */
-  private interface Parts {
-    void scan(int part, Scan into);
-  }
-
-  private static final int STRIPES = 1021;
-
-  private final Trace trace;
-  private final Map<List<Object>, Scan> scans = new HashMap<>();
-
-  OccurringStrings(Trace trace) {
-    this.trace = trace;
-  }
-
   /** Whether it ever has the value. What the run lacks, as its suite allows, could have any. */
-  boolean mayBe(Expr expr, String value, RunSchema schema, ScopedName scope) {
+  boolean mayBe(Expr expr, String value, ScopedName scope) {
     return switch (expr) {
       case Expr.Conditional choice ->
-          mayBe(choice.then(), value, schema, scope)
-              || mayBe(choice.otherwise(), value, schema, scope);
+          mayBe(choice.then(), value, scope) || mayBe(choice.otherwise(), value, scope);
       case Expr.StringLiteral literal -> literal.value().equals(value);
       case Expr.NameOf name ->
           Arrays.binarySearch(schema.processes(name.state(), scope), trace.processNamed(value))
@@ -63,8 +33,8 @@ final class OccurringStrings {
       case Expr.EnvelopeOf read -> isEndOfAMessage(read.part(), trace.processNamed(value));
       case Expr.KeyName key -> hasKey(trace.maps().get(scope.find(key.name()).map()), value);
       default -> {
-        int code = trace.strings().codeOf(value);
-        yield schema.isAbsent(expr) || (code >= 0 && codes(expr, code, schema, scope).get(code));
+        int wanted = trace.strings().codeOf(value);
+        yield schema.isAbsent(expr) || wanted >= 0 && anyCode(expr, scope, code -> code == wanted);
       }
     };
   }
@@ -76,83 +46,56 @@ final class OccurringStrings {
   }
 
   /** Some of the values that it does have, to suggest one. */
-  List<String> sample(Expr expr, RunSchema schema, ScopedName scope) {
-    IntStream codes =
-        switch (expr) {
-          case Expr.VariableOf _, Expr.FieldOf _, Expr.MapEntry _, Expr.StateProperty _ ->
-              codes(expr, Integer.MAX_VALUE, schema, scope).stream();
-          default -> IntStream.empty();
-        };
-    return codes.limit(MOST_SAMPLES).mapToObj(trace.strings()::get).toList();
+  List<String> sample(Expr expr, ScopedName scope) {
+    var codes = new BitSet();
+    switch (expr) {
+      case Expr.VariableOf _, Expr.FieldOf _, Expr.MapEntry _, Expr.StateProperty _ ->
+          anyCode(
+              expr,
+              scope,
+              code -> {
+                codes.set((int) code);
+                return false;
+              });
+      default -> {}
+    }
+    return codes.stream().limit(MOST_SAMPLES).mapToObj(trace.strings()::get).toList();
   }
 
   private boolean isEndOfAMessage(Envelope end, int process) {
-    if (process < 0) {
-      return false;
-    }
     Messages messages = trace.messages();
-    if (end == Envelope.SRC) {
-      return messages.firstSent(trace.events().first(process))
-          < messages.firstSent(trace.events().first(process + 1));
-    }
-    return scanUntil(
-            process, List.of(end), STRIPES, striped(messages.count(), messages::destination))
-        .get(process);
+    return process >= 0
+        && (end == Envelope.SRC
+            ? messages.firstSent(trace.events().first(process))
+                < messages.firstSent(trace.events().first(process + 1))
+            : any(0, messages.count(), messages::destination, to -> to == process));
   }
 
-  /** The column's codes: all of them, or enough to include the wanted one. */
-  private BitSet codes(Expr expr, int wanted, RunSchema schema, ScopedName scope) {
-    if (expr instanceof Expr.FieldOf read) {
-      Field field = trace.fields().get(read.field());
-      return wanted == 0 && field.size() < trace.messages().count()
-          ? BitSet.valueOf(new long[] {1})
-          : scanUntil(wanted, List.of(field), STRIPES, striped(field.size(), field::value));
+  private boolean anyCode(Expr read, ScopedName scope, LongPredicate test) {
+    if (read instanceof Expr.FieldOf it) {
+      Field field = trace.fields().get(it.field());
+      return field.size() < trace.messages().count() && test.test(0)
+          || any(0, field.size(), field::value, test);
     }
-    int[] processes = schema.processes(expr.states().getFirst(), scope);
-    Object column =
-        switch (expr) {
-          case Expr.VariableOf read -> trace.variables().get(read.variable());
-          case Expr.MapEntry read -> trace.maps().get(read.map().map());
-          default -> trace.labels();
-        };
-    return scanUntil(
-        wanted,
-        List.of(column, Arrays.stream(processes).boxed().toList()),
-        processes.length,
-        (part, into) -> scanProcess(column, processes[part], into));
+    return IntStream.of(schema.processes(read.states().getFirst(), scope))
+        .anyMatch(process -> anyCodeOf(process, read, test));
   }
 
-  private void scanProcess(Object column, int process, Scan into) {
-    if (column instanceof Variable variable) {
-      into.codes.set((int) variable.valueAt(process, 0));
-      into.add(variable.first(process), variable.first(process + 1), variable::value);
-      return;
+  /** An absent key, and the label of state 0, have the code 0. */
+  private boolean anyCodeOf(int process, Expr read, LongPredicate test) {
+    if (read instanceof Expr.VariableOf it) {
+      Variable variable = trace.variables().get(it.variable());
+      return test.test(variable.valueAt(process, 0))
+          || any(variable.first(process), variable.first(process + 1), variable::value, test);
+    } else if (read instanceof Expr.MapEntry it) {
+      MapVariable map = trace.maps().get(it.map().map());
+      return test.test(0) || any(map.first(process), map.first(process + 1), map::value, test);
     }
-    into.codes.set(0); // of an absent key, or of state 0
-    if (column instanceof MapVariable map) {
-      into.add(map.first(process), map.first(process + 1), map::value);
-    } else {
-      Events events = trace.events();
-      into.add(events.first(process), events.first(process + 1), trace.labels()::codeOf);
-    }
+    int end = trace.events().first(process + 1);
+    return test.test(0) || any(trace.events().first(process), end, trace.labels()::codeOf, test);
   }
 
-  /** Messages are numbered by sender, so the stripes are taken in an order that jumps about. */
-  private static Parts striped(int size, IntToLongFunction values) {
-    return (part, into) -> {
-      long stripe = part * 631L % STRIPES;
-      into.add((int) (size * stripe / STRIPES), (int) (size * (stripe + 1) / STRIPES), values);
-    };
-  }
-
-  private synchronized BitSet scanUntil(int wanted, List<Object> key, int count, Parts parts) {
-    if (scans.size() == MOST_SCANS) {
-      scans.clear();
-    }
-    Scan scan = scans.computeIfAbsent(key, _ -> new Scan());
-    while (!scan.codes.get(wanted) && scan.done < count) {
-      parts.scan(scan.done++, scan);
-    }
-    return (BitSet) scan.codes.clone();
+  private static boolean any(int from, int to, IntToLongFunction codes, LongPredicate test) {
+    return GuardSolver.anyScattered(to - from, at -> test.test(codes.applyAsLong(from + at)));
   }
 }

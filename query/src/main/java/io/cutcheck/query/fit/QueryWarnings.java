@@ -57,21 +57,19 @@ final class QueryWarnings {
     }
   }
 
-  private QueryWarnings(
-      Query query, RunSchema schema, ColumnBounds columns, OccurringStrings strings) {
+  private QueryWarnings(Query query, RunSchema schema, ColumnBounds columns) {
     this.query = query;
     this.schema = schema;
     this.trace = schema.trace();
     this.imported = trace.variables().containsKey(Trace.INFERRED_MESSAGES);
     this.evaluator = new IntervalEvaluator(schema, columns);
-    this.strings = strings;
+    this.strings = new OccurringStrings(schema, trace);
     this.unsetReads = new UnsetReads(schema, evaluator);
     this.emptyReads = new EmptyReads(schema, evaluator);
   }
 
-  static List<String> about(
-      Query query, RunSchema schema, ColumnBounds columns, OccurringStrings strings) {
-    QueryWarnings warnings = new QueryWarnings(query, schema, columns, strings);
+  static List<String> about(Query query, RunSchema schema, ColumnBounds columns) {
+    QueryWarnings warnings = new QueryWarnings(query, schema, columns);
     warnings.visit(query.predicate(), new Position(null, List.of(), null, List.of(), false));
     return warnings.found.stream().limit(MOST_WARNINGS).toList();
   }
@@ -222,8 +220,8 @@ final class QueryWarnings {
         checkKey(scope.find(key.name()).map(), other);
       } else if (other instanceof Expr.StringLiteral(String value, _)
           && !(subject instanceof Expr.StringLiteral)
-          && !strings.mayBe(subject, value, schema, scope)) {
-        String hint = SpellingHint.among(value, strings.sample(subject, schema, scope));
+          && !strings.mayBe(subject, value, scope)) {
+        String hint = SpellingHint.among(value, strings.sample(subject, scope));
         found.add(
             query.quote(subject.span()) + " is never " + Json.quote(value) + " in this run" + hint);
       }
