@@ -92,7 +92,7 @@ final class Classes {
   private static String searched(Trace trace, Query query, GeneratedQuery claim) {
     EventOrder order = EventOrder.of(trace);
     long start = System.nanoTime();
-    Formula formula = Binder.bind(query.predicate(), trace, new FormulaFactory(Meter.unlimited()));
+    Formula formula = new Binder(trace).bind(query.predicate(), new FormulaFactory(Meter.unlimited()));
     Decision decision =
         query.modality() == Modality.POSSIBLY
             ? Search.possibly(order, formula, Budget.of(order.trace(), Budget.DEFAULT_STEPS), Workers.inline())

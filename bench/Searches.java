@@ -31,7 +31,7 @@ final class Searches {
     long budget = Long.getLong("budget", Budget.DEFAULT_STEPS);
     for (int index = 1; index < arguments.length; index++) {
       Query query = Queries.parse(arguments[index]);
-      Formula formula = Binder.bind(query.predicate(), trace, new FormulaFactory(Meter.unlimited()));
+      Formula formula = new Binder(trace).bind(query.predicate(), new FormulaFactory(Meter.unlimited()));
       boolean possibly = query.modality() == Modality.POSSIBLY;
       System.out.println(query.text());
       long start = System.nanoTime();

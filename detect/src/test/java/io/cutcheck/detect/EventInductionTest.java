@@ -87,7 +87,7 @@ class EventInductionTest {
                 context -> {
                   Query query =
                       Queries.parse("possibly " + text + " == proc(\"n0\").up + proc(\"n1\").up");
-                  if (Binder.bind(query.predicate(), trace, context.formulas())
+                  if (new Binder(trace).bind(query.predicate(), context.formulas())
                       instanceof Formula.Compare(_, Term sum, _)) {
                     long[] amounts = new long[trace.events().count()];
                     boolean followed = sweep(sum, amounts, context);

@@ -35,7 +35,7 @@ class HistoryQueriesTest {
         (trace, query, _) -> {
           BruteForce truth = new BruteForce(trace);
           Formula formula =
-              Binder.bind(query.predicate(), trace, new FormulaFactory(Meter.unlimited()));
+              new Binder(trace).bind(query.predicate(), new FormulaFactory(Meter.unlimited()));
           for (int[] cut : truth.cuts()) {
             assertThat(new FormulaEvaluator(trace, cut).isTrue(formula))
                 .as(() -> Arrays.toString(cut))

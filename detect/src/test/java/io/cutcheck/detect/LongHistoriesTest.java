@@ -141,7 +141,7 @@ class LongHistoriesTest {
     EventInductionTest.withContext(
         trace,
         context -> {
-          Formula bound = Binder.bind(query.predicate(), trace, context.formulas());
+          Formula bound = new Binder(trace).bind(query.predicate(), context.formulas());
           var goal =
               new WrittenGoal(
                   query.modality(),
@@ -157,7 +157,7 @@ class LongHistoriesTest {
   }
 
   private static Formula bound(Trace trace, Query query) {
-    return Binder.bind(query.predicate(), trace, new FormulaFactory(Meter.unlimited()));
+    return new Binder(trace).bind(query.predicate(), new FormulaFactory(Meter.unlimited()));
   }
 
   private static boolean isTrue(Formula formula, Trace trace, int[] cut) {

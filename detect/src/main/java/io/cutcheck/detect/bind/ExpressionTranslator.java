@@ -35,13 +35,13 @@ final class ExpressionTranslator {
   final ReadTranslator reads;
   private final Map<Object, Supplier<Term>> totals = new HashMap<>();
 
-  ExpressionTranslator(Trace trace, FormulaFactory formulas) {
+  ExpressionTranslator(RunValues values, Trace trace, FormulaFactory formulas) {
     this.flights = new InFlightSums(formulas.memory());
     this.trace = trace;
     this.formulas = formulas;
     this.terms = formulas.terms();
     this.scope = new BindingScope(formulas.memory());
-    this.values = new RunValues(trace, formulas);
+    this.values = values;
     this.schema = new RunSchema(trace, Map.of());
     this.reads = new ReadTranslator(this);
   }

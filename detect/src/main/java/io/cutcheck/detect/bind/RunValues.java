@@ -15,13 +15,15 @@ import java.util.Map;
 final class RunValues {
   private final Trace trace;
   private final FormulaFactory formulas;
+  private final Map<Variable, Term[]> variables;
   private final Map<Object, StateColumn> columns = new HashMap<>();
   private final Map<Object, MessageAttribute> attributes = new HashMap<>();
   private final Map<String, Long> otherStrings = new HashMap<>();
   private final Term.Constant[] names;
   private final Long2IntMap processOfName = new Long2IntOpenHashMap();
 
-  RunValues(Trace trace, FormulaFactory formulas) {
+  RunValues(Trace trace, FormulaFactory formulas, Map<Variable, Term[]> variables) {
+    this.variables = variables;
     this.trace = trace;
     this.formulas = formulas;
     this.names = new Term.Constant[trace.processNames().size()];
@@ -63,8 +65,9 @@ final class RunValues {
   }
 
   StateColumn variable(Variable variable) {
+    Term[] shared = variables.computeIfAbsent(variable, _ -> new Term[names.length]);
     return columns.computeIfAbsent(
-        variable, _ -> new StateColumn(variable::valueAt, variable, trace.events(), formulas));
+        variable, _ -> new StateColumn(variable, shared, trace.events(), formulas));
   }
 
   StateColumn property(Expr.Property property) {
@@ -80,6 +83,6 @@ final class RunValues {
   /** The column with this identity, which may change at every state. */
   StateColumn column(Object identity, StateColumn.Values values) {
     return columns.computeIfAbsent(
-        identity, _ -> new StateColumn(values, null, trace.events(), formulas));
+        identity, _ -> new StateColumn(values, trace.events(), formulas));
   }
 }

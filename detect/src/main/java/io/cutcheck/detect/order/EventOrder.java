@@ -41,7 +41,7 @@ public final class EventOrder {
     this.sweep = sweep;
     this.joinsNext = new BitSet();
     this.tiedToSuccessor = new BitSet();
-    this.ranks = trace.ranks();
+    this.ranks = sweep == trace.order() ? trace.ranks() : null;
   }
 
   private EventOrder(EventOrder parent, Implications implications, int[] least, int[] greatest) {
@@ -68,11 +68,11 @@ public final class EventOrder {
     return new EventOrder(trace, needs, trace.order());
   }
 
-  /** The cuts that the {@link #schedule} of a whole run passes: each event needs the one before. */
-  public EventOrder ofItsSchedule() {
-    int[] later = Arrays.copyOfRange(sweep, Math.min(1, sweep.length), sweep.length);
+  /** The cuts that one schedule of a whole run passes: each event needs the one before. */
+  public EventOrder along(int[] schedule) {
+    int[] later = Arrays.copyOfRange(schedule, Math.min(1, schedule.length), schedule.length);
     return new EventOrder(
-        trace, Edges.between(sweep.length, later, sweep, later.length), sweep.clone());
+        trace, Edges.between(schedule.length, later, schedule, later.length), schedule);
   }
 
   /** The slice: those of these cuts that also obey the implications, if there is one. */

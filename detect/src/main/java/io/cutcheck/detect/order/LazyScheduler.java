@@ -1,7 +1,9 @@
 package io.cutcheck.detect.order;
 
 import io.cutcheck.trace.Events;
+import io.cutcheck.trace.TimestampRanks;
 import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Orders a whole run's events lazily: none comes before something that was asked for needs it. Each
@@ -26,6 +28,15 @@ public final class LazyScheduler {
     this.legOfEvent = new int[events.count()];
   }
 
+  /**
+   * The schedule that is nearest to the logged timestamps, and so to what really happened. They
+   * must be comparable.
+   */
+  public static int[] byTimestamps(EventOrder order) {
+    TimestampRanks times = order.trace().timestampRanks();
+    return sorted(order, times::latestInPast, times.count() + 1);
+  }
+
   /** Runs the event, and all that it needs. Those that had not run are reported, in no order. */
   public void runThrough(int event, IntConsumer onEvent) {
     legs++;
@@ -41,17 +52,21 @@ public final class LazyScheduler {
 
   /** All events in order, with those that nothing has needed last. */
   public int[] finish() {
-    int[] next = new int[legs + 3];
-    for (int event = 0; event < legOfEvent.length; event++) {
-      legOfEvent[event] = legOfEvent[event] == 0 ? legs + 1 : legOfEvent[event];
-      next[legOfEvent[event] + 1]++;
+    return sorted(order, event -> legOfEvent[event] == 0 ? legs : legOfEvent[event] - 1, legs + 1);
+  }
+
+  /** By leg, counted from 0, and within a leg by rank. */
+  private static int[] sorted(EventOrder order, IntUnaryOperator legOf, int legs) {
+    int[] sorted = new int[order.events().count()];
+    int[] next = new int[legs + 1];
+    for (int event = 0; event < sorted.length; event++) {
+      next[legOf.applyAsInt(event) + 1]++;
     }
     for (int leg = 1; leg < next.length; leg++) {
       next[leg] += next[leg - 1];
     }
-    int[] sorted = new int[legOfEvent.length];
     for (int rank = 0; rank < sorted.length; rank++) {
-      sorted[next[legOfEvent[order.eventAt(rank)]]++] = order.eventAt(rank);
+      sorted[next[legOf.applyAsInt(order.eventAt(rank))]++] = order.eventAt(rank);
     }
     return sorted;
   }

@@ -46,7 +46,7 @@ class LocalBindingCostTest {
     Meter meter = Meter.unlimited();
     String query = "possibly any(%s for p in procs)".formatted(condition);
     Formula formula =
-        Binder.bind(Queries.parse(query).predicate(), TRACE, new FormulaFactory(meter));
+        new Binder(TRACE).bind(Queries.parse(query).predicate(), new FormulaFactory(meter));
     assertThat(formula).isInstanceOf(Formula.Local.class);
     assertThat(meter.used()).isLessThan(500L * EVENTS);
   }

@@ -27,7 +27,9 @@ record BoundQuery(Trace trace, Query query, Formula formula) {
   static BoundQuery of(Trace trace, String text) {
     Query query = Queries.parse(text);
     return new BoundQuery(
-        trace, query, Binder.bind(query.predicate(), trace, new FormulaFactory(Meter.unlimited())));
+        trace,
+        query,
+        new Binder(trace).bind(query.predicate(), new FormulaFactory(Meter.unlimited())));
   }
 
   /** Processes that never talk, and whose {@code x} is 3 times a random number, plus 0 or 1. */

@@ -9,6 +9,7 @@ import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.query.Relation;
 import io.cutcheck.query.proof.Derivation;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +22,10 @@ public enum OverlapRule implements Rule<DefinitelyGoal> {
   /** With other conjuncts beside them, a schedule that avoids the local ones avoids the whole. */
   OF_CONJUNCTS,
 
-  /** If one disjunct is unavoidable, so is the whole. */
+  /**
+   * If something that implies one disjunct is unavoidable, so is the whole. For a sum, that is
+   * every process at its best, as at a barrier that a count asks most of them to reach.
+   */
   OF_A_DISJUNCT;
 
   @Override
@@ -36,7 +40,9 @@ public enum OverlapRule implements Rule<DefinitelyGoal> {
             .limit(EngineLimits.OVERLAP_DISJUNCTS)
             .toList(),
         EngineLimits.OVERLAP_PASSES,
-        part -> decide(part, goal, context).filter(Conclusion.Unavoidable.class::isInstance));
+        part ->
+            decide(atBest(part, context), goal, context)
+                .filter(Conclusion.Unavoidable.class::isInstance));
   }
 
   private static Optional<Conclusion> decide(
@@ -54,6 +60,29 @@ public enum OverlapRule implements Rule<DefinitelyGoal> {
               : Optional.empty();
       case IntervalOverlap.Avoided avoided -> Optional.of(Conclusion.avoided(avoided.schedule()));
     };
+  }
+
+  /**
+   * A conjunction of local conditions that implies the formula; false if there is none to offer.
+   */
+  private static Formula atBest(Formula formula, PlanningContext context) {
+    FormulaFactory formulas = context.formulas();
+    if (formula instanceof Formula.Local) {
+      return formula;
+    }
+    if (formula instanceof Formula.All(List<Formula> parts)) {
+      return formulas.all(parts.stream().map(part -> atBest(part, context)).toList());
+    }
+    return context
+        .linear(formula)
+        .filter(sum -> !sum.exact() && sum.ceiling() >= sum.bound())
+        .map(
+            sum ->
+                formulas.all(
+                    sum.parts().stream()
+                        .map(it -> formulas.compare(Relation.AT_LEAST, it, it.range().greatest()))
+                        .toList()))
+        .orElse(Formula.FALSE);
   }
 
   /** The conjuncts that are about one process. */

@@ -2,10 +2,13 @@ package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.LinearConstraint;
+import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.query.proof.Derivation;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -32,15 +35,16 @@ public final class EliminationRule implements Rule<PossiblyGoal> {
   }
 
   /**
-   * Whether some other part compares only sums that can't get to their bounds from the least cut
-   * on. So it is with a conservation law that holds once all processes have passed some point.
+   * Whether some other part has only local conditions and sums that can't come true from the least
+   * cut on. So it is with a conservation law that holds once all processes have passed some point.
    */
   private static boolean isOutOfReach(PossiblyGoal goal, PlanningContext context) {
     int[] least = goal.leastCut().orElseThrow();
     Predicate<Formula> fallsShort =
         part ->
-            context
-                .linear(part)
+            (part instanceof Formula.Local(StepFunction holds)
+                    ? Optional.of(new LinearConstraint(List.of(holds), 1, false))
+                    : context.linear(part))
                 .filter(sum -> sum.ceilingFrom(least, context.meter()) < sum.bound())
                 .isPresent();
     return goal.conjuncts().irregularParts().stream()

@@ -116,6 +116,8 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   }
 
   static Formula bind(SymbolicGoal goal, PlanningContext context) {
-    return Binder.bind(goal.predicate(), context.trace(), context.formulas());
+    return context
+        .shared(Binder.class, () -> new Binder(context.trace()))
+        .bind(goal.predicate(), context.formulas());
   }
 }
