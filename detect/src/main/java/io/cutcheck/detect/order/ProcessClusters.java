@@ -24,17 +24,17 @@ final class ProcessClusters {
   /** Two clusters merge if at least one in so many messages of either passes between them. */
   private static final int SHARE = 6;
 
-  private static final int MOST_SAMPLES = 1 << 17;
+  private static final int MOST_SAMPLES = 1 << 16;
 
   /** For each process, by other process: the messages between them in the sample. */
-  private final Int2IntMap[] channels;
+  private final Int2IntOpenHashMap[] channels;
 
   private final long[] traffic;
   private final IntArrayList[] clusterOf;
 
   private ProcessClusters(Trace trace) {
     int processes = trace.processNames().size();
-    channels = new Int2IntMap[processes];
+    channels = new Int2IntOpenHashMap[processes];
     clusterOf = new IntArrayList[processes];
     traffic = new long[processes];
     Arrays.setAll(channels, _ -> new Int2IntOpenHashMap());
@@ -69,8 +69,8 @@ final class ProcessClusters {
 
   private void count(int sender, int receiver) {
     if (sender != receiver) {
-      channels[sender].mergeInt(receiver, 1, Integer::sum);
-      channels[receiver].mergeInt(sender, 1, Integer::sum);
+      channels[sender].addTo(receiver, 1);
+      channels[receiver].addTo(sender, 1);
       traffic[sender]++;
       traffic[receiver]++;
     }

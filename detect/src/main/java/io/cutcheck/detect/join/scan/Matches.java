@@ -6,9 +6,9 @@ import io.cutcheck.detect.join.interval.CutBounds;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.JoinPlan;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -28,6 +28,9 @@ final class Matches {
   private final int[] kept = new int[Batch.CAPACITY];
   private int earliestRank = Integer.MAX_VALUE;
   private JoinExecution.Match earliest;
+
+  /** The most that an earlier case may need of each process; null until it is asked for. */
+  private int[] earlierStates;
 
   Matches(Scope scope, List<BoundName> names) {
     this.scope = scope;
@@ -50,6 +53,7 @@ final class Matches {
     if (rank < earliestRank && hasConsistentCut(batch, row)) {
       earliest = statesOf(batch, row);
       earliestRank = rank;
+      earlierStates = null;
       if (rank < 0) {
         throw new JoinAbandoned();
       }
@@ -58,21 +62,33 @@ final class Matches {
   }
 
   void dropLaterCases(Batch batch) {
-    if (earliest != null) {
-      keepWhere(batch, row -> rankOf(batch, row) < earliestRank);
+    if (earliest == null) {
+      return;
+    }
+    if (earlierStates == null) {
+      earlierStates = context.order.cutAt(earliestRank);
+      Arrays.setAll(earlierStates, it -> Math.max(earlierStates[it], bounds.least(it)));
+      context.meter.charge(earlierStates.length);
+    }
+    for (int window : batch.windows()) {
+      int[] process = batch.column(window);
+      int[] from = batch.column(window + 1);
+      int count = 0;
+      for (int row = 0; row < batch.size(); row++) {
+        kept[count] = row;
+        count += from[row] - earlierStates[process[row]] - 1 >>> 31;
+      }
+      context.meter.charge(batch.size());
+      batch.keep(kept, count);
     }
   }
 
   /** Keeps the cases that every schedule passes: each needed event precedes each excluded one. */
   void dropAvoidableCases(Batch batch) {
-    keepWhere(batch, row -> allPairs(batch, row, this::isNeededFirst));
-  }
-
-  private void keepWhere(Batch batch, IntPredicate test) {
     int count = 0;
     for (int row = 0; row < batch.size(); row++) {
       kept[count] = row;
-      count += test.test(row) ? 1 : 0;
+      count += allPairs(batch, row, this::isNeededFirst) ? 1 : 0;
     }
     context.meter.charge((long) batch.size() * batch.windows().length);
     batch.keep(kept, count);

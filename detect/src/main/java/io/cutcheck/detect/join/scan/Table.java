@@ -169,7 +169,8 @@ final class Table {
         collisions += counts[ids[row]]++;
       }
     }
-    return 1 + 2.0 * collisions / sample.length * size / sample.length;
+    double others = 2.0 * collisions / sample.length * size / sample.length;
+    return size <= SAMPLES ? 1 + others : Math.max(1, others); // a sample may draw a row twice
   }
 
   /** The event that a cut must have for the row to be in its domain, or -1. */
