@@ -1,5 +1,6 @@
 package io.cutcheck.detect.order;
 
+import io.cutcheck.trace.ClockTicks;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -11,10 +12,16 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
  *
  * <p>The critical path follows the action when a token goes round or the busiest process crashes,
  * but a process that only listens captures it. So it competes with each single process. News must
- * flow both ways, so a chain counts as its sends or its receipts, whichever are fewer.
+ * flow both ways, so a chain counts as its sends or its receipts, whichever are fewer. Under a
+ * small skew its ticks beat both, and no walk then has to pass through a tick, which needs
+ * everyone.
  */
 final class HubChain {
   private static final int NONE = -1;
+  private static final int SAMPLES = 256;
+
+  /** Even a good chain of messages leaves about so many events of each process open. */
+  private static final int OPEN_EVENTS = 16;
 
   private HubChain() {}
 
@@ -23,6 +30,10 @@ final class HubChain {
     Messages messages = order.trace().messages();
     int[] least = order.least();
     int[] greatest = order.greatest();
+    if (order.trace().ticked().filter(ticked -> areSharp(ticked.ticks(), order)).isPresent()) {
+      int ticks = least.length - 1;
+      return stretch(events.first(ticks) + least[ticks], greatest[ticks] - least[ticks]);
+    }
     int[] path = criticalPath(order);
     int most = traffic(messages, path);
     int busiest = NONE;
@@ -38,6 +49,23 @@ final class HubChain {
     return busiest == NONE
         ? path
         : stretch(events.first(busiest) + least[busiest], greatest[busiest] - least[busiest]);
+  }
+
+  /** Whether most events are soon followed by a tick. */
+  private static boolean areSharp(ClockTicks ticks, EventOrder order) {
+    Events events = order.events();
+    int[] ranks = order.trace().ranks();
+    int firstTick = events.first(events.processCount() - 1);
+    int sharp = 0;
+    for (int sample = 0; sample < SAMPLES && firstTick > 0; sample++) {
+      int event = (int) ((long) sample * firstTick / SAMPLES);
+      int after = ticks.firstAfter(event);
+      if (after != ClockTicks.NEVER
+          && ranks[firstTick + after - 1] - ranks[event] < OPEN_EVENTS * events.processCount()) {
+        sharp++;
+      }
+    }
+    return 4 * sharp >= 3 * SAMPLES;
   }
 
   private static int[] stretch(int first, int count) {
