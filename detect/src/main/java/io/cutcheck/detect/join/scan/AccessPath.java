@@ -2,10 +2,10 @@ package io.cutcheck.detect.join.scan;
 
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.algebra.Scalars;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * How a join finds the members of one name or two, given the names that are bound before.
@@ -33,9 +33,25 @@ record AccessPath(
 
   /** The table's names, but for a key that the case has bound already. */
   List<BoundName> unknownNames() {
-    return Stream.of(table.member(), table.key())
-        .filter(name -> name != null && (binds.contains(name) || name.asWritten().isEmpty()))
+    return table.names().stream()
+        .filter(name -> binds.contains(name) || name.asWritten().isEmpty())
         .toList();
+  }
+
+  /** Whether each row of the other table would look up its own bucket, and read nothing else. */
+  boolean isSelfJoinOf(Table first) {
+    Set<BoundName> read = Scalars.freeNames(Scalars.and(zoneTests));
+    table.names().forEach(read::remove);
+    return table.sharesRowsWith(first)
+        && fallback.isEmpty()
+        && !links.isEmpty()
+        && !zoneTests.isEmpty()
+        && first.names().containsAll(read)
+        && links.stream()
+            .allMatch(
+                link ->
+                    first.determines(link.probe())
+                        && first.shapeOf(link.probe()).equals(table.shapeOf(link.own())));
   }
 
   /** About how many rows each case is paired with. */

@@ -77,7 +77,10 @@ final class AccessPaths {
     if (knownKey) {
       MapVariable map = table.key().map();
       Scalar own = new Scalar.KeyNumber(map, new Scalar.OfKey(table.key(), true), true);
-      Scalar probe = new Scalar.KeyNumber(map, entry.key(), entry.keyIsText());
+      Scalar probe =
+          entry.key() instanceof Scalar.OfKey
+              ? own
+              : new Scalar.KeyNumber(map, entry.key(), entry.keyIsText());
       links.addFirst(new AccessPath.Link(Optional.empty(), own, probe));
     } else {
       binds.add(table.key());

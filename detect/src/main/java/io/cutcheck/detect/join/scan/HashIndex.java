@@ -82,6 +82,10 @@ final class HashIndex {
     }
   }
 
+  int bucketOf(int row) {
+    return bucketOfRow[row];
+  }
+
   int bucketCount() {
     return tuples.size();
   }

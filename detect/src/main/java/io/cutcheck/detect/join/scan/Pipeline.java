@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /**
  * Builds the stages of one nest of loops: a {@link Probe} for each {@link AccessPath}, and after it
@@ -55,6 +56,7 @@ final class Pipeline {
   /** The stages of the join itself. The order is asked only about cases that pass without it. */
   Stage asJoin(Matches matches, Stage last) {
     Stage stage = last;
+    Stage following = null;
     for (int place = paths.size() - 1; place >= 0; place--) {
       if (place < paths.size() - 1) {
         Narrowing after = new Narrowing(scope, knownAfter(place), matches);
@@ -62,9 +64,31 @@ final class Pipeline {
       }
       Narrowing narrowing = new Narrowing(scope, List.of(), matches);
       stage = then(narrowing::byMessages, new Filter(scope, completedBy(place)).before(stage));
-      stage = probe(place, Nest.OUTERMOST, Optional.of(narrowing), stage);
+      stage =
+          place == 0 && paths.getFirst().links().isEmpty()
+              ? scan(following, stage)
+              : probe(place, Nest.OUTERMOST, Optional.of(narrowing), stage);
+      following = stage;
     }
     return stage;
+  }
+
+  /** A join's first table meets a single case once, and needs no index. */
+  private Stage scan(Stage second, Stage next) {
+    Table table = paths.getFirst().table();
+    Pairing pairing = new Pairing(scope, paths.getFirst(), next);
+    return start -> {
+      IntPredicate wanted =
+          second instanceof Probe probe && paths.get(1).isSelfJoinOf(table)
+              ? probe.rowsThatMayMatch(table)
+              : null;
+      for (int row = 0; row < table.size(); row++) {
+        if (wanted == null || wanted.test(row)) {
+          pairing.add(start, 0, row);
+        }
+      }
+      pairing.flush(start);
+    };
   }
 
   Stage asAggregate(Nest nest, Stage last) {

@@ -5,6 +5,7 @@ import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Pairs each case with the rows of a table that could match it: a hash join. Once pairing has
@@ -65,10 +66,6 @@ final class Probe implements Stage {
     if (table.size() == 0) {
       return;
     }
-    if (keys.isEmpty() && batch.size() == 1 && pairs == 0 && scope.isOutermost()) {
-      scanAll(batch);
-      return;
-    }
     keys.forEach(key -> key.evaluate(batch));
     if (keySplitting != null && select(Batch.ALL_ROWS, batch.size(), false) > 0) {
       keySplitting.push(batch);
@@ -77,13 +74,35 @@ final class Probe implements Stage {
     }
   }
 
-  /** A join's first table meets a single case once, and needs no index. */
-  private void scanAll(Batch batch) {
-    pairs = table.size();
-    for (int row = 0; row < table.size(); row++) {
-      pairing.add(batch, 0, row);
+  /**
+   * Before a self-join: whether a row of the first table can match any row of its bucket. Testing
+   * each bucket's summary against itself costs less than looking all those rows up.
+   */
+  IntPredicate rowsThatMayMatch(Table first) {
+    makeIndex();
+    summaries = new ZoneFilter(scope, path);
+    Node test = summaries.testWithin(first);
+    index.summarise(table, summaries);
+    boolean[] admitted = new boolean[index.bucketCount()];
+    Batch anyCases = new Batch();
+    for (int start = 0; start < admitted.length; start += Batch.CAPACITY) {
+      anyCases.setSize(Math.min(Batch.CAPACITY, admitted.length - start));
+      for (int i = 0; i < anyCases.size(); i++) {
+        buckets[i] = start + i;
+      }
+      long[] passes = summaries.admits(test, anyCases, buckets);
+      for (int i = 0; i < anyCases.size(); i++) {
+        admitted[start + i] = passes[i] != 0;
+      }
     }
-    pairing.flush(batch);
+    return row -> admitted[index.bucketOf(row)];
+  }
+
+  private void makeIndex() {
+    if (index == null) {
+      index = new HashIndex(table, path.hashedSides());
+      probesOfBucket = new byte[index.bucketCount()];
+    }
   }
 
   /** Selects those of the rows whose keys are all single, or else the others. */
@@ -109,10 +128,7 @@ final class Probe implements Stage {
       nest.giveUp(batch, selected, select(rows, rowCount, false), keys);
       select(rows, rowCount, true);
     }
-    if (index == null) {
-      index = new HashIndex(table, path.hashedSides());
-      probesOfBucket = new byte[index.bucketCount()];
-    }
+    makeIndex();
     index.find(keys, selected, count, buckets);
     count = dropAbsent(count);
     if (count > 0 && isWorthSummaries(batch)) {

@@ -55,6 +55,15 @@ final class Scope {
     return new Scope(context, level + 1, slots).adding(names);
   }
 
+  /** This scope, in which other names stand for the same as these. */
+  Scope withAliases(List<BoundName> aliases, List<BoundName> names) {
+    Scope aliased = new Scope(context, level, slots);
+    for (int i = 0; i < names.size(); i++) {
+      aliased.slots.put(aliases.get(i), slots.get(names.get(i)));
+    }
+    return aliased;
+  }
+
   private Scope adding(Collection<BoundName> names) {
     for (BoundName name : names) {
       slots.put(

@@ -63,6 +63,10 @@ final class Table {
     return names.getLast();
   }
 
+  List<BoundName> names() {
+    return names;
+  }
+
   int size() {
     return size;
   }
@@ -98,6 +102,10 @@ final class Table {
     size = other.size;
     met = other.met;
     singleValued = other.singleValued;
+  }
+
+  boolean sharesRowsWith(Table other) {
+    return columns[0] == other.columns[0];
   }
 
   /** Whether the condition was true throughout each row as it was added. */

@@ -1,10 +1,8 @@
 package io.cutcheck.detect.join.scan;
 
-import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.ScalarOperator;
 import io.cutcheck.detect.join.algebra.Scalars;
-import io.cutcheck.detect.join.algebra.StateTerm;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
 import io.cutcheck.detect.join.interval.OperatorNode;
@@ -55,8 +53,8 @@ final class ZoneFilter {
 
   private final Scope outer;
   private final Table table;
-  private final List<BoundName> unknown;
-  private final Map<Scalar, Summary> summaries = new LinkedHashMap<>();
+  private final AccessPath path;
+  private final Map<Object, Summary> summaries = new LinkedHashMap<>();
   private final Node test;
   private final int cost;
   private int[] zones;
@@ -65,9 +63,17 @@ final class ZoneFilter {
   ZoneFilter(Scope outer, AccessPath path) {
     this.outer = outer;
     this.table = path.table();
-    this.unknown = path.unknownNames();
-    this.test = compile(Scalars.and(path.zoneTests()));
+    this.path = path;
+    this.test = compile(Scalars.and(path.zoneTests()), null);
     this.cost = Scope.costOf(Scalars.and(path.zoneTests()));
+  }
+
+  /**
+   * For a self-join: a test that knows of each case only that it is a row of the same zone. Ask for
+   * it before any zone is added.
+   */
+  Node testWithin(Table cases) {
+    return compile(Scalars.and(path.zoneTests()), cases);
   }
 
   /** Adds so many zones with no rows, and returns the number of the first. */
@@ -96,44 +102,59 @@ final class ZoneFilter {
 
   /** For each case: 0 if no row of its zone can meet the conditions, and otherwise 1. */
   long[] admits(Batch cases, int[] zoneOfCase) {
-    outer.context.meter.charge(Filter.STEPS_PER_BATCH + (long) cost * cases.size());
-    zones = zoneOfCase;
-    test.evaluate(cases);
-    return test.high;
+    return admits(test, cases, zoneOfCase);
   }
 
-  private Node compile(Scalar scalar) {
-    if (JoinOrder.isKnown(scalar, unknown)) {
+  long[] admits(Node tested, Batch cases, int[] zoneOfCase) {
+    outer.context.meter.charge(Filter.STEPS_PER_BATCH + (long) cost * cases.size());
+    zones = zoneOfCase;
+    tested.evaluate(cases);
+    return tested.high;
+  }
+
+  /** {@code cases} is the table whose rows the cases are, or null if each case is known. */
+  private Node compile(Scalar scalar, Table cases) {
+    if (cases == null
+        ? JoinOrder.isKnown(scalar, path.unknownNames())
+        : Scalars.freeNames(scalar).isEmpty()) {
       return outer.compile(scalar);
     }
     if (table.determines(scalar)) {
-      return summaries.computeIfAbsent(scalar, _ -> new Summary(table.scope.compile(scalar)));
+      return summaryOf(scalar, table);
+    }
+    if (cases != null && cases.determines(scalar)) {
+      return summaryOf(scalar, cases);
     }
     return switch (scalar) {
       case Scalar.Apply apply ->
-          new OperatorNode(apply.operator(), apply.operands().stream().map(this::compile).toList());
-      case Scalar.HappensBefore(StateTerm earlier, StateTerm later) -> before(earlier, later);
+          new OperatorNode(
+              apply.operator(), apply.operands().stream().map(it -> compile(it, cases)).toList());
+      case Scalar.HappensBefore it -> before(it, cases);
       case Scalar.OfEntry entry when entry.presence() || entry.map().type() == ValueType.BOOLEAN ->
           Node.fixed(0, 1);
       default -> Node.fixed(Long.MIN_VALUE, Long.MAX_VALUE);
     };
   }
 
+  private Summary summaryOf(Scalar scalar, Table owner) {
+    Scope scope = table.scope.withAliases(owner.names(), table.names());
+    return summaries.computeIfAbsent(
+        owner.shapeOf(scalar), _ -> new Summary(scope.compile(scalar)));
+  }
+
   /** False unless their ranks are in order, and then true if the timeline parts the two. */
-  private Node before(StateTerm earlier, StateTerm later) {
-    Node apart =
-        less(
-            new Scalar.OfPosition(earlier, Scalar.Position.LAST_TICK),
-            new Scalar.OfPosition(later, Scalar.Position.FIRST_TICK));
-    Node inOrder =
-        less(
-            new Scalar.OfPosition(earlier, Scalar.Position.RANK),
-            new Scalar.OfPosition(later, Scalar.Position.RANK));
+  private Node before(Scalar.HappensBefore it, Table cases) {
+    Node apart = compile(less(it, Scalar.Position.LAST_TICK, Scalar.Position.FIRST_TICK), cases);
+    Node inOrder = compile(less(it, Scalar.Position.RANK, Scalar.Position.RANK), cases);
     Node ifInOrder = new OperatorNode(ScalarOperator.OR, List.of(apart, Node.fixed(0, 1)));
     return new OperatorNode(ScalarOperator.AND, List.of(inOrder, ifInOrder));
   }
 
-  private Node less(Scalar left, Scalar right) {
-    return compile(Scalars.apply(ScalarOperator.LESS, left, right));
+  private static Scalar less(
+      Scalar.HappensBefore it, Scalar.Position first, Scalar.Position second) {
+    return Scalars.apply(
+        ScalarOperator.LESS,
+        new Scalar.OfPosition(it.earlier(), first),
+        new Scalar.OfPosition(it.later(), second));
   }
 }
