@@ -7,7 +7,7 @@ import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -77,42 +77,20 @@ public final class RunColumns {
     List<IntArrayList> divided = new ArrayList<>();
     for (IntArrayList group : groups) {
       meter.charge(10 + 4L * group.size());
-      int[] messages = group.elements();
-      IntArrayList sizes = new IntArrayList();
-      int[] parts = partsOf(messages, group.size(), attribute, sizes);
-      int[][] members = sizes.intStream().mapToObj(int[]::new).toArray(int[][]::new);
-      distribute(messages, parts, members, sizes.elements());
-      for (int[] alike : members) {
-        divided.add(IntArrayList.wrap(alike));
+      // With room to spare, a few values seldom collide.
+      var byValue = new Long2ObjectOpenHashMap<IntArrayList>(Math.min(group.size(), 256));
+      for (int i = 0; i < group.size(); i++) {
+        int message = group.getInt(i);
+        long value = attribute.applyAsLong(message);
+        IntArrayList alike = byValue.get(value);
+        if (alike == null) {
+          byValue.put(value, alike = new IntArrayList(2));
+          divided.add(alike);
+        }
+        alike.add(message);
       }
     }
     return divided;
-  }
-
-  /** Numbers the messages' values in order of arrival, and counts how many have each. */
-  private static int[] partsOf(
-      int[] messages, int count, IntToLongFunction attribute, IntArrayList sizes) {
-    // With room to spare, a few values seldom collide.
-    var numbers = new Long2IntOpenHashMap(Math.min(count, 256));
-    numbers.defaultReturnValue(-1);
-    int[] parts = new int[count];
-    for (int i = 0; i < count; i++) {
-      long value = attribute.applyAsLong(messages[i]);
-      int part = numbers.get(value);
-      if (part < 0) {
-        numbers.put(value, part = sizes.size());
-        sizes.add(0);
-      }
-      parts[i] = part;
-      sizes.elements()[part]++;
-    }
-    return parts;
-  }
-
-  private static void distribute(int[] messages, int[] parts, int[][] members, int[] left) {
-    for (int i = parts.length - 1; i >= 0; i--) {
-      members[parts[i]][--left[parts[i]]] = messages[i];
-    }
   }
 
   /** A variable that the run lacks is null. */

@@ -4,6 +4,7 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /**
  * One window for each state of a process, in which the others are held only by the messages that
@@ -13,58 +14,41 @@ public final class DirectWindows implements Windows {
   private final Run run;
   private final int pivot;
 
-  /** Each has a receive in its high half, and the pivot's last state that it needs in the low. */
-  private final long[] receives;
+  // By process, some of its states in the high halves and states of the pivot in the low. Both
+  // rise.
+  /** A receive, and the pivot's last state that it needs. */
+  private final LongArrayList[] receives;
 
-  /** Each has a send in its high half, and the pivot's first state that needs it in the low. */
-  private long[] sends;
-
-  private int lastPlace;
+  /** A send, and the pivot's first state that needs it. */
+  private final LongArrayList[] sends;
 
   public DirectWindows(Run run, int pivot, Meter meter) {
     this.run = run;
     this.pivot = pivot;
-    int first = run.first(pivot);
-    LongArrayList links = new LongArrayList();
-    for (int message = run.firstSent(first), end = run.firstSent(run.first(pivot + 1));
-        message < end;
-        message++) {
-      if (run.receive(message) != Run.LOST) {
-        links.add((long) run.receive(message) << 32 | run.send(message) - first + 1);
-      }
-    }
-    meter.charge(10L * (links.size() + run.length(pivot)));
-    receives = sorted(links, true);
-  }
-
-  private long[] sends() {
-    if (sends == null) {
-      LongArrayList links = new LongArrayList();
-      for (int state = 1, event = run.first(pivot); state < size(); state++, event++) {
-        for (int slot = run.firstReceipts()[event]; slot < run.firstReceipts()[event + 1]; slot++) {
-          links.add((long) run.sendsReceived()[slot] << 32 | state);
+    this.receives =
+        Stream.generate(LongArrayList::new).limit(run.processes()).toArray(LongArrayList[]::new);
+    this.sends =
+        Stream.generate(LongArrayList::new).limit(run.processes()).toArray(LongArrayList[]::new);
+    for (int state = 1, event = run.first(pivot); state < size(); state++, event++) {
+      meter.charge(10L * (1 + run.firstSent(event + 1) - run.firstSent(event)));
+      for (int message = run.firstSent(event); message < run.firstSent(event + 1); message++) {
+        if (run.receive(message) != Run.LOST) {
+          LongArrayList links = receives[run.destination(message)];
+          long link = (long) run.number(run.receive(message)) << 32;
+          while (!links.isEmpty() && links.topLong() > link) {
+            links.popLong();
+          }
+          links.add(link | state);
         }
       }
-      sends = sorted(links, false);
-    }
-    return sends;
-  }
-
-  /**
-   * An event also needs all that earlier ones of its process need, and is needed with later ones.
-   */
-  private long[] sorted(LongArrayList links, boolean forward) {
-    long[] sorted = links.toLongArray();
-    Arrays.sort(sorted);
-    for (int step = 1; step < sorted.length; step++) {
-      int here = forward ? step : sorted.length - 1 - step;
-      long neighbour = sorted[forward ? here - 1 : here + 1];
-      boolean isStronger = forward == (int) neighbour > (int) sorted[here];
-      if (isStronger && run.processOf(event(neighbour)) == run.processOf(event(sorted[here]))) {
-        sorted[here] = sorted[here] >>> 32 << 32 | (int) neighbour;
+      for (int slot = run.firstReceipts()[event]; slot < run.firstReceipts()[event + 1]; slot++) {
+        LongArrayList links = sends[run.processOf(run.sendsReceived()[slot])];
+        long link = (long) run.number(run.sendsReceived()[slot]) << 32;
+        if (links.isEmpty() || links.topLong() < link) {
+          links.add(link | state);
+        }
       }
     }
-    return sorted;
   }
 
   @Override
@@ -77,36 +61,21 @@ public final class DirectWindows implements Windows {
     if (process == pivot || state > run.length(process)) {
       return process == pivot ? Math.min(state, size()) : size();
     }
-    int last = firstFrom(run.first(process) + state, receives) - 1;
-    return last >= 0 && event(receives[last]) >= run.first(process) ? (int) receives[last] : 0;
+    int last = firstFrom(state + 1, receives[process]) - 1;
+    return last < 0 ? 0 : (int) receives[process].getLong(last);
   }
 
   @Override
   public int mustReach(int process, int state) {
-    if (process == pivot || state > run.length(process)) {
-      return process == pivot ? Math.min(state, size()) : size();
+    if (process == pivot) {
+      return Math.min(state, size());
     }
-    int next = firstFrom(run.first(process) + state - 1, sends());
-    return next < sends.length && event(sends[next]) < run.first(process + 1)
-        ? (int) sends[next]
-        : size();
+    int next = firstFrom(state, sends[process]);
+    return next == sends[process].size() ? size() : (int) sends[process].getLong(next);
   }
 
-  /** The first link of this event or a later one. Events are mostly asked about in order. */
-  private int firstFrom(int event, long[] links) {
-    int place = Math.min(lastPlace, links.length);
-    for (int steps = 0; steps < 4 && place < links.length && event(links[place]) < event; steps++) {
-      place++;
-    }
-    if (place > 0 && event(links[place - 1]) >= event
-        || place < links.length && event(links[place]) < event) {
-      // No link has state 0, so the key is never found.
-      place = -Arrays.binarySearch(links, (long) event << 32) - 1;
-    }
-    return lastPlace = place;
-  }
-
-  private static int event(long link) {
-    return (int) (link >>> 32);
+  /** No link has the pivot's state 0, so the key is never found. */
+  private static int firstFrom(int state, LongArrayList links) {
+    return -Arrays.binarySearch(links.elements(), 0, links.size(), (long) state << 32) - 1;
   }
 }

@@ -23,9 +23,9 @@ public final class EventWeightsBuilder {
   private long[] dense;
 
   /** Without the array: what has been added, which may have an event twice. */
-  private final IntArrayList events = new IntArrayList();
+  private IntArrayList events = new IntArrayList();
 
-  private final LongArrayList amounts = new LongArrayList();
+  private LongArrayList amounts = new LongArrayList();
   private boolean ascending = true;
   private long constant;
 
@@ -94,12 +94,35 @@ public final class EventWeightsBuilder {
       }
     } else if (linear.term() instanceof Traffic(int[] messages, long[] weights, _, _)) {
       meter.charge(6L * messages.length);
+      if (dense == null && messages.length > run.events() / DENSE) {
+        spread();
+      }
+      if (dense != null) {
+        addDensely(messages, weights, factor);
+        return;
+      }
       for (int i = 0; i < messages.length; i++) {
         long amount = Math.multiplyExact(factor, weights[i]);
         add(run.send(messages[i]), amount);
         if (run.receive(messages[i]) != Run.LOST) {
           add(run.receive(messages[i]), Math.negateExact(amount));
         }
+      }
+    }
+  }
+
+  /**
+   * Receives are scattered all over the array, so the loop is kept short enough for misses to
+   * overlap.
+   */
+  private void addDensely(int[] messages, long[] weights, long factor) {
+    for (int i = 0; i < messages.length; i++) {
+      long amount = Math.multiplyExact(factor, weights[i]);
+      int send = run.send(messages[i]);
+      int receive = run.receive(messages[i]);
+      dense[send] = Math.addExact(dense[send], amount);
+      if (receive != Run.LOST) {
+        dense[receive] = Math.subtractExact(dense[receive], amount);
       }
     }
   }
@@ -128,12 +151,18 @@ public final class EventWeightsBuilder {
   private void collect() {
     if (dense != null) {
       meter.charge(dense.length);
-      for (int event = 0; event < dense.length; event++) {
-        if (dense[event] != 0) {
-          events.add(event);
-          amounts.add(dense[event]);
-        }
+      int count = 0;
+      for (long weight : dense) {
+        count += weight == 0 ? 0 : 1;
       }
+      int[] changing = new int[count + 1];
+      for (int event = 0, at = 0; event < dense.length; event++) {
+        changing[at] = event;
+        dense[at] = dense[event];
+        at += dense[event] == 0 ? 0 : 1;
+      }
+      events = IntArrayList.wrap(changing, count);
+      amounts = LongArrayList.wrap(dense, count);
       return;
     }
     if (!ascending) {

@@ -7,7 +7,7 @@ import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Part;
-import io.cutcheck.verify.term.SmallSupport;
+import io.cutcheck.verify.term.RelevantEvents;
 import io.cutcheck.verify.term.TermBuilder;
 import io.cutcheck.verify.term.WindowBounds;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
  * event, or with it if the staircase falls, the part must be at most that level.
  */
 final class StaircaseCheck {
-  private static final int MOST_PROCESSES = 4096;
 
   private final Int2ObjectMap<List<Staircase>> byProcess = new Int2ObjectOpenHashMap<>();
   private final CutInterval cuts;
@@ -62,10 +61,7 @@ final class StaircaseCheck {
 
   /** A linear part that is never smaller, or the part itself if no staircase bounds it. */
   Part raise(Part part) {
-    int[] support =
-        SmallSupport.of(part.term(), MOST_PROCESSES, meter)
-            .map(SmallSupport::processes)
-            .orElse(new int[0]);
+    int[] support = new RelevantEvents(part.term(), cuts, meter).processes();
     List<Staircase> candidates =
         support.length == 0 ? List.of() : byProcess.getOrDefault(support[0], List.of());
     for (Staircase staircase : candidates) {
