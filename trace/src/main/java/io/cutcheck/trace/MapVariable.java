@@ -177,8 +177,10 @@ public final class MapVariable {
       return;
     }
     KeyIndex index = keyIndex();
+    int holder = -1;
     for (int slot = index.firstOfKey[key], end = index.firstOfKey[key + 1]; slot < end; ) {
-      int holder = process(index.changes[slot]);
+      // The replicas that hold a key are often neighbours, which spares the search.
+      holder = index.changes[slot] < first[holder + 2] ? holder + 1 : process(index.changes[slot]);
       holders.set(holder);
       int next = Arrays.binarySearch(index.changes, slot, end, first[holder + 1]);
       slot = next < 0 ? -next - 1 : next;

@@ -11,6 +11,9 @@ import io.cutcheck.query.Relation;
 import io.cutcheck.query.fit.RunSchema;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -77,14 +80,15 @@ final class ExpressionTranslator {
     if (outerReads.isEmpty()) {
       return plain;
     }
-    Map<List<Term>, T> results = new HashMap<>();
+    Map<LongList, T> results = new HashMap<>();
     return () -> {
-      List<Term> key = new ArrayList<>(outerReads.size());
+      LongList key = new LongArrayList(outerReads.size());
       for (Supplier<Term> read : outerReads) {
-        key.add(read.get());
-        if (!(key.getLast() instanceof Term.Constant)) {
+        if (!(read.get() instanceof Term.Constant(long value))) {
           return plain.get();
         }
+        // Scrambled one to one, since lists of small numbers collide: (1, 31) with (2, 0).
+        key.add(HashCommon.mix(value));
       }
       return results.computeIfAbsent(
           key,
