@@ -89,7 +89,7 @@ final class Loop {
   /** How often the domain has that member at the cut. */
   GroundTerm count(int place) {
     if (groups != null) {
-      return groups.count((int) members.getLong(place));
+      return groups.count(place);
     }
     return name instanceof Name.States it && it.tense() == Name.Tense.EVENT
         ? grounding.states.hasReached(members.getLong(place))
@@ -107,7 +107,7 @@ final class Loop {
       }
       case Name.Messages it -> {
         groups = new MessageGroups(grounding, aggregate, it, own);
-        groups.forEachFirst(this::add);
+        groups.retain(this::add);
       }
       case Name.States it when it.isCurrent() ->
           IntStream.of(it.processes())
@@ -116,7 +116,8 @@ final class Loop {
     }
   }
 
-  private void add(long member) {
+  /** False if its own conjuncts never select it. */
+  private boolean add(long member) {
     variable.member = member;
     GroundTerm meets = grounding.all(Constant.ONE, ownTests);
     if (meets.max() != 0) {
@@ -124,6 +125,7 @@ final class Loop {
       members.add(member);
       selected.add(meets);
     }
+    return meets.max() != 0;
   }
 
   /**

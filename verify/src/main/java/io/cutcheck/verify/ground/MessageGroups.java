@@ -15,14 +15,11 @@ import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.sums.EventWeightsBuilder;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
@@ -34,6 +31,7 @@ final class MessageGroups {
   private final Grounding grounding;
   private final Run run;
   private final Name.Messages name;
+  private final LoopVariable variable;
   private final Set<JoinFormula> dividers = new HashSet<>();
 
   /** How often each message counts. */
@@ -42,8 +40,7 @@ final class MessageGroups {
   /** Null while all messages are one group. */
   private List<IntArrayList> groups;
 
-  private final Int2ObjectMap<IntArrayList> byFirst = new Int2ObjectOpenHashMap<>();
-  private final Int2ObjectMap<GroundTerm> counts = new Int2ObjectOpenHashMap<>();
+  private GroundTerm[] counts;
 
   /** Each of the name's own conjuncts drops whole groups before they are divided any further. */
   MessageGroups(
@@ -51,9 +48,9 @@ final class MessageGroups {
     this.grounding = grounding;
     this.run = grounding.columns.run();
     this.name = name;
+    this.variable = grounding.variable(name);
     boolean weighs = weighs(aggregate, name);
     this.weight = weighs ? ((Attribute) aggregate.value()).function() : _ -> 1;
-    LoopVariable variable = grounding.variable(name);
     for (JoinFormula conjunct : own) {
       List<JoinFormula> reads = FreeNames.reads(name, Stream.of(conjunct));
       if (reads.stream().anyMatch(it -> attribute(it) == JoinFormula.ITSELF)) {
@@ -61,12 +58,7 @@ final class MessageGroups {
       }
       reads.forEach(this::divideBy);
       Template test = grounding.compile(conjunct, Set.of(name));
-      groups = new ArrayList<>(groups);
-      groups.removeIf(
-          group -> {
-            variable.member = group.getInt(0);
-            return test.term().max() == 0;
-          });
+      retain(message -> valueFor(test, message).max() != 0);
     }
     List<JoinFormula> seeing = weighs ? aggregate.members().conjuncts() : aggregate.operands();
     FreeNames.reads(name, seeing.stream()).forEach(this::divideBy);
@@ -89,8 +81,17 @@ final class MessageGroups {
           path.source() == StatePath.Source.SENDER
               ? message -> run.processOf(run.send(message))
               : run::destination;
+      case JoinFormula.Read it when !it.isEntry() -> {
+        Template value = grounding.compile(it, Set.of(name));
+        yield message -> valueFor(value, message).min();
+      }
       default -> JoinFormula.ITSELF;
     };
+  }
+
+  private GroundTerm valueFor(Template template, int message) {
+    variable.member = message;
+    return template.term();
   }
 
   private void divideBy(JoinFormula read) {
@@ -108,18 +109,18 @@ final class MessageGroups {
     return groups != null ? groups : List.of(grounding.columns.allMessages());
   }
 
-  void forEachFirst(IntConsumer action) {
-    for (IntArrayList group : list()) {
-      if (!group.isEmpty()) {
-        byFirst.put(group.getInt(0), group);
-        action.accept(group.getInt(0));
-      }
-    }
+  /** Keeps the groups whose first message passes the test, which is asked in their order. */
+  void retain(IntPredicate test) {
+    groups = list().stream().filter(it -> !it.isEmpty() && test.test(it.getInt(0))).toList();
+    counts = new GroundTerm[groups.size()];
   }
 
-  /** The weight of those of the group that are in flight, sent or received. */
-  GroundTerm count(int first) {
-    return counts.computeIfAbsent(first, _ -> count(byFirst.get(first)));
+  /** The weight of those of the group at this place that are in flight, sent or received. */
+  GroundTerm count(int place) {
+    if (counts[place] == null) {
+      counts[place] = count(groups.get(place));
+    }
+    return counts[place];
   }
 
   private GroundTerm count(IntArrayList group) {

@@ -5,6 +5,8 @@ import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HexFormat;
 import java.util.stream.IntStream;
 
@@ -14,6 +16,7 @@ import java.util.stream.IntStream;
  */
 public final class RunDigest {
   private final Run run;
+  private final Long2LongMap hashOfCode = new Long2LongOpenHashMap();
   private long hash;
 
   private RunDigest(Run run) {
@@ -69,7 +72,10 @@ public final class RunDigest {
 
   /** The code of a string may depend on how the logs were read, so its text is taken. */
   private void addValue(ValueType type, long value) {
-    add(type == ValueType.STRING ? run.text(value).hashCode() : value);
+    add(
+        type == ValueType.STRING
+            ? hashOfCode.computeIfAbsent(value, (long code) -> run.text(code).hashCode())
+            : value);
   }
 
   private void add(long first, long second) {
