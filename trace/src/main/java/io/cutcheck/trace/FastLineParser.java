@@ -212,15 +212,21 @@ final class FastLineParser {
   /** Takes a sign, and up to 18 digits, which can't overflow. */
   private int longInteger(byte[] line, int from) {
     int first = line[from] == '-' ? from + 1 : from;
-    int end = first;
+    int end = digits(line, first);
+    number = first == from ? number : -number;
+    return end == first || end - first > 18 || line[first] == '0' && end - first > 1 ? STUCK : end;
+  }
+
+  private int digits(byte[] line, int from) {
+    int end = from;
     long value = 0;
     for (int count = 8; count == 8; end += count) {
       long word = ByteWords.word(line, end);
       count = ByteWords.leadingDigits(word);
       value = count == 0 ? value : value * POWERS_OF_TEN[count] + ByteWords.decimal(word, count);
     }
-    number = first == from ? value : -value;
-    return end == first || end - first > 18 || line[first] == '0' && end - first > 1 ? STUCK : end;
+    number = value;
+    return end;
   }
 
   private int truth(byte[] line, int from) {
@@ -235,8 +241,18 @@ final class FastLineParser {
   private int timestamp(byte[] line, int lineStart, int from) {
     int end = integer(line, from);
     if (end != STUCK && line[end] != '.' && (line[end] | ' ') != 'e') {
-      partial.timestamps.add(partial.event(), number);
+      partial.timestamps.add(partial.event(), number, 0);
       return end;
+    }
+    if (end != STUCK && line[end] == '.' && line[from] != '-') {
+      long floor = number;
+      int last = digits(line, end + 1);
+      int places = last - end - 1;
+      if (places > 0 && places <= Timestamps.PLACES && (line[last] | ' ') != 'e') {
+        partial.timestamps.add(
+            partial.event(), floor, number * Math.powExact(10L, Timestamps.PLACES - places));
+        return last;
+      }
     }
     if (JsonCursor.isSpace(line[from])) {
       return STUCK;

@@ -43,6 +43,15 @@ public final class Field {
     return entry < 0 ? 0 : values.get(entry);
   }
 
+  /** No {@link #value} lies outside these two. */
+  public long least() {
+    return values.least;
+  }
+
+  public long greatest() {
+    return values.greatest;
+  }
+
   /** Whether the message carries the field. */
   public boolean isOn(int message) {
     return messages.rankOf(message) >= 0;

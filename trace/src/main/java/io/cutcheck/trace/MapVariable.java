@@ -132,6 +132,15 @@ public final class MapVariable {
     return values.get(change);
   }
 
+  /** No {@link #value} lies outside these two. */
+  public long least() {
+    return values.least;
+  }
+
+  public long greatest() {
+    return values.greatest;
+  }
+
   public boolean isRemoval(int change) {
     return changedKeys[change] < 0;
   }

@@ -5,7 +5,8 @@ package io.cutcheck.trace;
  * two, or none, so that no offset spans two words and reading one takes no branch.
  */
 final class PackedLongs {
-  private final long base;
+  final long least;
+  final long greatest;
   private final long mask;
   private final int logOfBits;
   private final int logOfPerWord;
@@ -17,7 +18,8 @@ final class PackedLongs {
    */
   PackedLongs(int size, long least, long greatest) {
     int bits = least >= greatest ? 0 : Long.SIZE - Long.numberOfLeadingZeros(greatest - least);
-    base = least;
+    this.least = least;
+    this.greatest = greatest;
     logOfBits = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(bits, 1) - 1);
     logOfPerWord = bits == 0 ? Integer.SIZE - 1 : 6 - logOfBits;
     mask = bits == 0 ? 0 : -1L >>> -bits;
@@ -25,12 +27,12 @@ final class PackedLongs {
   }
 
   void set(int index, long value) {
-    words[index >>> logOfPerWord] |= value - base << (index << logOfBits);
+    words[index >>> logOfPerWord] |= value - least << (index << logOfBits);
   }
 
   /** A shift takes its distance modulo 64, which is the place within the word. */
   long get(int index) {
-    return base + (words[index >>> logOfPerWord] >>> (index << logOfBits) & mask);
+    return least + (words[index >>> logOfPerWord] >>> (index << logOfBits) & mask);
   }
 
   long memoryBytes() {

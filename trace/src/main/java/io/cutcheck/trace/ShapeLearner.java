@@ -81,10 +81,10 @@ final class ShapeLearner {
     while (step != null && (step.length != length || step.value != meaning.value())) {
       step = ShapeStep.find(step.alternative, line, position);
     }
-    if (step == null && placeCount < MOST_PLACES && alternatives() < MOST_ALTERNATIVES) {
+    if (step == null && placeCount < MOST_PLACES && place.size < MOST_ALTERNATIVES) {
       ShapeStep.Place next = meaning.value() == ShapeStep.END_OF_EVENT ? start : placeFor(state);
       step = new ShapeStep(line, position, length, meaning, next);
-      append(step);
+      place.add(step);
     }
     place = step == null ? null : step.next;
     position += length;
@@ -100,25 +100,5 @@ final class ShapeLearner {
       }
     }
     return known;
-  }
-
-  private int alternatives() {
-    int count = 0;
-    for (ShapeStep step = place.first; step != null; step = step.alternative) {
-      count++;
-    }
-    return count;
-  }
-
-  private void append(ShapeStep step) {
-    if (place.first == null) {
-      place.first = step;
-      return;
-    }
-    ShapeStep last = place.first;
-    while (last.alternative != null) {
-      last = last.alternative;
-    }
-    last.alternative = step;
   }
 }

@@ -32,6 +32,13 @@ final class ShapeStep {
   /** A place between two steps. */
   static final class Place {
     ShapeStep first;
+    int size;
+
+    void add(ShapeStep step) {
+      step.alternative = first;
+      first = step;
+      size++;
+    }
 
     /** Makes one of this place's steps the first to be tried. */
     void promote(ShapeStep step) {

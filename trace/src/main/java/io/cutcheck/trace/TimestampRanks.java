@@ -2,7 +2,6 @@ package io.cutcheck.trace;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 
 /**
  * Numbers a run's different timestamps from 1, in ascending order, so that they compare as ints.
@@ -22,15 +21,8 @@ public final class TimestampRanks {
   TimestampRanks(Trace trace) {
     Timestamps times = trace.timestamps();
     own = new int[trace.events().count()];
-    long least = Long.MAX_VALUE;
-    long greatest = Long.MIN_VALUE;
-    for (int event = 0; event < own.length; event++) {
-      if (times.has(event)) {
-        least = Math.min(least, times.floorOf(event));
-        greatest = Math.max(greatest, times.floorOf(event));
-      }
-    }
-    long width = greatest - least;
+    long least = times.least();
+    long width = times.greatest() - least;
     boolean dense = width >= 0 && width < (long) MOST_VALUES_PER_EVENT * own.length;
     if (times.any() && times.allIntegers() && dense) {
       rankByCounting(times, least, (int) width + 1);
@@ -61,21 +53,20 @@ public final class TimestampRanks {
   }
 
   private void rankByCounting(Timestamps times, long least, int width) {
-    int[] byTime = new int[width];
-    Arrays.fill(byTime, -1);
+    int[] byTime = new int[width + 1]; // from 1, and 0 for no timestamp
     for (int event = 0; event < own.length; event++) {
-      if (times.has(event)) {
-        byTime[(int) (times.floorOf(event) - least)] = event;
-      }
+      own[event] = times.has(event) ? (int) (times.floorOf(event) - least) + 1 : 0;
+      byTime[own[event]] = event + 1;
     }
-    for (int time = 0; time < width; time++) {
-      if (byTime[time] >= 0) {
-        examples.add(byTime[time]);
+    byTime[0] = 0;
+    for (int time = 1; time <= width; time++) {
+      if (byTime[time] > 0) {
+        examples.add(byTime[time] - 1);
         byTime[time] = examples.size();
       }
     }
     for (int event = 0; event < own.length; event++) {
-      own[event] = times.has(event) ? byTime[(int) (times.floorOf(event) - least)] : 0;
+      own[event] = byTime[own[event]];
     }
   }
 

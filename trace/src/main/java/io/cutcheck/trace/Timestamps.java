@@ -26,7 +26,9 @@ public final class Timestamps {
   record Oddities(int beyond64Bits, int fractional, int incomparable) {}
 
   private final Events events;
-  private final BitSet own;
+
+  /** A bit for each event that has a timestamp. */
+  private final long[] own;
 
   /** By event, the floor of its process's last timestamp so far. */
   private final PackedLongs floors;
@@ -42,7 +44,7 @@ public final class Timestamps {
 
   Timestamps(
       Events events,
-      BitSet own,
+      long[] own,
       PackedLongs floors,
       PackedLongs fractions,
       Map<Integer, BigDecimal> oversized,
@@ -54,21 +56,31 @@ public final class Timestamps {
     this.oversized = oversized;
     this.oddities = oddities;
     this.firstTimed = new int[events.processCount()];
-    for (int process = 0, next = own.nextSetBit(0); process < firstTimed.length; process++) {
+    BitSet timed = BitSet.valueOf(own);
+    for (int process = 0, next = timed.nextSetBit(0); process < firstTimed.length; process++) {
       int start = events.first(process);
-      next = next >= 0 && next < start ? own.nextSetBit(start) : next;
+      next = next >= 0 && next < start ? timed.nextSetBit(start) : next;
       firstTimed[process] = next < 0 ? Integer.MAX_VALUE : next - start + 1;
     }
   }
 
   /** Whether any event has a {@code ts}. */
   public boolean any() {
-    return !own.isEmpty();
+    return least() <= greatest();
+  }
+
+  /** The least {@code ts} of the run, rounded down. */
+  public long least() {
+    return floors.least;
+  }
+
+  public long greatest() {
+    return floors.greatest;
   }
 
   /** Whether the event has a {@code ts} of its own. */
   public boolean has(int event) {
-    return own.get(event);
+    return event < events.count() && (own[event >>> 6] >>> event & 1) != 0;
   }
 
   /** The last {@code ts} of the process up to this state, rounded down, or 0. */
@@ -156,7 +168,7 @@ public final class Timestamps {
   }
 
   long memoryBytes() {
-    return own.length() / 8
+    return 8L * own.length
         + floors.memoryBytes()
         + fractions.memoryBytes()
         + (long) MemoryAccount.OVERSIZED_TIMESTAMP * oversized.size();

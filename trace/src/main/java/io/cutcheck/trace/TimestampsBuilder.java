@@ -1,7 +1,6 @@
 package io.cutcheck.trace;
 
 import java.math.BigDecimal;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,16 +24,18 @@ final class TimestampsBuilder {
     this.fractions = new ColumnBuilder(part, "fractions of ts", ValueType.INTEGER);
   }
 
-  void add(int event, long integer) {
-    floors.add(event, integer);
+  /** The fraction is in units of 1 / {@link Timestamps#ONE}. */
+  void add(int event, long floor, long fraction) {
+    floors.add(event, floor);
+    if (fraction != 0) {
+      part.memory.spend(MemoryAccount.VALUE);
+      fractions.add(event, fraction);
+      fractional = fractional < 0 ? event : fractional;
+    }
   }
 
   void add(int event, DecimalNumber number) {
-    add(event, number.floor());
-    if (number.fraction() != 0) {
-      part.memory.spend(MemoryAccount.VALUE);
-      fractions.add(event, number.fraction());
-    }
+    add(event, number.floor(), number.fraction());
     if (number.whole() != null) {
       part.memory.spend(MemoryAccount.OVERSIZED_TIMESTAMP + number.whole().precision());
       oversized.put(event, number.whole());
@@ -61,7 +62,7 @@ final class TimestampsBuilder {
             firstOf(pieces, it -> it.beyond64Bits),
             firstOf(pieces, it -> it.fractional),
             firstOf(pieces, it -> it.incomparable));
-    return new Timestamps(events, BitSet.valueOf(own), floors, fractions, oversized, oddities);
+    return new Timestamps(events, own, floors, fractions, oversized, oddities);
   }
 
   private static int firstOf(

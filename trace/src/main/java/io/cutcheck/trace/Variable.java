@@ -62,6 +62,15 @@ public final class Variable {
     return last < 0 ? 0 : values.get(last);
   }
 
+  /** No value lies outside these two. The 0 before a first assignment is no value. */
+  public long least() {
+    return values.least;
+  }
+
+  public long greatest() {
+    return values.greatest;
+  }
+
   int size() {
     return states.length;
   }

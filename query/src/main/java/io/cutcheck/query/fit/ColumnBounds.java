@@ -1,111 +1,120 @@
 package io.cutcheck.query.fit;
 
+import static io.cutcheck.query.fit.ScopedName.OPEN;
+
+import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
+import io.cutcheck.trace.Timestamps;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
 /**
- * The least and greatest value of each column of a run, found on first use. What the run lacks is
- * 0. A process, message or key may be {@link ScopedName#OPEN}, which means all of them.
+ * The least and greatest value of each column of a run, with the 0 of where it is unset. What the
+ * run lacks is 0. A process or message may be {@link ScopedName#OPEN}, which means all of them.
  */
 final class ColumnBounds {
   private static final ValueBounds ZERO = ValueBounds.of(0);
 
-  private record ByProcess(ValueBounds overall, ValueBounds[] each) {}
-
   private final Trace trace;
-  private final Map<Object, ByProcess> ofProcesses = new ConcurrentHashMap<>();
-  private final Map<Object, ValueBounds> ofRun = new ConcurrentHashMap<>();
+
+  /** For a column, by process, what has been scanned. Threads that race only scan twice. */
+  private final Map<Object, ValueBounds[]> scanned = new ConcurrentHashMap<>();
 
   ColumnBounds(Trace trace) {
     this.trace = trace;
   }
 
-  ValueBounds ofVariable(String name, int process) {
-    Variable variable = trace.variables().get(name);
-    return variable == null
-        ? ZERO
-        : cached(
-            variable,
-            process,
-            p ->
-                scan(
-                    variable.valueAt(p, 0),
-                    variable.first(p),
-                    variable.first(p + 1),
-                    variable::value));
+  ValueBounds ofVariable(Variable variable, int process) {
+    if (variable == null || process == OPEN) {
+      return variable == null ? ZERO : withZero(variable.least(), variable.greatest());
+    }
+    long initial = variable.valueAt(process, 0);
+    return scan(
+        variable,
+        process,
+        initial,
+        variable.first(process),
+        variable.first(process + 1),
+        variable::value);
   }
 
-  /** The values of a map, with the 0 of an absent key. */
   ValueBounds ofMap(MapVariable map, int process) {
-    return map == null
-        ? ZERO
-        : cached(map, process, p -> scan(0, map.first(p), map.first(p + 1), map::value));
+    if (map == null || process == OPEN) {
+      return map == null ? ZERO : withZero(map.least(), map.greatest());
+    }
+    return scan(map, process, 0, map.first(process), map.first(process + 1), map::value);
   }
 
-  /** The keys of a map, as integers. */
+  /** The keys of a map, as integers. They are kept as if they were a process's after the last. */
   ValueBounds ofKeys(MapVariable map) {
     return map == null
         ? ZERO
-        : ofRun.computeIfAbsent(
-            map, _ -> scan(map.keyInteger(0), 0, map.keyCount(), map::keyInteger));
+        : scan(
+            map,
+            trace.processNames().size(),
+            map.keyInteger(0),
+            0,
+            map.keyCount(),
+            map::keyInteger);
   }
 
   ValueBounds ofTimestamps(int process) {
-    return cached(
-        trace.timestamps(),
-        process,
-        p -> scan(0, 1, trace.events().countOf(p) + 1, s -> trace.timestamps().floorAt(p, s)));
+    Timestamps times = trace.timestamps();
+    return process == OPEN
+        ? withZero(times.least(), times.greatest())
+        : scan(
+            times,
+            process,
+            0,
+            1,
+            trace.events().countOf(process) + 1,
+            state -> times.floorAt(process, state));
   }
 
   ValueBounds ofStateNumbers(int process) {
-    return cached(trace.events(), process, p -> new ValueBounds(0, trace.events().countOf(p)));
+    Events events = trace.events();
+    int processes = events.processCount();
+    return process == OPEN
+        ? scan(events, processes, 0, 0, processes, events::countOf)
+        : new ValueBounds(0, events.countOf(process));
   }
 
   ValueBounds ofDeliveries(int message) {
-    return message == ScopedName.OPEN
+    return message == OPEN
         ? new ValueBounds(0, 1L + trace.messages().firstRedelivery(trace.messages().count()))
         : ValueBounds.of(trace.messages().deliveries(message));
   }
 
-  ValueBounds ofField(String name, int message) {
-    Field field = trace.fields().get(name);
-    if (field == null) {
-      return ZERO;
+  ValueBounds ofField(Field field, int message) {
+    if (field == null || message != OPEN) {
+      return field == null ? ZERO : ValueBounds.of(field.valueOf(message));
     }
-    if (message != ScopedName.OPEN) {
-      return ValueBounds.of(field.valueOf(message));
-    }
-    long some = field.size() < trace.messages().count() ? 0 : field.value(0);
-    return ofRun.computeIfAbsent(field, _ -> scan(some, 0, field.size(), field::value));
+    return withZero(field.least(), field.greatest());
   }
 
-  private ValueBounds cached(Object column, int process, IntFunction<ValueBounds> ofOne) {
-    ByProcess known =
-        ofProcesses.computeIfAbsent(
-            column,
-            _ -> {
-              ValueBounds[] each = new ValueBounds[trace.processNames().size()];
-              Arrays.setAll(each, ofOne);
-              return new ByProcess(Arrays.stream(each).reduce(each[0], ValueBounds::union), each);
-            });
-    return process == ScopedName.OPEN ? known.overall() : known.each()[process];
+  private static ValueBounds withZero(long least, long greatest) {
+    return new ValueBounds(Math.min(least, 0), Math.max(greatest, 0));
   }
 
-  private static ValueBounds scan(long first, int from, int to, IntToLongFunction values) {
-    long low = first;
-    long high = first;
-    for (int at = from; at < to; at++) {
-      long value = values.applyAsLong(at);
-      low = Math.min(low, value);
-      high = Math.max(high, value);
+  private ValueBounds scan(
+      Object column, int process, long first, int from, int to, IntToLongFunction values) {
+    ValueBounds[] known =
+        scanned.computeIfAbsent(column, _ -> new ValueBounds[trace.processNames().size() + 1]);
+    ValueBounds bounds = known[process];
+    if (bounds == null) {
+      long low = first;
+      long high = first;
+      for (int at = from; at < to; at++) {
+        long value = values.applyAsLong(at);
+        low = Math.min(low, value);
+        high = Math.max(high, value);
+      }
+      known[process] = bounds = new ValueBounds(low, high);
     }
-    return new ValueBounds(low, high);
+    return bounds;
   }
 }

@@ -49,7 +49,7 @@ final class ReadBounds {
     int state = state(read.state(), scope);
     Variable variable = trace.variables().get(read.variable());
     return state == OPEN || variable == null
-        ? columns.ofVariable(read.variable(), process)
+        ? columns.ofVariable(variable, process)
         : ValueBounds.of(variable.valueAt(process, state));
   }
 
@@ -74,7 +74,7 @@ final class ReadBounds {
   }
 
   ValueBounds field(Expr.FieldOf read, ScopedName scope) {
-    return columns.ofField(read.field(), scope.find(read.message()).subject);
+    return columns.ofField(trace.fields().get(read.field()), scope.find(read.message()).subject);
   }
 
   ValueBounds envelope(Expr.EnvelopeOf read, ScopedName scope) {
