@@ -48,14 +48,14 @@ Now none may. That took two things.
 
 **The result must repeat.** Sites were numbered in the order in which threads loaded classes, and the number seeded each bug's order of trials. Now all classes are
 initialised first, and the seed is the site's name. Two runs then differed in 1 of 4,877 bugs, probably in whether the stack or the limit ended a recursion. An overflow of
-the stack now counts as the limit, and the next two runs agreed on all 4,912.
+the stack now counts as the limit, and of two later pairs of runs each had the same escapes. Those pairs had different kept claims; in the one that was compared in full, that explains every difference.
 
 **An escape must be cheap to mend.** With `-Dkeep`, the claim that showed the bug is written to `check/src/test/false-claims` with its proof and its logs, read back, and tried on the
 bug again. `mvn verify` replays those files before both copies of the checker. Unlike the number of a round, such a file stays the same false claim when the engine or a generator changes.
 It is not shrunk, since its proof names events by number, but cheap claims are tried first and the files have a few kilobytes.
 
 **After a change to the engine or the checker, run `scripts/plant-checker-bugs SEED` with a seed that is not below, and commit what it changes.** It tries 48 fresh rounds with three
-times the usual effort, and then CI's eight. It also deletes the files whose proofs can no longer be read. That takes 46 minutes of CPU.
+times the usual effort, and then CI's eight. It also deletes the files whose proofs can no longer be read. That takes about 45 minutes of CPU.
 
 | seed | bugs | confirm a false claim, and were caught | escaped, and now are |
 | --- | --- | --- | --- |
@@ -63,12 +63,14 @@ times the usual effort, and then CI's eight. It also deletes the files whose pro
 | 30000 | 4,912 | 936 | 5 |
 | 40000 | 4,912 | 923 | 8 |
 | 50000, beside the last | 4,912 | 914 | 6, of which 3 are the same |
+| 60000, on a partly rewritten checker | 4,713 | 914 | 4 |
+| 70000, beside the last | 4,713 | 914 | 3, of which 1 is the same |
 
 From the second row on, an off-by-one is tried only on the claims at which it changes its comparison's outcome, so that the effort is not spent far from the edge.
 
 ## What it does not show
 
-Escapes fall as claims are kept, but there is no last one. Two campaigns on the same code found 8 and 6, with 3 in common, so at least five more were there to be found. Every bug that was ever
+Escapes fall as claims are kept, but there is no last one. Two campaigns on the same code found 8 and 6, with 3 in common, so about five more, or likely still more, were there to be found. Every bug that was ever
 *seen* to confirm a false claim fails a committed test; that is not every bug that *can*. "No harm seen" is not "harmless": most of those only make the checker slower or weaker, but nobody has
 read them all. And a harmless change can still bring out an escape on CI's rounds. The test then fails every time, until the script has been run.
 
