@@ -6,6 +6,7 @@ import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
+import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Derivation;
@@ -13,15 +14,22 @@ import io.cutcheck.query.proof.Proof;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomLedger;
 import io.cutcheck.testkit.RandomRun;
+import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Finding;
 import io.cutcheck.verify.Verifier;
+import io.cutcheck.verify.column.RunColumns;
+import io.cutcheck.verify.ground.Grounding;
+import io.cutcheck.verify.order.RunClocks;
+import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.term.GroundTerm.Constant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Induction confirms the laws that hold, in time that follows the run, and no others. */
 class InductionTest {
@@ -62,6 +70,47 @@ class InductionTest {
       Question question = Question.adHoc("possibly " + breach).withSkew(ClockSkew.parse(skew));
       assertThat(finding(trace, question, steps, 30_000_000)).isEqualTo(Finding.Level.IN_FULL);
     }
+  }
+
+  /** Each is 0 at every cut, but only since the products of its addends cancel. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum(max(p.x, q.up) + min(p.x, q.up) - p.x - q.up for p, q in pairs(procs))",
+        "sum(p.x * q.x for p, q in pairs(procs)) + sum(p.x * p.x for p in procs)"
+            + " - sum(p.x for p in procs) * sum(p.x for p in procs)",
+        "count(p.a and q.b for p, q in pairs(procs)) + count(p.a or q.b for p, q in pairs(procs))"
+            + " - count(p.a for p, q in pairs(procs)) - count(q.b for p, q in pairs(procs))",
+        "sum(abs(p.x - q.up) - (p.x - q.up if p.x > q.up else q.up - p.x) for p, q in"
+            + " pairs(procs))",
+        "sum((p.x + q.x) // 3 * 3 + (p.x + q.x) % 3 - p.x - q.x for p, q in pairs(procs))",
+        "sum(max(0, count(dst(m) == name(p) for m in sent) - count(dst(m) == name(p) for m in"
+            + " received)) for p in procs) - count(true for m in inflight)",
+        "count(p.a for m in inflight for p in procs if dst(m) == name(p))"
+            + " + count(not p.a for m in inflight for p in procs if dst(m) == name(p))"
+            + " - count(true for m in inflight)"
+      })
+  void anIdentityComesOutAsAConstant(String sum) {
+    Question question = Question.adHoc("possibly " + sum + " != 0");
+    int tried = 0;
+    for (int seed = 0; seed < RUNS; seed++) {
+      Trace trace = RandomRuns.withHistory(seed, 3, 8).trace();
+      if (new Fitter(trace).fit(question).error().isEmpty()) {
+        var run = new Run(trace);
+        var order = new RunClocks(run).order(ClockSkew.UNBOUNDED);
+        assertThat(
+                Grounding.of(
+                    question.query().predicate(),
+                    true,
+                    order,
+                    new RunColumns(run),
+                    Meter.unlimited()))
+            .as("seed %d", seed)
+            .isEqualTo(Constant.ZERO);
+        tried++;
+      }
+    }
+    assertThat(tried).isPositive();
   }
 
   @Test

@@ -55,6 +55,11 @@ class GroundCheckerTest {
           "any(sum(s.x - prev(s).log[s.x] for s in history(prev(p)) if s.a) > p.up for p in procs)",
           "count(any(seq(s) + s.x > p.x + seq(p) for s in history(p) if not s.a) for p in procs) =="
               + " 1",
+          "sum(s.x for p in procs for s in history(p) if s.a) - sum(e.up for e in events) in [0, 2,"
+              + " 3]",
+          "sum(m.credits for m in received if sender(m).a and prev(receiver(m)).x < 2) > 2",
+          "any(sum(p.log[i] for i in p.log) > max(q.log[p.x] for q in procs) for p in procs)",
+          "sum(max(p.x, q.up) + min(p.x, q.x) - p.x for p, q in pairs(procs)) > 1",
           "any(p.x + q.x <= -5 for p, q in pairs(procs))",
           "any(any(m.credits > p.up + 4 for m in inflight if name(sender(m)) != \"n0\") for p in"
               + " procs)",
