@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -32,7 +33,11 @@ final class StaircaseCheck {
     this.cuts = CutInterval.whole(cuts.order());
     this.run = cuts.run();
     this.meter = meter;
-    for (Staircase staircase : staircases) {
+    // Several may bound one part, as those of other keys do. Its own is the lowest.
+    for (Staircase staircase :
+        staircases.stream()
+            .sorted(Comparator.comparingLong(it -> it.levels()[it.events().length]))
+            .toList()) {
       if (isWellFormed(staircase)) {
         for (int process : staircase.processes()) {
           byProcess.computeIfAbsent(process, _ -> new ArrayList<>()).add(staircase);
