@@ -1,13 +1,16 @@
 package io.cutcheck.verify.induction;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.Precedence;
 import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.sums.EventWeightsBuilder;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
+import io.cutcheck.verify.term.TermRewriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -90,6 +93,7 @@ final class AddendExpansion {
   private final int[] past;
   private int partsLeft;
   private int credit;
+  private boolean hasMessages;
 
   /** The addend's value once all the events so far are done. */
   private long value;
@@ -98,7 +102,7 @@ final class AddendExpansion {
     this.order = order;
     this.run = order.order.run();
     this.meter = meter;
-    this.effect = new EventEffect(run, meter);
+    this.effect = new EventEffect(run.processes(), meter);
     this.trackOf = IntStream.range(0, run.processes()).mapToObj(Track::new).toArray(Track[]::new);
     this.tracks = new Track[run.processes()];
     this.past = new int[run.processes()];
@@ -112,9 +116,14 @@ final class AddendExpansion {
     }
     events.clear();
     product.clear();
+    hasMessages = false;
     collect(addend.term());
+    if (hasMessages) {
+      expand(new Part(addend.factor(), withoutMessages(addend.term())), into);
+      return;
+    }
     if ((long) events.size() * width > CheckerLimits.MOST_KEPT_ENTRIES) {
-      throw new TooManyProducts();
+      throw new CheckerLimitReached("an addend has too many events");
     }
     meter.charge((16L + width) * events.size());
     Arrays.sort(events.elements(), 0, events.size());
@@ -135,19 +144,26 @@ final class AddendExpansion {
     }
   }
 
+  /** What is in flight is what has been sent less what has been received, and those are locals. */
+  private GroundTerm withoutMessages(GroundTerm whole) {
+    return new TermRewriter(meter) {
+      @Override
+      protected GroundTerm replace(GroundTerm term) {
+        return term instanceof Traffic
+            ? EventWeightsBuilder.ofLinearParts(term, run, meter).toTerm(terms)
+            : withRewrittenOperands(term);
+      }
+    }.rewrite(whole);
+  }
+
   private void collect(GroundTerm term) {
     meter.charge(4);
     if (term instanceof Local local) {
       for (int piece = local.first(); piece < local.last(); piece++) {
         note(run.first(local.process()) + local.end(piece) - 1, local.process());
       }
-    } else if (term instanceof Traffic traffic) {
-      for (int message : traffic.messages()) {
-        note(run.send(message), run.processOf(run.send(message)));
-        if (run.receive(message) != Run.LOST) {
-          note(run.receive(message), run.destination(message));
-        }
-      }
+    } else if (term instanceof Traffic) {
+      hasMessages = true;
     } else {
       List<GroundTerm> operands = term.operands();
       for (int i = 0; i < operands.size(); i++) {
@@ -253,7 +269,7 @@ final class AddendExpansion {
 
   private void addChanges() {
     if (--partsLeft < 0) {
-      throw new TooManyProducts();
+      throw new CheckerLimitReached("a change depends on too much");
     }
     if (effect.isSteady(addend.term(), own.process)) {
       addProducts(0, Math.multiplyExact(addend.factor(), effect.change(addend.term())));

@@ -1,21 +1,20 @@
 package io.cutcheck.verify.induction;
 
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Binary;
 import io.cutcheck.verify.term.GroundTerm.Choice;
+import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Extreme;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Sum;
 import io.cutcheck.verify.term.GroundTerm.Threshold;
-import io.cutcheck.verify.term.GroundTerm.Traffic;
 
 /**
  * Finds out how one event changes a term in a box of states, by interval arithmetic that also
  * tracks what each part still depends on. An induction asks millions of times, so results are left
- * in fields.
+ * in fields. The term has no messages in flight.
  */
 final class EventEffect {
   // What a term depends on. With both of the first two alone, it is a sum of a part for each.
@@ -28,7 +27,6 @@ final class EventEffect {
 
   final int[] upper;
 
-  private final Run run;
   private final Meter meter;
   private int process;
   private long steps;
@@ -42,11 +40,10 @@ final class EventEffect {
   /** If that includes others, one of those processes. */
   private int open;
 
-  EventEffect(Run run, Meter meter) {
-    this.run = run;
+  EventEffect(int processes, Meter meter) {
     this.meter = meter;
-    this.lower = new int[run.processes()];
-    this.upper = new int[run.processes()];
+    this.lower = new int[processes];
+    this.upper = new int[processes];
   }
 
   long valueAtTop(GroundTerm term) {
@@ -101,10 +98,9 @@ final class EventEffect {
       threshold(it);
     } else if (term instanceof Binary it) {
       binary(it);
-    } else if (term instanceof Traffic it) {
-      traffic(it);
     } else {
-      set(term.min(), term.min(), term.min(), 0);
+      long value = ((Constant) term).value();
+      set(value, value, value, 0);
     }
   }
 
@@ -239,34 +235,5 @@ final class EventEffect {
         binary.operation().bound(true, leftLow, leftHigh, low, high),
         binary.operation().apply(leftTop, top),
         mixed(all | depends));
-  }
-
-  /** A box may have a receive without its send. The message is then not in flight. */
-  private void traffic(Traffic traffic) {
-    steps += 4L * traffic.messages().length;
-    long least = 0;
-    long most = 0;
-    long atTop = 0;
-    int all = 0;
-    for (int i = 0; i < traffic.messages().length; i++) {
-      int message = traffic.messages()[i];
-      long weight = traffic.weights()[i];
-      int send = run.send(message);
-      if (run.isIn(send, upper) && !run.isReceived(message, lower)) {
-        int ends =
-            (run.isIn(send, lower) ? 0 : dependenceOn(run.processOf(send)))
-                | (run.isReceived(message, upper) ? dependenceOn(run.destination(message)) : 0);
-        least += ends == 0 ? weight : Math.min(weight, 0);
-        most += ends == 0 ? weight : Math.max(weight, 0);
-        atTop += run.isReceived(message, upper) ? 0 : weight;
-        all |= mixed(ends);
-      }
-    }
-    set(least, most, atTop, all);
-  }
-
-  private int dependenceOn(int other) {
-    open = other == process ? open : other;
-    return other == process ? EVENT : OTHERS;
   }
 }

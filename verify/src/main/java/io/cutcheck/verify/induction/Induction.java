@@ -1,6 +1,7 @@
 package io.cutcheck.verify.induction;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.Precedence;
 import io.cutcheck.verify.term.GroundTerm;
@@ -45,7 +46,7 @@ public final class Induction {
     try {
       listing.accept(sum::add);
       return sum.finish();
-    } catch (TooManyProducts | ArithmeticException _) {
+    } catch (CheckerLimitReached | ArithmeticException _) {
       return Optional.empty();
     }
   }

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.induction;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.Precedence;
 import io.cutcheck.verify.run.Run;
@@ -42,7 +43,7 @@ final class Polynomial {
     products.merge(
         new IntArrayList(events), factor, (a, b) -> Math.addExact(a, b) == 0 ? null : a + b);
     if (products.size() > CheckerLimits.MOST_PRODUCTS) {
-      throw new TooManyProducts();
+      throw new CheckerLimitReached("a sum has too many products");
     }
   }
 

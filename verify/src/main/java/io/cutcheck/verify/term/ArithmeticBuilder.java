@@ -50,28 +50,8 @@ public class ArithmeticBuilder {
   private final Map<Local, int[]> turningPoints = new IdentityHashMap<>(2);
   private long size;
 
-  private record Combination(Operation operation, GroundTerm a, GroundTerm b) {
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof Combination it
-          && isSame(a, it.a)
-          && isSame(b, it.b)
-          && operation.equals(it.operation);
-    }
-
-    @Override
-    public int hashCode() {
-      return 31 * hash(a) + hash(b);
-    }
-
-    private static boolean isSame(GroundTerm x, GroundTerm y) {
-      return x == y || x instanceof Constant && y instanceof Constant && x.min() == y.min();
-    }
-
-    private static int hash(GroundTerm term) {
-      return term instanceof Constant ? Long.hashCode(term.min()) : System.identityHashCode(term);
-    }
-  }
+  /** Two locals are equal if they are the same pieces of the same arrays. */
+  private record Combination(Operation operation, GroundTerm a, GroundTerm b) {}
 
   ArithmeticBuilder(Meter meter) {
     this.meter = meter;
