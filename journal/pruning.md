@@ -42,3 +42,36 @@ that `cases` went round for ever on a constant unless `bounds` came first.
   tells a rule's own share from the question's steps, so no rule needs a `catch` of its own.
 - `distribute` and `conjuncts` call each other, and spent a billion steps on a run with 11 cuts. I did not tune either. The rules now get at most
   5 million steps more than a search of all cuts could take, which covers every such pair of rules.
+
+## The second round
+
+The engine had to lose a tenth of its lines. This time I gave every rule a switch, and 27 smaller mechanisms too. A harness noted which
+of them had answered a question, and asked it again with each of those off, through the checker. It ran over the guard's suites and the
+spellings, 38 new questions on the yardstick that were written to need the smaller mechanisms, and 23 thresholds for `definitely` on runs of
+12 and 24 processes. Times are single tries on a busy machine.
+
+| mechanism | without it | now |
+| --- | --- | --- |
+| strides and lists of values in the search | `sum(2 * p.queue ...) == 7001` is `incomplete`; it had been confirmed only in part | deleted |
+| sufficient conditions read off a witness | `gate` or `first` proves the same | deleted |
+| extremes in flight as `any`; `abs` over pairs | the join takes them; one `definitely` takes 2.3 s instead of 1.1 | deleted |
+| a second walk for exact sums | annealing finds the same | deleted |
+| annealing, or only its jumps by a flow | 3 of the new questions are `incomplete`, or 2 | stays |
+| the beam | 1 of the 46 thresholds is `incomplete` | stays |
+| running extremes of a history; of watermarks | a count of falls in balance, and one spelling of Tollgate's end-to-end law, are `incomplete` | stay, as one rewrite |
+| `chain` | nothing is lost, but the yardstick takes 90 ms more warm and 400 ms more cold | stays |
+| `gate` at dead ends | `gate` at rare events covers both uses, but only because their events are rare | stays |
+| `first`, `few`, `valley`, `pivot`, `staircase`, `weaken`, `factor`, `span`, `slice`, `distribute`, elimination from the end | each loses a verdict of the guard | stay |
+
+I had expected five heuristics to overlap, and three kinds of bottleneck. They hardly do. Most of the lines came from things that were written
+twice: [ways to fold an aggregate](writing-out-history.md#one-loop-for-every-domain), five kinds of goal for one formula, two splits into cases,
+three walks that rewrite comparisons, two interval arithmetics in the search.
+
+**One switch at a time is too hopeful, again.** `barrier_by_count` went to `gate` without the guess "every process at its best", so I deleted that.
+Half an hour later the guard lost the verdict. By then the flows had been rewritten, and `gate` no longer hit on a moment of the barrier. The guess is back.
+
+**One event at a time is slow.** I rebuilt the schedule that avoids a conjunction on the depth-first scheduler that the search had. It took 99 ms
+instead of 30. Now both close each request at once and sort by rank, in `LazyScheduler`.
+
+**The schedule that really happened.** `definitely` two workers on one job was `incomplete` after 25 to 40 s, although a bound on skew shows that it never
+happened. Any order that keeps to the timestamps avoids it. The join now tries that schedule after the run's own order.

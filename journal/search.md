@@ -43,6 +43,9 @@ values of each node are listed while they are fewer than 4,096, which decides th
 queue lengths up to 20 is 23. Whatever would overflow becomes "any value"; a test uses values whose
 differences pass 64 bits.
 
+Strides and lists of values were [later deleted](pruning.md#the-second-round): only contrived questions needed them, and the checker
+could not confirm what they found.
+
 The weakness is that a box's bound takes each lane by itself. For a sum over many processes it is far too
 generous, and on the full-size yardstick the search ruled out a million boxes without visiting one cut. A
 minimum cut for each box would be tight, and about a thousand times dearer; it was not tried.

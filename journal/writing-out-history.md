@@ -37,6 +37,18 @@ On a payments run of 512 processes and 2 million events, in CPU seconds (one try
 Two conditions that each tie a member to a changing value (`s.term == p.term and s.ts < p.ts`) still cost the product of their
 numbers of values. So does a join of `events` with `events`. Those are the join rule's work.
 
+## One loop for every domain
+
+Processes, keys, history and messages in flight each had their own way to fold members, and `all` had its own beside `any`. Now an
+`AggregateLoop` only says what the members are, one `Accumulator` folds them, and `all` is "not any". That costs one more pass over the
+conditions, which did not show in any question's time.
+
+Messages were kept in a tree of groups, cached from one question to the next, with the last large sum beside it. Now each aggregate
+groups its own. My first version hashed every value and left the messages sorted by group, and the yardstick's deciding went from
+400 to 600 ms: spreading a sum over its events then missed the cache at each message. Small values now index a table, and a large
+sum keeps its messages in ascending order. A question that repeats an earlier one's sum still pays about 20 ms more than with the cache.
+What is shared instead is each variable's step functions, which a suite reads again and again.
+
 ## Sums of products
 
 This was later replaced by [induction over events](conservation.md).

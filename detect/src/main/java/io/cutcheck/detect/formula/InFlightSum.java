@@ -14,8 +14,6 @@ public final class InFlightSum implements Term {
   private final long lightest;
   private final long heaviest;
 
-  private BitSet endpoints;
-
   /** Takes the arrays over. No message may occur twice. */
   public InFlightSum(int[] messages, long[] weights) {
 
@@ -48,21 +46,15 @@ public final class InFlightSum implements Term {
     return weights[entry];
   }
 
-  /** The senders of the messages, and the receivers of those that are not lost. Only read it. */
-  BitSet endpoints(Trace trace) {
-    if (endpoints == null) {
-      long[] words = new long[(trace.events().processCount() >> 6) + 1];
-      Messages all = trace.messages();
-      for (int message : messages) {
-        int sender = trace.events().processOf(all.sendEvent(message));
-        int receiver =
-            all.receiveEvent(message) == Messages.LOST ? sender : all.destination(message);
-        words[sender >> 6] |= 1L << sender;
-        words[receiver >> 6] |= 1L << receiver;
+  /** Adds the senders of the messages, and the receivers of those that are not lost. */
+  public void addEndpoints(Trace trace, BitSet processes) {
+    Messages all = trace.messages();
+    for (int message : messages) {
+      processes.set(trace.events().processOf(all.sendEvent(message)));
+      if (all.receiveEvent(message) != Messages.LOST) {
+        processes.set(all.destination(message));
       }
-      endpoints = BitSet.valueOf(words);
     }
-    return endpoints;
   }
 
   public long heaviest() {

@@ -1,12 +1,14 @@
 package io.cutcheck.detect.plan;
 
-import io.cutcheck.detect.formula.Dependencies;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaEvaluator;
 import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.Normaliser;
+import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.join.JoinSolver;
 import io.cutcheck.detect.join.column.RunIndexes;
@@ -16,6 +18,7 @@ import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Trace;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -25,6 +28,7 @@ import java.util.function.Supplier;
 public final class PlanningContext {
   private static final int STEPS_PER_PROCESS = 16;
   private static final int STEPS_PER_EVALUATED_PART = 4;
+  private static final int STEPS_PER_VISITED_PART = 10;
 
   private final EventOrder whole;
   private final RuleDriver driver;
@@ -144,6 +148,15 @@ public final class PlanningContext {
 
   /** The processes that a formula or a term depends on, by which a derivation names it. */
   public int[] processesOf(Object part) {
-    return Dependencies.of(part, trace(), meter).processes();
+    BitSet processes = new BitSet();
+    for (Object inner : Subformulas.within(part)) {
+      meter.charge(STEPS_PER_VISITED_PART);
+      if (inner instanceof StepFunction steps) {
+        processes.set(steps.process());
+      } else if (inner instanceof InFlightSum flight) {
+        flight.addEndpoints(trace(), processes);
+      }
+    }
+    return processes.stream().toArray();
   }
 }

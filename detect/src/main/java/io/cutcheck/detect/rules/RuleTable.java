@@ -36,14 +36,11 @@ import io.cutcheck.detect.rules.possibly.FactoringRule;
 import io.cutcheck.detect.rules.possibly.FewerConjunctsRule;
 import io.cutcheck.detect.rules.possibly.PivotRule;
 import io.cutcheck.detect.rules.possibly.PossiblyGoal;
-import io.cutcheck.detect.rules.possibly.RemainderGoal;
 import io.cutcheck.detect.rules.possibly.SliceRule;
 import io.cutcheck.detect.rules.possibly.StaircaseRule;
 import io.cutcheck.detect.rules.possibly.SumRangeRule;
 import io.cutcheck.detect.rules.possibly.SumRule;
 import io.cutcheck.detect.rules.possibly.WeakeningRule;
-import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
-import io.cutcheck.detect.rules.possibly.WholeFormulaRule;
 import io.cutcheck.detect.rules.text.AlternativesRule;
 import io.cutcheck.detect.rules.text.BalanceRule;
 import io.cutcheck.detect.rules.text.BeforeSearchGoal;
@@ -59,10 +56,9 @@ import java.util.List;
 public final class RuleTable {
   private static final Class<SymbolicGoal> TEXT = SymbolicGoal.class;
   private static final Class<JoinGoal> JOIN = JoinGoal.class;
-  private static final Class<WholeFormulaGoal> WHOLE = WholeFormulaGoal.class;
+
   private static final Class<PossiblyGoal> POSSIBLY = PossiblyGoal.class;
 
-  private static final Class<RemainderGoal> REMAINDER = RemainderGoal.class;
   private static final Class<DefinitelyGoal> DEFINITELY = DefinitelyGoal.class;
   private static final Class<BeforeSearchGoal> BEFORE_SEARCH = BeforeSearchGoal.class;
 
@@ -101,21 +97,20 @@ public final class RuleTable {
               new LawRule(),
               "finds by how much each event changes a sum, whatever the others have done"),
           method(
-              WHOLE,
+              POSSIBLY,
               "weaken",
               new WeakeningRule(),
               "counts simpler conditions that those asked for imply"),
           method(
-              WHOLE,
+              POSSIBLY,
               "factor",
               new FactoringRule(),
               "writes a count over pairs as a product of counts"),
           method(
-              WHOLE,
+              POSSIBLY,
               "blend",
               CuttingPlanesRule::onWholeFormula,
               "weighs several sums against each other, and bounds their blends by flows"),
-          step(WHOLE, "possibly", new WholeFormulaRule(), "looks for a true cut"),
           method(
               POSSIBLY,
               "bounds",
@@ -137,7 +132,7 @@ public final class RuleTable {
               "linear",
               new EliminationRule(),
               "moves each process past the states that can't be part of a true cut"),
-          step(POSSIBLY, "conjuncts", new FewerConjunctsRule(), "tries one or two conjuncts alone"),
+          step(POSSIBLY, "conjuncts", new FewerConjunctsRule(), "tries each conjunct alone"),
           method(
               POSSIBLY,
               "staircase",
@@ -175,7 +170,7 @@ public final class RuleTable {
               new CuttingPlanesRule(),
               "weighs several sums against each other, and bounds their blends by flows"),
           method(
-              REMAINDER,
+              POSSIBLY,
               "span",
               new SumRangeRule(),
               "finds the least and the greatest value of each sum by a flow"),

@@ -10,8 +10,8 @@ import io.cutcheck.detect.order.MovingCut;
 import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.rules.possibly.PossiblyGoal;
 import io.cutcheck.detect.rules.possibly.SliceRule;
-import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
 import io.cutcheck.query.proof.Derivation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -109,7 +109,8 @@ final class BottleneckTester {
     context.chargePasses(order, SliceRule.PASSES);
     for (Formula stronger : worthTrying(samples)) {
 
-      Conclusion conclusion = context.solve(new WholeFormulaGoal(box, context.negation(stronger)));
+      Conclusion conclusion =
+          context.solve(new PossiblyGoal(box, context.negation(stronger), context));
       if (conclusion instanceof Conclusion.Refuted(Derivation derivation)) {
         return Optional.of(derivation);
       }

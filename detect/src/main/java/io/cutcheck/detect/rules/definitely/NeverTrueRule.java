@@ -3,7 +3,7 @@ package io.cutcheck.detect.rules.definitely;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
-import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
+import io.cutcheck.detect.rules.possibly.PossiblyGoal;
 import io.cutcheck.query.proof.Derivation;
 import java.util.Optional;
 
@@ -17,7 +17,7 @@ public final class NeverTrueRule implements Rule<DefinitelyGoal> {
   @Override
   public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
     PlanningContext brief = context.nested(context.stepsOfPasses(PASSES));
-    return brief.solve(new WholeFormulaGoal(goal.order(), goal.formula()))
+    return brief.solve(new PossiblyGoal(goal.order(), goal.formula(), brief))
             instanceof Conclusion.Refuted(Derivation refutation)
         ? Optional.of(Conclusion.neverTrue(goal.order(), refutation))
         : Optional.empty();

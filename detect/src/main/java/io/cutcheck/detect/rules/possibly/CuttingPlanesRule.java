@@ -29,9 +29,8 @@ public final class CuttingPlanesRule implements Rule<PossiblyGoal> {
    * Takes a formula such as "three of these four sums" whole, since its cases would repeat each
    * other's flows.
    */
-  public static Optional<Conclusion> onWholeFormula(
-      WholeFormulaGoal goal, PlanningContext context) {
-    return goal.formula() instanceof Formula.Compare
+  public static Optional<Conclusion> onWholeFormula(PossiblyGoal goal, PlanningContext context) {
+    return !goal.isWhole || goal.formula() instanceof Formula.Compare
         ? Optional.empty()
         : functionOf(goal.formula(), goal.order(), context)
             .filter(FunctionOfSums::repeatsItsSums)

@@ -17,10 +17,10 @@ import java.util.stream.IntStream;
  * Rewrites a count over pairs as products of sums: see {@link PairCountFactoring}. The value is the
  * same in every global state, and a few sums are something that flows can bound.
  */
-public final class FactoringRule implements Rule<WholeFormulaGoal> {
+public final class FactoringRule implements Rule<PossiblyGoal> {
   @Override
-  public Optional<Conclusion> apply(WholeFormulaGoal goal, PlanningContext context) {
-    List<Formula> conjuncts = FormulaFactory.conjuncts(goal.formula());
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
+    List<Formula> conjuncts = goal.isWhole ? FormulaFactory.conjuncts(goal.formula()) : List.of();
     List<Formula> factored = conjuncts.stream().map(it -> factored(it, context)).toList();
     if (IntStream.range(0, conjuncts.size()).allMatch(i -> conjuncts.get(i) == factored.get(i))) {
       return Optional.empty();
@@ -28,7 +28,7 @@ public final class FactoringRule implements Rule<WholeFormulaGoal> {
     Formula formula = context.normaliser().normalise(context.formulas().all(factored));
     return Optional.of(
         context
-            .solve(new WholeFormulaGoal(goal.order(), formula))
+            .solve(new PossiblyGoal(goal.order(), formula, context))
             .under(Derivation.Factoring::new));
   }
 

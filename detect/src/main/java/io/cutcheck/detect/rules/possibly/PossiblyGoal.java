@@ -24,6 +24,9 @@ public final class PossiblyGoal implements Goal {
     long stepsOnPivots;
   }
 
+  /** True unless it is derived from another such goal. Some rules are worth trying only once. */
+  final boolean isWhole;
+
   /**
    * False for the parts of a conjunction and the cases of a pivot, so that pivots don't multiply.
    */
@@ -39,16 +42,21 @@ public final class PossiblyGoal implements Goal {
   private Optional<int[]> leastCut;
 
   public PossiblyGoal(EventOrder order, Formula formula, PlanningContext context) {
-    this(order, formula, context, true, new Memo());
+    this(order, formula, context, true, null);
   }
 
   private PossiblyGoal(
-      EventOrder order, Formula formula, PlanningContext context, boolean mayPivot, Memo memo) {
+      EventOrder order,
+      Formula formula,
+      PlanningContext context,
+      boolean mayPivot,
+      PossiblyGoal parent) {
     this.order = order;
     this.formula = formula;
     this.context = context;
     this.mayPivot = mayPivot;
-    this.memo = memo;
+    this.isWhole = parent == null;
+    this.memo = isWhole ? new Memo() : parent.memo;
   }
 
   @Override
@@ -62,11 +70,11 @@ public final class PossiblyGoal implements Goal {
 
   /** Another formula on the same order. */
   PossiblyGoal about(Formula other) {
-    return new PossiblyGoal(order, other, context, mayPivot, memo);
+    return new PossiblyGoal(order, other, context, mayPivot, this);
   }
 
   PossiblyGoal withoutPivots() {
-    return new PossiblyGoal(order, formula, context, false, memo);
+    return new PossiblyGoal(order, formula, context, false, this);
   }
 
   ClassifiedConjuncts conjuncts() {

@@ -2,7 +2,6 @@ package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.closure.MaximumClosure;
 import io.cutcheck.detect.closure.WeightedSum;
-import io.cutcheck.detect.formula.ComparisonRewriter;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaEvaluator;
 import io.cutcheck.detect.formula.FormulaFactory;
@@ -23,16 +22,18 @@ import io.cutcheck.query.proof.SumBound;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 
 /**
- * Finds how far the wide sums in a non-linear formula really go. A count of 512 processes may have
- * any of 513 values for all that the formula knows, but two flows give its least and greatest at
- * any cut. The comparisons that those settle are folded. Cost: two flows a sum.
+ * Finds how far the wide sums in a non-linear comparison really go. A count of 512 processes may
+ * have any of 513 values for all that the formula knows, but two flows give its least and greatest
+ * at any cut. Those may refute it. Cost: two flows a sum.
  */
-public final class SumRangeRule implements Rule<RemainderGoal> {
+public final class SumRangeRule implements Rule<PossiblyGoal> {
   @Override
-  public Optional<Conclusion> apply(RemainderGoal goal, PlanningContext context) {
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
+    if (!(goal.formula() instanceof Formula.Compare(Relation relation, Term left, Term right))) {
+      return Optional.empty();
+    }
     // Apart from the context's factory, because what it knows holds only in this order.
     FormulaFactory informed = new FormulaFactory(context.meter());
     List<SumBound> evidence = new ArrayList<>();
@@ -40,20 +41,9 @@ public final class SumRangeRule implements Rule<RemainderGoal> {
       rangeOf(sum, goal.order(), context, evidence)
           .ifPresent(range -> informed.terms().confine(sum, range));
     }
-    Function<Formula.Compare, Formula> fold =
-        it ->
-            informed.compare(it.relation(), it.left(), it.right()) instanceof Formula.Truth truth
-                ? truth
-                : it;
-    Formula folded =
-        evidence.isEmpty()
-            ? goal.formula()
-            : new ComparisonRewriter(context.formulas(), fold).in(goal.formula());
-    return folded == goal.formula()
-        ? Optional.empty()
-        : Optional.of(context.solve(new PossiblyGoal(goal.order(), folded, context)))
-            .filter(conclusion -> !(conclusion instanceof Conclusion.Open))
-            .map(conclusion -> conclusion.under(rest -> new Derivation.SumBounds(evidence, rest)));
+    return Formula.FALSE.equals(informed.compare(relation, left, right))
+        ? Optional.of(Conclusion.refuted(new Derivation.SumBounds(evidence, Derivation.BOUNDS)))
+        : Optional.empty();
   }
 
   private static List<Term> wideSumsIn(Formula formula) {

@@ -24,19 +24,20 @@ import java.util.Optional;
  * messages. If the weaker formula is never true, nor is the original. Its witness is tested on the
  * original.
  */
-public final class WeakeningRule implements Rule<WholeFormulaGoal> {
+public final class WeakeningRule implements Rule<PossiblyGoal> {
   private static final double GREATEST_MAGNITUDE = 0x1p58;
 
   @Override
-  public Optional<Conclusion> apply(WholeFormulaGoal goal, PlanningContext context) {
-    Formula weaker =
-        new ComparisonRewriter(context.formulas(), it -> weakened(it, context)).in(goal.formula());
+  public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
+    ComparisonRewriter weakening =
+        new ComparisonRewriter(context.formulas(), it -> weakened(it, context));
+    Formula weaker = goal.isWhole ? weakening.in(goal.formula()) : goal.formula();
     if (weaker == goal.formula()) {
       return Optional.empty();
     }
-    PossiblyGoal original = new PossiblyGoal(goal.order(), goal.formula(), context);
-    return Optional.of(context.solve(original.about(weaker)))
-        .filter(conclusion -> original.isSettledBy(conclusion))
+
+    return Optional.of(context.solve(goal.about(weaker)))
+        .filter(goal::isSettledBy)
         .map(conclusion -> conclusion.under(Derivation.CountWeakening::new));
   }
 

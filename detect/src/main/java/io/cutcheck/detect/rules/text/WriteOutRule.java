@@ -12,7 +12,7 @@ import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.plan.SymbolicGoal;
 import io.cutcheck.detect.rules.definitely.DefinitelyGoal;
 import io.cutcheck.detect.rules.laws.WrittenGoal;
-import io.cutcheck.detect.rules.possibly.WholeFormulaGoal;
+import io.cutcheck.detect.rules.possibly.PossiblyGoal;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.meter.OutOfSteps;
@@ -107,7 +107,7 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
 
   private static Conclusion possibly(EventOrder order, Formula bound, PlanningContext context) {
     Conclusion conclusion =
-        context.solve(new WholeFormulaGoal(order, context.normaliser().normalise(bound)));
+        context.solve(new PossiblyGoal(order, context.normaliser().normalise(bound), context));
     // Normalising can square a formula's size, and a search pays for size at every cut.
     return conclusion instanceof Conclusion.Open open
             && Subformulas.within(open.formula()).size() > 2 * Subformulas.within(bound).size()

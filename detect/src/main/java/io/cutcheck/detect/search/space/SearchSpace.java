@@ -5,6 +5,7 @@ import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.trace.Events;
 import java.util.Arrays;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * An order, or its {@link EventProjection} on some events. The events that are kept are the
@@ -129,15 +130,10 @@ public final class SearchSpace {
 
   /** The least cut of the order, as one state a process, that has the lanes at these positions. */
   public int[] cutAt(int[] positions) {
-    SearchSpace whole = events == null ? this : of(order);
-    CutCursor cursor = CutCursor.atLeast(whole);
-    for (int lane = 0; lane < lanes(); lane++) {
-      if (positions[lane] > least[lane]) {
-        cursor.include(eventOf(positions[lane] - 1));
-      }
-    }
-    int[] cut = cursor.positions();
-    Arrays.setAll(cut, process -> cut[process] - whole.first[process]);
-    return cut;
+    return order.leastCutWith(
+        IntStream.range(0, lanes())
+            .filter(lane -> positions[lane] > least[lane])
+            .map(lane -> eventOf(positions[lane] - 1))
+            .toArray());
   }
 }
