@@ -79,12 +79,6 @@ public final class StepFunction implements Term {
     return values[stepAt(state)];
   }
 
-  public boolean sameAs(StepFunction other) {
-    return process == other.process
-        && Arrays.equals(starts, other.starts)
-        && Arrays.equals(values, other.values);
-  }
-
   public Range range() {
     return new Range(least, greatest);
   }

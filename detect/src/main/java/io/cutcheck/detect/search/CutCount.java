@@ -2,14 +2,15 @@ package io.cutcheck.detect.search;
 
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.order.SkewEdges;
 import io.cutcheck.detect.search.boxes.CutCounter;
 import io.cutcheck.detect.search.ledger.UnitLedger;
+import io.cutcheck.detect.search.space.EventProjection;
 import io.cutcheck.detect.search.space.SearchSpace;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import java.math.BigInteger;
+import java.util.stream.IntStream;
 
 /**
  * The number of a run's consistent cuts, the empty one included. It is counted with the units and
@@ -20,20 +21,23 @@ import java.math.BigInteger;
 public record CutCount(BigInteger count, boolean complete) {
   /** Counts the cuts that keep to a bound on skew, which the run must allow. */
   public static CutCount count(Trace trace, ClockSkew skew, long budget, Workers workers) {
-    if (!skew.isBounded()) {
+    if (!skew.isBounded() || !trace.timestamps().any()) {
       return count(trace, budget, workers);
     }
-    return SkewEdges.orderOf(trace, skew.bound().orElseThrow(), EngineLimits.SKEW_EDGES)
-        .map(order -> count(order, budget, workers))
-        .orElse(new CutCount(BigInteger.ONE, false));
+    int[] events = IntStream.range(0, trace.events().count()).toArray();
+    if ((long) events.length * trace.events().processCount() > EngineLimits.SKEW_EDGES) {
+      return new CutCount(BigInteger.ONE, false);
+    }
+    // With the ticks in, a cut would count once for each position that they can have.
+    EventOrder ticked = EventOrder.of(trace.withSkew(skew.bound().orElseThrow()));
+    return count(EventProjection.onto(ticked, events, SafePoint.ON_INTERRUPT), budget, workers);
   }
 
   public static CutCount count(Trace trace, long budget, Workers workers) {
-    return count(EventOrder.of(trace), budget, workers);
+    return count(SearchSpace.of(EventOrder.of(trace)), budget, workers);
   }
 
-  private static CutCount count(EventOrder order, long budget, Workers workers) {
-    SearchSpace space = SearchSpace.of(order);
+  private static CutCount count(SearchSpace space, long budget, Workers workers) {
     BoxSearch search =
         new BoxSearch(
             space, () -> new CutCounter(space), space::fingerprint, SafePoint.ON_INTERRUPT);
