@@ -73,7 +73,7 @@ public final class FormulaEvaluator {
       case Formula.Truth(boolean value) -> value;
       case Formula.Local _ -> isTrue(formula);
       case Formula.Compare(Relation relation, Term left, Term right) ->
-          LocalOperation.of(relation).applyAsLong(valueOf(left), valueOf(right)) != 0;
+          Operation.of(relation).applyAsLong(valueOf(left), valueOf(right)) != 0;
       case Formula.All(List<Formula> parts) -> !includes(parts, false);
       case Formula.Any(List<Formula> parts) -> includes(parts, true);
     };
@@ -110,7 +110,7 @@ public final class FormulaEvaluator {
   }
 
   private long extreme(Term.Extreme extreme) {
-    LocalOperation better = extreme.greatest() ? LocalOperation.MAX : LocalOperation.MIN;
+    Operation better = extreme.greatest() ? Operation.GREATEST : Operation.LEAST;
     boolean found = false;
     long best = 0;
     for (Term.Option option : extreme.options()) {

@@ -80,7 +80,7 @@ public final class FormulaFactory {
       return Formula.FALSE;
     }
     if (LocalArithmetic.canCombine(left, right)) {
-      return of(locals.apply(LocalOperation.of(relation), left, right));
+      return of(locals.apply(Operation.of(relation), left, right));
     }
     memory.keep(4);
     return new Compare(relation, left, right);
@@ -89,8 +89,7 @@ public final class FormulaFactory {
   public Formula not(Formula formula) {
     return switch (formula) {
       case Truth(boolean value) -> truth(!value);
-      case Local(StepFunction holds) ->
-          of(locals.apply(LocalOperation.EQUAL, holds, TermFactory.ZERO));
+      case Local(StepFunction holds) -> of(locals.apply(Operation.EQUAL, holds, TermFactory.ZERO));
       case Compare(Relation relation, Term left, Term right) ->
           compare(relation.opposite(), left, right);
       case All(List<Formula> parts) -> negated(formula, parts, false);
@@ -135,9 +134,7 @@ public final class FormulaFactory {
   private Formula merged(boolean all, Local one, Local other) {
     return one.holds() == other.holds()
         ? one
-        : of(
-            locals.apply(
-                all ? LocalOperation.MIN : LocalOperation.MAX, one.holds(), other.holds()));
+        : of(locals.apply(all ? Operation.LEAST : Operation.GREATEST, one.holds(), other.holds()));
   }
 
   private Formula negated(Formula whole, List<Formula> parts, boolean all) {

@@ -18,8 +18,7 @@ final class LocalArithmetic {
   /** The most steps that a result is worked out from, if it may be forgotten. */
   private static final int SMALL = 16;
 
-  private record Key(
-      LocalOperation operation, StepFunction left, StepFunction right, long constant) {
+  private record Key(Operation operation, StepFunction left, StepFunction right, long constant) {
     // Written out because the generated ones are slow until the compiler has warmed up.
     @Override
     public int hashCode() {
@@ -70,7 +69,7 @@ final class LocalArithmetic {
     return shared(processOf(left), processOf(right)) != SEVERAL;
   }
 
-  Term apply(LocalOperation operation, Term left, Term right) {
+  Term apply(Operation operation, Term left, Term right) {
     if (!(left instanceof StepFunction steps)) {
       return right instanceof Term.Constant(long value)
           ? new Term.Constant(operation.applyAsLong(((Term.Constant) left).value(), value))
@@ -95,7 +94,7 @@ final class LocalArithmetic {
     return result;
   }
 
-  private StepFunction combine(LocalOperation operation, StepFunction left, Term right) {
+  private StepFunction combine(Operation operation, StepFunction left, Term right) {
     if (right instanceof StepFunction steps) {
       meter.charge(left.size() + steps.size());
       return left.with(steps, operation, builder);
@@ -109,7 +108,7 @@ final class LocalArithmetic {
     return left.with(value, operation, builder);
   }
 
-  private static boolean isThreshold(LocalOperation operation, StepFunction left, Term right) {
+  private static boolean isThreshold(Operation operation, StepFunction left, Term right) {
     return operation.isComparison() && left.neverFalls() && right instanceof Term.Constant;
   }
 

@@ -128,7 +128,7 @@ public final class TermFactory {
       return times(factor, left);
     }
     if (LocalArithmetic.canCombine(left, right)) {
-      return locals.apply(LocalOperation.MULTIPLY, left, right);
+      return locals.apply(Operation.PRODUCT, left, right);
     }
     if (right instanceof StepFunction steps
         && steps.range().least() == 0
@@ -140,13 +140,13 @@ public final class TermFactory {
 
   public Term quotient(Term dividend, long divisor) {
     return LocalArithmetic.canCombine(dividend, ONE)
-        ? locals.apply(LocalOperation.DIVIDE, dividend, new Constant(divisor))
+        ? locals.apply(Operation.QUOTIENT, dividend, new Constant(divisor))
         : kept(new Term.Quotient(dividend, divisor));
   }
 
   public Term remainder(Term dividend, long divisor) {
     return LocalArithmetic.canCombine(dividend, ONE)
-        ? locals.apply(LocalOperation.REMAINDER, dividend, new Constant(divisor))
+        ? locals.apply(Operation.REMAINDER, dividend, new Constant(divisor))
         : kept(new Term.Remainder(dividend, divisor));
   }
 
@@ -185,7 +185,7 @@ public final class TermFactory {
     if (ZERO.equals(otherwise)) {
       return product(holds, then);
     }
-    Term fails = locals.apply(LocalOperation.EQUAL, holds, ZERO);
+    Term fails = locals.apply(Operation.EQUAL, holds, ZERO);
     return plus(product(holds, then), product(fails, otherwise));
   }
 
@@ -209,8 +209,8 @@ public final class TermFactory {
     Term found = ZERO;
     for (Option option : options) {
       Term value = choice(option.guard(), option.value(), worst);
-      best = locals.apply(greatest ? LocalOperation.MAX : LocalOperation.MIN, best, value);
-      found = locals.apply(LocalOperation.MAX, found, indicator(option.guard()));
+      best = locals.apply(greatest ? Operation.GREATEST : Operation.LEAST, best, value);
+      found = locals.apply(Operation.GREATEST, found, indicator(option.guard()));
     }
     return product(found, best);
   }
@@ -256,10 +256,8 @@ public final class TermFactory {
       }
       case Term.Product(Term left, Term right) -> rangeOf(left).times(rangeOf(right));
       case Term.Quotient(Term dividend, long divisor) -> rangeOf(dividend).dividedBy(divisor);
-      case Term.Remainder(Term dividend, long divisor) -> {
-        Range range = rangeOf(dividend);
-        yield range.least() >= 0 && range.greatest() < divisor ? range : new Range(0, divisor - 1);
-      }
+      case Term.Remainder(Term dividend, long divisor) ->
+          Operation.REMAINDER.bound(rangeOf(dividend), Range.of(divisor));
       case Term.Choice(_, Term then, Term otherwise) -> rangeOf(then).join(rangeOf(otherwise));
       case Term.Extreme extreme -> rangeOfExtreme(extreme);
     };
@@ -309,15 +307,13 @@ public final class TermFactory {
         sum.addends().forEach(addend -> add(factor * addend.factor(), addend.term()));
       } else if (term instanceof StepFunction steps) {
         Term scaled =
-            factor == 1
-                ? steps
-                : locals.apply(LocalOperation.MULTIPLY, steps, new Constant(factor));
+            factor == 1 ? steps : locals.apply(Operation.PRODUCT, steps, new Constant(factor));
         int place = placeOfProcess.getOrDefault(steps.process(), addends.size());
         if (place == addends.size()) {
           placeOfProcess.put(steps.process(), place);
           addends.add(new Addend(1, scaled));
         } else {
-          Term both = locals.apply(LocalOperation.ADD, addends.get(place).term(), scaled);
+          Term both = locals.apply(Operation.SUM, addends.get(place).term(), scaled);
           addends.set(place, new Addend(1, both));
         }
       } else if (factor != 0) {
@@ -338,7 +334,7 @@ public final class TermFactory {
         return first.term();
       }
       if (addends.size() == 1 && first.term() instanceof StepFunction steps) {
-        return locals.apply(LocalOperation.ADD, steps, new Constant(constant));
+        return locals.apply(Operation.SUM, steps, new Constant(constant));
       }
       memory.keep(3L * addends.size());
       return kept(new Term.Sum(constant, List.copyOf(addends)));

@@ -3,11 +3,11 @@ package io.cutcheck.detect.induction;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.Linearizer;
+import io.cutcheck.detect.formula.Operation;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.range.Range;
-import io.cutcheck.detect.search.program.NodeOperator;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,7 +43,7 @@ final class AddendCompiler {
     operators.clear();
     ChangeNode root = term(addend, null);
     for (Term multiplier : multipliers) {
-      root = add(NodeOperator.PRODUCT, term(multiplier, null), root);
+      root = add(Operation.PRODUCT, term(multiplier, null), root);
     }
     return root;
   }
@@ -63,11 +63,11 @@ final class AddendCompiler {
       case Term.Sum sum -> sum(sum, threshold);
       case InFlightSum flight -> term(linearizer.withoutMessages(flight), threshold);
       case Term.Product(Term left, Term right) ->
-          add(NodeOperator.PRODUCT, term(left, null), term(right, null));
+          add(Operation.PRODUCT, term(left, null), term(right, null));
       case Term.Quotient(Term dividend, long divisor) ->
-          add(NodeOperator.QUOTIENT, term(dividend, null), ChangeNode.of(divisor));
+          add(Operation.QUOTIENT, term(dividend, null), ChangeNode.of(divisor));
       case Term.Remainder(Term dividend, long divisor) ->
-          add(NodeOperator.REMAINDER, term(dividend, null), ChangeNode.of(divisor));
+          add(Operation.REMAINDER, term(dividend, null), ChangeNode.of(divisor));
     };
   }
 
@@ -75,13 +75,13 @@ final class AddendCompiler {
     return switch (formula) {
       case Formula.Local(StepFunction holds) -> term(holds, null);
       case Formula.Compare compare -> compare(compare);
-      case Formula.All(List<Formula> parts) -> fold(NodeOperator.LEAST, parts);
-      case Formula.Any(List<Formula> parts) -> fold(NodeOperator.GREATEST, parts);
+      case Formula.All(List<Formula> parts) -> fold(Operation.LEAST, parts);
+      case Formula.Any(List<Formula> parts) -> fold(Operation.GREATEST, parts);
       case Formula.Truth(boolean value) -> ChangeNode.of(value ? 1 : 0);
     };
   }
 
-  private ChangeNode fold(NodeOperator operator, List<Formula> parts) {
+  private ChangeNode fold(Operation operator, List<Formula> parts) {
     ChangeNode result = formula(parts.getFirst());
     for (int part = 1; part < parts.size(); part++) {
       result = add(operator, result, formula(parts.get(part)));
@@ -93,14 +93,8 @@ final class AddendCompiler {
     ChangeNode left = term(compare.left(), compare.right() instanceof Term.Constant it ? it : null);
     ChangeNode right =
         term(compare.right(), compare.left() instanceof Term.Constant it ? it : null);
-    return switch (compare.relation()) {
-      case EQUAL -> add(NodeOperator.EQUAL, left, right);
-      case NOT_EQUAL -> add(NodeOperator.NOT_EQUAL, left, right);
-      case LESS -> add(NodeOperator.LESS, left, right);
-      case AT_MOST -> add(NodeOperator.AT_MOST, left, right);
-      case GREATER -> add(NodeOperator.LESS, right, left);
-      case AT_LEAST -> add(NodeOperator.AT_MOST, right, left);
-    };
+    Operation test = Operation.of(compare.relation());
+    return test.putsGreaterFirst() ? add(test.exchanged(), right, left) : add(test, left, right);
   }
 
   private ChangeNode sum(Term.Sum sum, Term.Constant threshold) {
@@ -115,15 +109,15 @@ final class AddendCompiler {
       ChangeNode node =
           term(addend.term(), moved.isSingle() ? new Term.Constant(moved.least()) : null);
       if (addend.factor() != 1) {
-        node = add(NodeOperator.PRODUCT, node, ChangeNode.of(addend.factor()));
+        node = add(Operation.PRODUCT, node, ChangeNode.of(addend.factor()));
       }
-      total = add(NodeOperator.SUM, total, node);
+      total = add(Operation.SUM, total, node);
     }
     return total;
   }
 
   private ChangeNode extreme(Term.Extreme extreme, Term.Constant threshold) {
-    NodeOperator operator = extreme.greatest() ? NodeOperator.GREATEST : NodeOperator.LEAST;
+    Operation operator = extreme.greatest() ? Operation.GREATEST : Operation.LEAST;
     ChangeNode best = null;
     boolean mayBeEmpty = true;
     for (Term.Option option : extreme.options()) {
@@ -140,14 +134,14 @@ final class AddendCompiler {
       return best == null ? ChangeNode.of(0) : best;
     }
     List<Formula> guards = extreme.options().stream().map(Term.Option::guard).toList();
-    return choice(fold(NodeOperator.GREATEST, guards), best, ChangeNode.of(0));
+    return choice(fold(Operation.GREATEST, guards), best, ChangeNode.of(0));
   }
 
   private ChangeNode choice(ChangeNode condition, ChangeNode then, ChangeNode otherwise) {
-    return add(new ChangeNode(NodeOperator.CHOICE, condition, then, otherwise));
+    return add(new ChangeNode(Operation.CHOICE, condition, then, otherwise));
   }
 
-  private ChangeNode add(NodeOperator operator, ChangeNode left, ChangeNode right) {
+  private ChangeNode add(Operation operator, ChangeNode left, ChangeNode right) {
     return add(new ChangeNode(operator, null, left, right));
   }
 

@@ -1,8 +1,8 @@
 package io.cutcheck.detect.induction;
 
+import io.cutcheck.detect.formula.Operation;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.range.Range;
-import io.cutcheck.detect.search.program.NodeOperator;
 
 /**
  * A part of an addend, with bounds on its value before one event, after it, and on the change
@@ -27,7 +27,7 @@ final class ChangeNode {
 
   Range change = ZERO;
 
-  private final NodeOperator operator;
+  private final Operation operator;
   private final ChangeNode condition;
   private final ChangeNode left;
   private final ChangeNode right;
@@ -35,7 +35,7 @@ final class ChangeNode {
   private Range after;
 
   /** Only a choice has a condition. */
-  ChangeNode(NodeOperator operator, ChangeNode condition, ChangeNode left, ChangeNode right) {
+  ChangeNode(Operation operator, ChangeNode condition, ChangeNode left, ChangeNode right) {
     this.operator = operator;
     this.condition = condition;
     this.left = left;
@@ -44,7 +44,7 @@ final class ChangeNode {
   }
 
   ChangeNode(StepFunction cell) {
-    this.operator = NodeOperator.INPUT;
+    this.operator = Operation.INPUT;
     this.condition = null;
     this.left = null;
     this.right = null;
@@ -96,7 +96,7 @@ final class ChangeNode {
     if (truth != null) {
       return truth.isSingle() ? truth.isZero() ? other : one : one.join(other);
     }
-    return operator == NodeOperator.SUM ? one.plus(other) : operator.bound(one, other);
+    return operator.bound(one, other);
   }
 
   /** What the operands' changes say. That is often exact where their values are far from it. */

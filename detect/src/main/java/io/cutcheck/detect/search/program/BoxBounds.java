@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search.program;
 
+import io.cutcheck.detect.formula.Operation;
 import io.cutcheck.detect.range.Range;
 import io.cutcheck.detect.search.space.SearchBox;
 import java.util.Arrays;
@@ -124,7 +125,7 @@ public final class BoxBounds {
 
   /** A node of which no operand varies is fixed, even if its interval arithmetic overflows. */
   private void bound(int node) {
-    if (nodes.op(node) == NodeOperator.INPUT) {
+    if (nodes.op(node) == Operation.INPUT) {
       ranges[node] = varies[node] ? ranges[node].meet(nodes.range(node)) : Range.of(samples[node]);
       return;
     }
@@ -143,7 +144,7 @@ public final class BoxBounds {
       if (!live[node]) {
         continue;
       }
-      if (nodes.op(node) == NodeOperator.CHOICE && isFixed(nodes.operand(node, 0))) {
+      if (nodes.op(node) == Operation.CHOICE && isFixed(nodes.operand(node, 0))) {
         live[nodes.operand(node, samples[nodes.operand(node, 0)] != 0 ? 1 : 2)] = true;
       } else {
         for (int slot = nodes.firstOperand(node); slot < nodes.firstOperand(node + 1); slot++) {

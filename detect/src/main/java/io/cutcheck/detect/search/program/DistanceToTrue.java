@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search.program;
 
+import io.cutcheck.detect.formula.Operation;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -28,8 +29,7 @@ public final class DistanceToTrue {
     this.comparisons = IntStream.range(0, nodes.count()).filter(this::isComparison).toArray();
     for (int node : comparisons) {
       int right = nodes.operand(node, 1);
-      connectives[node] =
-          nodes.op(right) == NodeOperator.SUM && isComparison(nodes.operand(right, 0));
+      connectives[node] = nodes.op(right) == Operation.SUM && isComparison(nodes.operand(right, 0));
     }
     MoveEffects effects = program.effects();
     int[] counts = new int[nodes.count()];
@@ -49,7 +49,7 @@ public final class DistanceToTrue {
   public void calibrate() {
     evaluator.isTrue();
     for (int node = 0; node < nodes.count(); node++) {
-      if (nodes.op(node) != NodeOperator.INPUT) {
+      if (nodes.op(node) != Operation.INPUT) {
         paces[node] = 1;
         for (int slot = nodes.firstOperand(node); slot < nodes.firstOperand(node + 1); slot++) {
           double pace = paces[nodes.operandAt(slot)] * Math.abs(slope(node, slot));
@@ -91,7 +91,7 @@ public final class DistanceToTrue {
     }
     double left = value(nodes.operand(node, 0));
     double right = value(nodes.operand(node, 1));
-    double towards = nodes.op(node) == NodeOperator.EQUAL && left < right ? 1 : -1;
+    double towards = nodes.op(node) == Operation.EQUAL && left < right ? 1 : -1;
     return (slot == nodes.firstOperand(node) ? towards : -towards) / paces[node];
   }
 
@@ -105,7 +105,7 @@ public final class DistanceToTrue {
       case INPUT, REMAINDER -> 0;
       case GREATEST, LEAST -> value(nodes.operandAt(slot)) == value(node) ? 1 : 0;
       case CHOICE -> index == (value(nodes.operand(node, 0)) != 0 ? 1 : 2) ? 1 : 0;
-      case LESS, AT_MOST, EQUAL, NOT_EQUAL -> isComparison(nodes.operandAt(slot)) ? 0 : 1;
+      default -> isComparison(nodes.operandAt(slot)) ? 0 : 1;
     };
   }
 

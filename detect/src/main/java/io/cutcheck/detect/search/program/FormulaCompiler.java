@@ -4,6 +4,7 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.MemoryLimit;
+import io.cutcheck.detect.formula.Operation;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
@@ -90,14 +91,10 @@ final class FormulaCompiler {
   private int compare(Formula.Compare compare) {
     int left = node(compare.left());
     int right = node(compare.right());
-    return switch (compare.relation()) {
-      case EQUAL -> nodes.add(NodeOperator.EQUAL, 0, left, right);
-      case NOT_EQUAL -> nodes.add(NodeOperator.NOT_EQUAL, 0, left, right);
-      case LESS -> nodes.add(NodeOperator.LESS, 0, left, right);
-      case AT_MOST -> nodes.add(NodeOperator.AT_MOST, 0, left, right);
-      case GREATER -> nodes.add(NodeOperator.LESS, 0, right, left);
-      case AT_LEAST -> nodes.add(NodeOperator.AT_MOST, 0, right, left);
-    };
+    Operation test = Operation.of(compare.relation());
+    return test.putsGreaterFirst()
+        ? nodes.add(test.exchanged(), 0, right, left)
+        : nodes.add(test, 0, left, right);
   }
 
   private int atLeast(int wanted, List<Formula> parts) {
@@ -105,7 +102,7 @@ final class FormulaCompiler {
     for (Formula part : parts) {
       count.add(1, part instanceof Formula.Local local ? local.holds() : part);
     }
-    return nodes.add(NodeOperator.AT_MOST, 0, constant(wanted), count.plus(0));
+    return nodes.add(Operation.AT_MOST, 0, constant(wanted), count.plus(0));
   }
 
   private int term(Term term) {
@@ -118,11 +115,11 @@ final class FormulaCompiler {
         yield addends.plus(sum.constant());
       }
       case Term.Product product ->
-          nodes.add(NodeOperator.PRODUCT, 0, node(product.left()), node(product.right()));
+          nodes.add(Operation.PRODUCT, 0, node(product.left()), node(product.right()));
       case Term.Quotient quotient ->
-          nodes.add(NodeOperator.QUOTIENT, quotient.divisor(), node(quotient.dividend()));
+          nodes.add(Operation.QUOTIENT, quotient.divisor(), node(quotient.dividend()));
       case Term.Remainder remainder ->
-          nodes.add(NodeOperator.REMAINDER, remainder.divisor(), node(remainder.dividend()));
+          nodes.add(Operation.REMAINDER, remainder.divisor(), node(remainder.dividend()));
       case Term.Choice choice ->
           choice(node(choice.condition()), node(choice.then()), node(choice.otherwise()));
       case Term.Extreme extreme -> extreme(extreme);
@@ -142,7 +139,7 @@ final class FormulaCompiler {
       int half = options.size() / 2;
       int left = tournament(greatest, options.subList(0, half));
       int right = tournament(greatest, options.subList(half, options.size()));
-      return nodes.add(greatest ? NodeOperator.GREATEST : NodeOperator.LEAST, 0, left, right);
+      return nodes.add(greatest ? Operation.GREATEST : Operation.LEAST, 0, left, right);
     }
     Term.Option option = options.getFirst();
     int value = node(option.value());
@@ -152,7 +149,7 @@ final class FormulaCompiler {
   }
 
   private int choice(int condition, int then, int otherwise) {
-    return nodes.add(NodeOperator.CHOICE, 0, condition, then, otherwise);
+    return nodes.add(Operation.CHOICE, 0, condition, then, otherwise);
   }
 
   private int constant(long value) {

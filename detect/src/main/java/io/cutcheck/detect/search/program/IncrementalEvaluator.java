@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search.program;
 
+import io.cutcheck.detect.formula.Operation;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -36,13 +37,13 @@ public final class IncrementalEvaluator {
     values = new long[nodes.count()];
     for (int node = 0; node < values.length; node++) {
       values[node] =
-          nodes.op(node) == NodeOperator.INPUT ? nodes.constant(node) : nodes.compute(node, values);
+          nodes.op(node) == Operation.INPUT ? nodes.constant(node) : nodes.compute(node, values);
     }
     totals = values.clone();
     inner =
         program.size() <= MAX_SIZE_TO_RECOMPUTE
             ? IntStream.range(0, values.length)
-                .filter(n -> nodes.op(n) != NodeOperator.INPUT)
+                .filter(n -> nodes.op(n) != Operation.INPUT)
                 .toArray()
             : null;
     firstStale = new int[nodes.height(nodes.root()) + 1];
@@ -106,11 +107,9 @@ public final class IncrementalEvaluator {
   }
 
   private void settle(int node) {
-    NodeOperator op = nodes.op(node);
+    Operation op = nodes.op(node);
     long value =
-        op == NodeOperator.INPUT || op == NodeOperator.SUM
-            ? totals[node]
-            : nodes.compute(node, values);
+        op == Operation.INPUT || op == Operation.SUM ? totals[node] : nodes.compute(node, values);
     long change = value - values[node];
     if (change != 0) {
       values[node] = value;

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search.program;
 
+import io.cutcheck.detect.formula.Operation;
 import io.cutcheck.detect.range.Range;
 
 /**
@@ -34,26 +35,26 @@ public record LinearFilter(int input, long start, long low, long span) {
 
   private static LinearFilter necessary(
       ProgramNodes nodes, BoxBounds bounds, int node, boolean lookInside) {
-    NodeOperator op = nodes.op(node);
+    Operation op = nodes.op(node);
     if (!op.isComparison()) {
       return NONE;
     }
     int left = nodes.operand(node, 0);
     int right = nodes.operand(node, 1);
-    if (op == NodeOperator.AT_MOST
-        && nodes.op(right) == NodeOperator.SUM
+    if (op == Operation.AT_MOST
+        && nodes.op(right) == Operation.SUM
         && bounds.range(left).least() == bounds.range(right).greatest()) {
       return lookInside ? strictestPart(nodes, bounds, right) : NONE;
     }
     boolean onLeft = bounds.isFixed(right);
     int input = onLeft ? left : right;
-    if (nodes.op(input) != NodeOperator.INPUT || !bounds.isFixed(onLeft ? right : left)) {
+    if (nodes.op(input) != Operation.INPUT || !bounds.isFixed(onLeft ? right : left)) {
       return NONE;
     }
     long limit = bounds.sample(onLeft ? right : left);
     long start = bounds.sample(input);
     Range range = bounds.range(input);
-    long strict = op == NodeOperator.LESS ? 1 : 0;
+    long strict = op == Operation.LESS ? 1 : 0;
     return switch (op) {
       case EQUAL -> new LinearFilter(input, start, limit, 0);
       case NOT_EQUAL -> new LinearFilter(input, start, limit + 1, -2);

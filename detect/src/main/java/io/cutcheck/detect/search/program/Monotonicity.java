@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search.program;
 
+import io.cutcheck.detect.formula.Operation;
 import io.cutcheck.detect.range.Range;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,7 +31,7 @@ public final class Monotonicity {
     Arrays.setAll(
         ranges,
         node ->
-            nodes.op(node) == NodeOperator.INPUT
+            nodes.op(node) == Operation.INPUT
                 ? nodes.range(node)
                 : nodes.bound(node, it -> ranges[it]));
     monotonicity = new byte[nodes.count()];
@@ -76,7 +77,7 @@ public final class Monotonicity {
 
   /** An amount's sign means nothing if the input's values are too far apart for a long. */
   private boolean mayWrap(int node) {
-    return nodes.op(node) == NodeOperator.INPUT && !ranges[node].isNarrow();
+    return nodes.op(node) == Operation.INPUT && !ranges[node].isNarrow();
   }
 
   private void passDown(int node) {
@@ -91,6 +92,7 @@ public final class Monotonicity {
             case REMAINDER -> BOTH;
             case CHOICE -> index > 0 ? leaning : compared(leaning, at(node, 1), at(node, 2));
             case LESS, AT_MOST -> signed(leaning, index == 0 ? -1 : 1);
+            case GREATER, AT_LEAST -> signed(leaning, index == 0 ? 1 : -1);
             case EQUAL -> compared(leaning, other(node, index), at(node, index));
             case NOT_EQUAL -> compared(leaning, at(node, index), other(node, index));
           };

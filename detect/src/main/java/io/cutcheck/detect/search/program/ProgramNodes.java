@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search.program;
 
+import io.cutcheck.detect.formula.Operation;
 import io.cutcheck.detect.range.Range;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -10,10 +11,12 @@ import java.util.function.IntFunction;
 
 /**
  * The graph of a compiled formula. Operands come before their users, and the last node is the
- * formula. Each use of an operand has a <em>slot</em>.
+ * formula. Each use of an operand has a <em>slot</em>. An input is its constant plus the {@link
+ * MoveEffects} of the moves that are done. A sum is its constant plus each operand times its
+ * factor.
  */
 final class ProgramNodes {
-  private final NodeOperator[] ops;
+  private final Operation[] ops;
   private final long[] constants;
   private final Range[] ranges;
   private final int[] firstOperand;
@@ -25,7 +28,7 @@ final class ProgramNodes {
   private final int[] heights;
 
   private ProgramNodes(Builder builder) {
-    ops = builder.ops.toArray(NodeOperator[]::new);
+    ops = builder.ops.toArray(Operation[]::new);
     constants = builder.constants.toLongArray();
     ranges = builder.ranges.toArray(Range[]::new);
     firstOperand = builder.firstOperand.toIntArray();
@@ -57,7 +60,7 @@ final class ProgramNodes {
     return ops.length - 1;
   }
 
-  NodeOperator op(int node) {
+  Operation op(int node) {
     return ops[node];
   }
 
@@ -109,25 +112,17 @@ final class ProgramNodes {
     int slot = firstOperand[node];
     long left = values[operands[slot]];
     return switch (ops[node]) {
-      case INPUT -> throw new IllegalArgumentException("an input has no operands");
       case SUM -> sum(node, values);
-      case PRODUCT -> left * values[operands[slot + 1]];
-      case QUOTIENT -> Math.floorDiv(left, constants[node]);
-      case REMAINDER -> Math.floorMod(left, constants[node]);
-      case GREATEST -> Math.max(left, values[operands[slot + 1]]);
-      case LEAST -> Math.min(left, values[operands[slot + 1]]);
       case CHOICE -> values[operands[left != 0 ? slot + 1 : slot + 2]];
-      case LESS -> left < values[operands[slot + 1]] ? 1 : 0;
-      case AT_MOST -> left <= values[operands[slot + 1]] ? 1 : 0;
-      case EQUAL -> left == values[operands[slot + 1]] ? 1 : 0;
-      case NOT_EQUAL -> left != values[operands[slot + 1]] ? 1 : 0;
+      case QUOTIENT, REMAINDER -> ops[node].applyAsLong(left, constants[node]);
+      default -> ops[node].applyAsLong(left, values[operands[slot + 1]]);
     };
   }
 
   /** Bounds on a node that is no input, from those on its operands. Exact if those are. */
   Range bound(int node, IntFunction<Range> rangeOf) {
     int first = firstOperand[node];
-    if (ops[node] == NodeOperator.SUM) {
+    if (ops[node] == Operation.SUM) {
       Range total = Range.of(constants[node]);
       for (int slot = first; slot < firstOperand[node + 1]; slot++) {
         total = total.plus(rangeOf.apply(operands[slot]).times(factors[slot]));
@@ -135,7 +130,7 @@ final class ProgramNodes {
       return total;
     }
     Range left = rangeOf.apply(operands[first]);
-    if (ops[node] == NodeOperator.CHOICE) {
+    if (ops[node] == Operation.CHOICE) {
       return left.isSingle()
           ? rangeOf.apply(operands[left.isZero() ? first + 2 : first + 1])
           : rangeOf.apply(operands[first + 1]).join(rangeOf.apply(operands[first + 2]));
@@ -154,7 +149,7 @@ final class ProgramNodes {
   }
 
   static final class Builder {
-    private final List<NodeOperator> ops = new ArrayList<>();
+    private final List<Operation> ops = new ArrayList<>();
     private final LongArrayList constants = new LongArrayList();
     private final List<Range> ranges = new ArrayList<>();
     private final IntArrayList firstOperand = IntArrayList.of(0);
@@ -167,7 +162,7 @@ final class ProgramNodes {
     }
 
     int input(long initial, Range range) {
-      int node = add(NodeOperator.INPUT, initial);
+      int node = add(Operation.INPUT, initial);
       ranges.set(node, range);
       return node;
     }
@@ -175,10 +170,10 @@ final class ProgramNodes {
     int sum(long constant, IntArrayList addends, LongArrayList addendFactors) {
       operands.addAll(addends);
       factors.addAll(addendFactors);
-      return add(NodeOperator.SUM, constant);
+      return add(Operation.SUM, constant);
     }
 
-    int add(NodeOperator op, long constant, int... more) {
+    int add(Operation op, long constant, int... more) {
       for (int operand : more) {
         operands.add(operand);
         factors.add(0);
