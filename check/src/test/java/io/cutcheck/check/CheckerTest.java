@@ -19,6 +19,7 @@ import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.testkit.Seeds;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.util.List;
@@ -198,17 +199,15 @@ class CheckerTest {
 
   /** On all cores, which jqwik's properties can't use. */
   private static void forRandomSeeds(int count, ThrowingConsumer<Long> test) {
-    new Random()
-        .longs(count)
-        .parallel()
-        .forEach(
-            seed -> {
-              try {
-                test.accept(seed);
-              } catch (Throwable failure) {
-                throw new AssertionError("with the seed " + seed + ": " + failure, failure);
-              }
-            });
+    Seeds.inParallel(
+        new Random().longs(count),
+        seed -> {
+          try {
+            test.accept(seed);
+          } catch (Throwable failure) {
+            throw new AssertionError("with the seed " + seed + ": " + failure, failure);
+          }
+        });
   }
 
   private static List<Question> questions(long seed, int count) {

@@ -13,6 +13,7 @@ import io.cutcheck.testkit.QueryClass;
 import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.testkit.Seeds;
 import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** No rule may exist without its check: each must decide something that is confirmed in full. */
@@ -31,7 +33,7 @@ class RuleCoverageTest {
 
   @Test
   void everyRuleDecidesSomethingAndEveryVerdictIsConfirmedInFull() {
-    IntStream.range(0, RUNS).parallel().forEach(this::compareWithBruteForce);
+    Seeds.inParallel(LongStream.range(0, RUNS), seed -> compareWithBruteForce((int) seed));
 
     System.out.println("verdicts confirmed in full, by rule: " + confirmed);
     assertThat(confirmed.keySet())

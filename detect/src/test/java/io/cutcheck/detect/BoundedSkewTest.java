@@ -14,6 +14,7 @@ import io.cutcheck.testkit.RandomHistoryQueries;
 import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.testkit.Seeds;
 import io.cutcheck.trace.Trace;
 import java.math.BigDecimal;
 import java.util.TreeMap;
@@ -30,33 +31,31 @@ class BoundedSkewTest {
   @Test
   void anyQueryIsDecidedRightly() {
     AtomicInteger changedBySkew = new AtomicInteger();
-    LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
-        .parallel()
-        .forEach(
-            seed -> {
-              boolean longer = seed % 3 == 0;
-              RandomRun run = longer ? longerRun(seed) : RandomRuns.withHistory(seed);
-              Trace trace = run.trace();
-              ClockSkew skew = allowedSkew(trace, seed);
-              BruteForce truth = new BruteForce(trace, skew);
-              BruteForce unbounded = new BruteForce(trace);
-              SkewAwareDetector detector = new SkewAwareDetector(trace);
-              RandomQueries ofCuts = new RandomQueries(seed);
-              RandomHistoryQueries ofHistory = new RandomHistoryQueries(seed);
-              for (int i = 0; i < QUERIES_PER_RUN; i++) {
-                Query query =
-                    Queries.parse(longer || i % 3 == 0 ? ofCuts.next() : ofHistory.next());
-                try {
-                  Budget budget = Budget.of(trace, Budget.DEFAULT_STEPS);
-                  DetectorTest.compare(
-                      detector.decide(query, skew, budget, Workers.inline()), truth, query);
-                } catch (RuntimeException | AssertionError failure) {
-                  throw new AssertionError(
-                      run + "skew " + skew + ": " + query.text() + ": " + failure, failure);
-                }
-                changedBySkew.addAndGet(truth.status(query) != unbounded.status(query) ? 1 : 0);
-              }
-            });
+    Seeds.inParallel(
+        LongStream.range(FIRST_SEED, FIRST_SEED + RUNS),
+        seed -> {
+          boolean longer = seed % 3 == 0;
+          RandomRun run = longer ? longerRun(seed) : RandomRuns.withHistory(seed);
+          Trace trace = run.trace();
+          ClockSkew skew = allowedSkew(trace, seed);
+          BruteForce truth = new BruteForce(trace, skew);
+          BruteForce unbounded = new BruteForce(trace);
+          SkewAwareDetector detector = new SkewAwareDetector(trace);
+          RandomQueries ofCuts = new RandomQueries(seed);
+          RandomHistoryQueries ofHistory = new RandomHistoryQueries(seed);
+          for (int i = 0; i < QUERIES_PER_RUN; i++) {
+            Query query = Queries.parse(longer || i % 3 == 0 ? ofCuts.next() : ofHistory.next());
+            try {
+              Budget budget = Budget.of(trace, Budget.DEFAULT_STEPS);
+              DetectorTest.compare(
+                  detector.decide(query, skew, budget, Workers.inline()), truth, query);
+            } catch (RuntimeException | AssertionError failure) {
+              throw new AssertionError(
+                  run + "skew " + skew + ": " + query.text() + ": " + failure, failure);
+            }
+            changedBySkew.addAndGet(truth.status(query) != unbounded.status(query) ? 1 : 0);
+          }
+        });
     assertThat(changedBySkew).hasValueGreaterThan((int) RUNS / 20);
   }
 

@@ -12,6 +12,7 @@ import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomPipelines;
 import io.cutcheck.testkit.RandomPipelines.Law;
 import io.cutcheck.testkit.RandomRun;
+import io.cutcheck.testkit.Seeds;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,25 +33,24 @@ class ConservationLawsTest {
   @Test
   void everySpellingAgreesWithBruteForceWithAndWithoutSkew() throws IOException {
     List<Query> queries = spellings();
-    LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
-        .parallel()
-        .forEach(
-            seed -> {
-              RandomRun run = RandomPipelines.of(seed, 18, seed % 4 > 0);
-              Trace trace = run.trace();
-              ClockSkew skew = skewFor(seed);
-              BruteForce truth = new BruteForce(trace, skew);
-              SkewAwareDetector detector = new SkewAwareDetector(trace);
-              for (Query query : queries) {
-                try {
-                  Budget budget = Budget.of(trace, Budget.DEFAULT_STEPS);
-                  DetectorTest.compare(
-                      detector.decide(query, skew, budget, Workers.inline()), truth, query);
-                } catch (RuntimeException | AssertionError failure) {
-                  throw new AssertionError(run + "skew " + skew + ": " + query.text(), failure);
-                }
-              }
-            });
+    Seeds.inParallel(
+        LongStream.range(FIRST_SEED, FIRST_SEED + RUNS),
+        seed -> {
+          RandomRun run = RandomPipelines.of(seed, 18, seed % 4 > 0);
+          Trace trace = run.trace();
+          ClockSkew skew = skewFor(seed);
+          BruteForce truth = new BruteForce(trace, skew);
+          SkewAwareDetector detector = new SkewAwareDetector(trace);
+          for (Query query : queries) {
+            try {
+              Budget budget = Budget.of(trace, Budget.DEFAULT_STEPS);
+              DetectorTest.compare(
+                  detector.decide(query, skew, budget, Workers.inline()), truth, query);
+            } catch (RuntimeException | AssertionError failure) {
+              throw new AssertionError(run + "skew " + skew + ": " + query.text(), failure);
+            }
+          }
+        });
   }
 
   @Test

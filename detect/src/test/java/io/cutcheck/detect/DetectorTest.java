@@ -15,6 +15,7 @@ import io.cutcheck.testkit.QueryClass;
 import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.testkit.Seeds;
 import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -92,24 +93,23 @@ class DetectorTest {
   private static Map<String, Integer> compareWithBruteForce(
       Function<Trace, Detector> detectors, Function<RandomQueries, String> next) {
     Map<String, Integer> counts = new ConcurrentSkipListMap<>();
-    LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
-        .parallel()
-        .forEach(
-            seed -> {
-              RandomRun run = seed % 3 == 0 ? RandomRuns.small(seed) : RandomRuns.tiny(seed);
-              Trace trace = run.trace();
-              BruteForce truth = new BruteForce(trace);
-              Detector detector = detectors.apply(trace);
-              RandomQueries queries = new RandomQueries(seed);
-              for (int i = 0; i < QUERIES_PER_RUN; i++) {
-                Query query = Queries.parse(next.apply(queries));
-                try {
-                  count(compare(detector, truth, query), counts);
-                } catch (RuntimeException | AssertionError failure) {
-                  throw new AssertionError(run + ": " + query.text() + ": " + failure, failure);
-                }
-              }
-            });
+    Seeds.inParallel(
+        LongStream.range(FIRST_SEED, FIRST_SEED + RUNS),
+        seed -> {
+          RandomRun run = seed % 3 == 0 ? RandomRuns.small(seed) : RandomRuns.tiny(seed);
+          Trace trace = run.trace();
+          BruteForce truth = new BruteForce(trace);
+          Detector detector = detectors.apply(trace);
+          RandomQueries queries = new RandomQueries(seed);
+          for (int i = 0; i < QUERIES_PER_RUN; i++) {
+            Query query = Queries.parse(next.apply(queries));
+            try {
+              count(compare(detector, truth, query), counts);
+            } catch (RuntimeException | AssertionError failure) {
+              throw new AssertionError(run + ": " + query.text() + ": " + failure, failure);
+            }
+          }
+        });
     return counts;
   }
 

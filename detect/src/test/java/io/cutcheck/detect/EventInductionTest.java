@@ -20,6 +20,7 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.testkit.Seeds;
 import io.cutcheck.trace.Trace;
 import java.util.List;
 import java.util.Optional;
@@ -166,23 +167,22 @@ class EventInductionTest {
   }
 
   private static void forEachSum(Check check) {
-    LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
-        .parallel()
-        .forEach(
-            seed -> {
-              RandomRun run = RandomRuns.withHistory(seed);
-              Trace trace = run.trace();
-              BruteForce truth = new BruteForce(trace);
-              SplittableRandom random = new SplittableRandom(seed);
-              for (int i = 0; i < SUMS_PER_RUN; i++) {
-                String sum = randomSum(random);
-                try {
-                  check.run(trace, truth, sum);
-                } catch (RuntimeException | AssertionError failure) {
-                  throw new AssertionError(run + ": " + sum, failure);
-                }
-              }
-            });
+    Seeds.inParallel(
+        LongStream.range(FIRST_SEED, FIRST_SEED + RUNS),
+        seed -> {
+          RandomRun run = RandomRuns.withHistory(seed);
+          Trace trace = run.trace();
+          BruteForce truth = new BruteForce(trace);
+          SplittableRandom random = new SplittableRandom(seed);
+          for (int i = 0; i < SUMS_PER_RUN; i++) {
+            String sum = randomSum(random);
+            try {
+              check.run(trace, truth, sum);
+            } catch (RuntimeException | AssertionError failure) {
+              throw new AssertionError(run + ": " + sum, failure);
+            }
+          }
+        });
   }
 
   private static String randomSum(SplittableRandom random) {

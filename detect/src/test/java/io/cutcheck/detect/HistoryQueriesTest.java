@@ -13,6 +13,7 @@ import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomHistoryQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.testkit.Seeds;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
 import java.util.stream.LongStream;
@@ -53,21 +54,20 @@ class HistoryQueriesTest {
   }
 
   private static void forEachCase(Check check) {
-    LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
-        .parallel()
-        .forEach(
-            seed -> {
-              RandomRun run = RandomRuns.withHistory(seed);
-              Trace trace = run.trace();
-              RandomHistoryQueries queries = new RandomHistoryQueries(seed);
-              for (int i = 0; i < QUERIES_PER_RUN; i++) {
-                Query query = Queries.parse(queries.next());
-                try {
-                  check.run(trace, query, queries);
-                } catch (RuntimeException | AssertionError failure) {
-                  throw new AssertionError(run + ": " + query.text() + ": " + failure, failure);
-                }
-              }
-            });
+    Seeds.inParallel(
+        LongStream.range(FIRST_SEED, FIRST_SEED + RUNS),
+        seed -> {
+          RandomRun run = RandomRuns.withHistory(seed);
+          Trace trace = run.trace();
+          RandomHistoryQueries queries = new RandomHistoryQueries(seed);
+          for (int i = 0; i < QUERIES_PER_RUN; i++) {
+            Query query = Queries.parse(queries.next());
+            try {
+              check.run(trace, query, queries);
+            } catch (RuntimeException | AssertionError failure) {
+              throw new AssertionError(run + ": " + query.text() + ": " + failure, failure);
+            }
+          }
+        });
   }
 }

@@ -8,12 +8,14 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRun;
+import io.cutcheck.testkit.Seeds;
 import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -32,12 +34,11 @@ class HugeValuesTest {
 
   @Test
   void queriesThatFitAreDecidedRightly() {
-    long decided =
-        LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
-            .parallel()
-            .map(seed -> new Trial(seed).compareWithBruteForce())
-            .sum();
-    assertThat(decided).isGreaterThan(RUNS * QUERIES_PER_RUN / 3);
+    LongAdder decided = new LongAdder();
+    Seeds.inParallel(
+        LongStream.range(FIRST_SEED, FIRST_SEED + RUNS),
+        seed -> decided.add(new Trial(seed).compareWithBruteForce()));
+    assertThat(decided.sum()).isGreaterThan(RUNS * QUERIES_PER_RUN / 3);
   }
 
   private static final class Trial {

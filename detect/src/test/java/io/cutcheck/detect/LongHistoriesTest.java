@@ -22,6 +22,7 @@ import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomHistoryQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.testkit.Seeds;
 import io.cutcheck.trace.Trace;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -49,9 +50,8 @@ class LongHistoriesTest {
   @Test
   void noScheduleContradictsADecision() {
     Map<String, Integer> counts = new ConcurrentHashMap<>();
-    LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
-        .parallel()
-        .forEach(seed -> checkRun(seed, counts));
+    Seeds.inParallel(
+        LongStream.range(FIRST_SEED, FIRST_SEED + RUNS), seed -> checkRun(seed, counts));
     assertThat(counts).containsKeys("Held", "NeverHeld", "Avoidable");
     assertThat(counts.getOrDefault("Incomplete", 0)).isLessThan((int) RUNS);
   }

@@ -7,6 +7,7 @@ import io.cutcheck.query.Query;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.testkit.Seeds;
 import io.cutcheck.trace.Trace;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -59,26 +60,25 @@ class ThresholdsTest {
           """)
   void everyThresholdIsDecidedRightly(String answers, String template) {
     Map<String, Integer> counts = new ConcurrentSkipListMap<>();
-    LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
-        .parallel()
-        .forEach(
-            seed -> {
-              RandomRun run = seed % 4 == 0 ? RandomRuns.of(seed, 5, 22) : RandomRuns.small(seed);
-              Trace trace = run.trace();
-              BruteForce truth = new BruteForce(trace);
-              Detector detector = Detectors.withoutJoins(trace);
-              Detector withJoins = new Detector(trace);
-              for (int threshold = 0; threshold < THRESHOLDS; threshold++) {
-                Query query = Queries.parse(template.replace("#", Integer.toString(threshold)));
-                try {
-                  String written = DetectorTest.compare(detector, truth, query);
-                  String joined = DetectorTest.compare(withJoins, truth, query);
-                  DetectorTest.count(answers.startsWith("join") ? joined : written, counts);
-                } catch (RuntimeException | AssertionError failure) {
-                  throw new AssertionError(run + ": " + query.text() + ": " + failure, failure);
-                }
-              }
-            });
+    Seeds.inParallel(
+        LongStream.range(FIRST_SEED, FIRST_SEED + RUNS),
+        seed -> {
+          RandomRun run = seed % 4 == 0 ? RandomRuns.of(seed, 5, 22) : RandomRuns.small(seed);
+          Trace trace = run.trace();
+          BruteForce truth = new BruteForce(trace);
+          Detector detector = Detectors.withoutJoins(trace);
+          Detector withJoins = new Detector(trace);
+          for (int threshold = 0; threshold < THRESHOLDS; threshold++) {
+            Query query = Queries.parse(template.replace("#", Integer.toString(threshold)));
+            try {
+              String written = DetectorTest.compare(detector, truth, query);
+              String joined = DetectorTest.compare(withJoins, truth, query);
+              DetectorTest.count(answers.startsWith("join") ? joined : written, counts);
+            } catch (RuntimeException | AssertionError failure) {
+              throw new AssertionError(run + ": " + query.text() + ": " + failure, failure);
+            }
+          }
+        });
     if (Boolean.getBoolean("counts")) {
       System.out.println(template + " " + counts);
     }

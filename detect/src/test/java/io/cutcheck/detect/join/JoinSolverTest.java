@@ -13,6 +13,7 @@ import io.cutcheck.testkit.RandomHistoryQueries;
 import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.testkit.Seeds;
 import io.cutcheck.trace.Trace;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -77,31 +78,30 @@ class JoinSolverTest {
       int count, Function<Long, RandomRun> runs, Function<Long, Supplier<String>> queries) {
     AtomicInteger matches = new AtomicInteger();
     AtomicInteger refutations = new AtomicInteger();
-    LongStream.range(FIRST_SEED, FIRST_SEED + count)
-        .parallel()
-        .forEach(
-            seed -> {
-              RandomRun run = runs.apply(seed);
-              Trace trace = run.trace();
-              BruteForce truth = new BruteForce(trace);
-              JoinSolver solver = new JoinSolver(EventOrder.of(trace), new RunIndexes(trace));
-              Supplier<String> texts = queries.apply(seed);
-              for (int i = 0; i < QUERIES_PER_RUN; i++) {
-                Query query = Queries.parse(texts.get().replaceFirst("^definitely", "possibly"));
-                JoinResult result =
-                    solver.solve(
-                        JoinQuery.of(query.predicate(), trace).orElseThrow(), Meter.unlimited());
-                String where = run + ": " + query.text();
-                if (result instanceof JoinResult.Match(int[] cut, _, _, _)) {
-                  assertThat(truth.isWitness(query, cut)).as(where).isTrue();
-                  matches.incrementAndGet();
-                } else {
-                  assertThat(result).as(where).isInstanceOf(JoinResult.NoMatch.class);
-                  assertThat(truth.status(query)).as(where).isEqualTo(Status.NEVER_HELD);
-                  refutations.incrementAndGet();
-                }
-              }
-            });
+    Seeds.inParallel(
+        LongStream.range(FIRST_SEED, FIRST_SEED + count),
+        seed -> {
+          RandomRun run = runs.apply(seed);
+          Trace trace = run.trace();
+          BruteForce truth = new BruteForce(trace);
+          JoinSolver solver = new JoinSolver(EventOrder.of(trace), new RunIndexes(trace));
+          Supplier<String> texts = queries.apply(seed);
+          for (int i = 0; i < QUERIES_PER_RUN; i++) {
+            Query query = Queries.parse(texts.get().replaceFirst("^definitely", "possibly"));
+            JoinResult result =
+                solver.solve(
+                    JoinQuery.of(query.predicate(), trace).orElseThrow(), Meter.unlimited());
+            String where = run + ": " + query.text();
+            if (result instanceof JoinResult.Match(int[] cut, _, _, _)) {
+              assertThat(truth.isWitness(query, cut)).as(where).isTrue();
+              matches.incrementAndGet();
+            } else {
+              assertThat(result).as(where).isInstanceOf(JoinResult.NoMatch.class);
+              assertThat(truth.status(query)).as(where).isEqualTo(Status.NEVER_HELD);
+              refutations.incrementAndGet();
+            }
+          }
+        });
     assertThat(List.of(matches.get(), refutations.get())).allMatch(found -> found > count);
   }
 }
