@@ -46,6 +46,14 @@ final class ByteWords {
     return MASKS[16 + count];
   }
 
+  /**
+   * The first byte whose high bit is set, or 8, for a word with no other bits. The quick compiler
+   * has no instruction for counting zeros, so the lowest bit shifts a table of answers instead.
+   */
+  private static int firstMarked(long highBits) {
+    return 8 - (int) (((highBits & -highBits) >>> 7) * 0x0807060504030201L >>> 56);
+  }
+
   /** The first quote, backslash, control character or byte outside ASCII. */
   static int plainTextEnd(byte[] bytes, int from) {
     for (int at = from; ; at += 8) {
@@ -53,7 +61,7 @@ final class ByteWords {
       long found =
           (word | ((word ^ 2 * ONES) - 0x21 * ONES) | ((word ^ '\\' * ONES) - ONES)) & HIGH_BITS;
       if (found != 0) {
-        return at + (Long.numberOfTrailingZeros(found) >>> 3);
+        return at + firstMarked(found);
       }
     }
   }
@@ -61,7 +69,7 @@ final class ByteWords {
   /** How many of the word's first bytes are digits. */
   static int leadingDigits(long word) {
     long values = word ^ '0' * ONES;
-    return Long.numberOfTrailingZeros((values + 0x76 * ONES | values) & HIGH_BITS) >>> 3;
+    return firstMarked((values + 0x76 * ONES | values) & HIGH_BITS);
   }
 
   static int digitsEnd(byte[] bytes, int from) {
@@ -91,7 +99,7 @@ final class ByteWords {
       long word = word(bytes, at) ^ '\n' * ONES;
       long found = (word - ONES) & ~word & HIGH_BITS;
       if (found != 0) {
-        return at + (Long.numberOfTrailingZeros(found) >>> 3);
+        return at + firstMarked(found);
       }
     }
   }

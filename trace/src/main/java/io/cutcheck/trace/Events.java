@@ -8,24 +8,25 @@ import java.util.Arrays;
  * done, so a cut is one state a process, as an {@code int[]}.
  */
 public final class Events {
-  /** The table of blocks has at most two to this power entries, and so stays in the cache. */
-  private static final int TABLE_BITS = 14;
+  private static final int BLOCK_BITS = 7;
+  private static final char MIXED = Character.MAX_VALUE;
 
   private final int[] first;
-  private final int count;
-  private final int blockBits;
+  private final char[] processes;
 
-  /** The process of the first event of each block of events. */
+  /** The process of each block of events that has only one. This table stays in the cache. */
   private final char[] blocks;
 
   Events(int[] first) {
     this.first = first;
-    this.count = first[first.length - 1];
-    this.blockBits = Integer.SIZE - Integer.numberOfLeadingZeros(count >> TABLE_BITS);
-    this.blocks = new char[Math.ceilDiv(count, 1 << blockBits)];
-    for (int block = 0, process = 0; block < blocks.length; block++) {
-      process = processFrom(process, block << blockBits);
-      blocks[block] = (char) process;
+    this.processes = new char[first[first.length - 1]];
+    this.blocks = new char[(processes.length >> BLOCK_BITS) + 1];
+    Arrays.fill(blocks, MIXED);
+    for (int process = 0; process < processCount(); process++) {
+      Arrays.fill(processes, first[process], first[process + 1], (char) process);
+      int end = first[process + 1] >> BLOCK_BITS;
+      int start = Math.ceilDiv(first[process], 1 << BLOCK_BITS);
+      Arrays.fill(blocks, Math.min(start, end), end, (char) process);
     }
   }
 
@@ -41,7 +42,7 @@ public final class Events {
   }
 
   public int count() {
-    return count;
+    return processes.length;
   }
 
   public int countOf(int process) {
@@ -54,15 +55,8 @@ public final class Events {
   }
 
   public int processOf(int event) {
-    return processFrom(blocks[event >> blockBits], event);
-  }
-
-  private int processFrom(int earliest, int event) {
-    int process = earliest;
-    while (event >= first[process + 1]) {
-      process++;
-    }
-    return process;
+    int process = blocks[event >> BLOCK_BITS];
+    return process != MIXED ? process : processes[event];
   }
 
   /** The event's number in its log, from 1, which is also the state that it leads to. */

@@ -56,7 +56,11 @@ final class FastLineParser {
     boolean sampled = (partial.event() & SAMPLING_MASK) == 0;
     ShapeStep.Place place = start;
     ShapeStep step = place.first;
-    while ((step = ShapeStep.find(step, line, at)) != null) {
+    while (step != null) {
+      if (!step.matches(line, at)) {
+        step = step.alternative;
+        continue;
+      }
       if (step.value == ShapeStep.END_OF_EVENT) {
         return at + step.length;
       }
@@ -239,7 +243,7 @@ final class FastLineParser {
   }
 
   private int timestamp(byte[] line, int lineStart, int from) {
-    int end = integer(line, from);
+    int end = longInteger(line, from);
     if (end != STUCK && line[end] != '.' && (line[end] | ' ') != 'e') {
       partial.timestamps.add(partial.event(), number, 0);
       return end;

@@ -77,9 +77,12 @@ final class ShapeLearner {
 
   /** Moves along a step, which is added if it is new. With no state, it leads to a new place. */
   private void follow(int length, ShapeStep.Meaning meaning, State state) {
-    ShapeStep step = ShapeStep.find(place.first, line, position);
-    while (step != null && (step.length != length || step.value != meaning.value())) {
-      step = ShapeStep.find(step.alternative, line, position);
+    ShapeStep step = place.first;
+    while (step != null
+        && !(step.length == length
+            && step.value == meaning.value()
+            && step.matches(line, position))) {
+      step = step.alternative;
     }
     if (step == null && placeCount < MOST_PLACES && place.size < MOST_ALTERNATIVES) {
       ShapeStep.Place next = meaning.value() == ShapeStep.END_OF_EVENT ? start : placeFor(state);

@@ -102,19 +102,14 @@ final class ShapeStep {
     return type == ValueType.INTEGER ? INTEGER : type == ValueType.BOOLEAN ? BOOLEAN : STRING;
   }
 
-  /** The step or the first of its alternatives whose text is there, or null. */
-  static ShapeStep find(ShapeStep first, byte[] line, int at) {
-    long third = ByteWords.word(line, at + 16);
-    long second = ByteWords.word(line, at + 8);
-    long head = ByteWords.word(line, at);
-    ShapeStep step = first;
-    while (step != null
-        && (head & step.mask0 ^ step.word0
-                | second & step.mask1 ^ step.word1
-                | third & step.mask2 ^ step.word2)
-            != 0) {
-      step = step.alternative;
-    }
-    return step;
+  /** Whether its text is there. */
+  boolean matches(byte[] line, int at) {
+    return (ByteWords.word(line, at) & mask0) == word0 && (length <= 8 || matchesRest(line, at));
+  }
+
+  private boolean matchesRest(byte[] line, int at) {
+    return (ByteWords.word(line, at + 8) & mask1 ^ word1
+            | ByteWords.word(line, at + 16) & mask2 ^ word2)
+        == 0;
   }
 }

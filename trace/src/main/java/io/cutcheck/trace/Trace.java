@@ -178,7 +178,7 @@ public final class Trace {
 
   /** The heap that the trace takes, nearly; the same on every machine. */
   public long memoryBytes() {
-    long bytes = 16L * events.count() + messages.memoryBytes() + 128L * processNames.size();
+    long bytes = 18L * events.count() + messages.memoryBytes() + 128L * processNames.size();
     for (Variable variable : variables.values()) {
       bytes += 200 + 2L * variable.name().length() + variable.memoryBytes();
     }
