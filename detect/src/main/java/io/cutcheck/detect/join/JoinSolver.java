@@ -11,7 +11,6 @@ import io.cutcheck.detect.join.scan.JoinExecution;
 import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.MovingCut;
-import io.cutcheck.detect.order.TickIndex;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
@@ -40,14 +39,12 @@ public final class JoinSolver {
   private final EventOrder order;
   private final ClusterClocks clusters;
   private final RunIndexes indexes;
-  private final TickIndex ticks;
 
   /** The order must be a whole run's, not a slice. */
   public JoinSolver(EventOrder order, RunIndexes indexes) {
     this.order = order;
     this.indexes = indexes;
     this.clusters = indexes.clusters();
-    this.ticks = new TickIndex(order);
   }
 
   /** Looks at all consistent cuts. */
@@ -124,7 +121,7 @@ public final class JoinSolver {
       }
 
       CutBounds bounds =
-          new CutBounds(order, clusters, ticks, range.get().least(), range.get().greatest(), meter);
+          new CutBounds(order, clusters, range.get().least(), range.get().greatest(), meter);
       JoinContext context = new JoinContext(order, indexes, columns, bounds, meter);
       return resultOf(new JoinExecution(alternative, modality, context));
     } catch (OutOfSteps _) {

@@ -85,13 +85,20 @@ public final class Timeline {
   }
 
   /** Of some events of one process, the first that a cut of this tick may lack, or their end. */
-  public int firstUndoneAt(int tick, int firstEvent, int endEvent, int guess) {
-    return Galloping.firstAbove(until, tick - 1, firstEvent, endEvent, guess);
+  public int firstUndoneAt(int tick, int firstEvent, int endEvent) {
+    return firstAbove(until, tick - 1, firstEvent, endEvent);
   }
 
   /** Of some events of one process, the first that no cut of this tick has, or their end. */
-  public int firstBeyond(int tick, int firstEvent, int endEvent, int guess) {
-    return Galloping.firstAbove(since, tick, firstEvent, endEvent, guess);
+  public int firstBeyond(int tick, int firstEvent, int endEvent) {
+    return firstAbove(since, tick, firstEvent, endEvent);
+  }
+
+  /** Ticks pass fairly evenly, so it starts from an interpolation. There must be some event. */
+  private static int firstAbove(int[] labels, int tick, int first, int end) {
+    float share = (tick - labels[first]) / (labels[end - 1] - labels[first] + 1f);
+    int guess = first + (int) (Math.clamp(share, 0, 1) * (end - first));
+    return Galloping.firstAbove(labels, tick, first, end, guess);
   }
 
   /** The cut of the open events whose label is at most the tick. */

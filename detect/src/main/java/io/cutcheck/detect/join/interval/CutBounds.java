@@ -4,7 +4,6 @@ import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.GroupClocks;
-import io.cutcheck.detect.order.TickIndex;
 import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
@@ -45,16 +44,9 @@ public final class CutBounds {
 
   public final int[] lastTick = new int[Batch.CAPACITY];
 
-  private final TickIndex ticks;
-
   /** Both bounds must be consistent cuts of the order. */
   public CutBounds(
-      EventOrder order,
-      ClusterClocks clusters,
-      TickIndex ticks,
-      int[] least,
-      int[] greatest,
-      Meter meter) {
+      EventOrder order, ClusterClocks clusters, int[] least, int[] greatest, Meter meter) {
     this.order = order;
     this.events = order.events();
     this.clusters = clusters;
@@ -64,7 +56,6 @@ public final class CutBounds {
     this.singleCut = Arrays.equals(least, greatest);
     this.clocks = new GroupClocks[least.length];
     this.requests = new int[least.length];
-    this.ticks = ticks;
   }
 
   /** The process's least state in any case. */
@@ -206,11 +197,12 @@ public final class CutBounds {
       int own = process[row];
       int first = events.first(own);
       if (from[row] < to[row] && timeline.until(first + from[row]) < firstTick[row]) {
-        from[row] = ticks.leastState(timeline, own, firstTick[row], from[row], to[row]);
+        from[row] =
+            timeline.firstUndoneAt(firstTick[row], first + from[row], first + to[row]) - first;
         searches++;
       }
       if (from[row] < to[row] && timeline.since(first + to[row] - 1) > lastTick[row]) {
-        to[row] = ticks.greatestState(timeline, own, lastTick[row], from[row], to[row]);
+        to[row] = timeline.firstBeyond(lastTick[row], first + from[row], first + to[row]) - first;
         searches++;
       }
     }
