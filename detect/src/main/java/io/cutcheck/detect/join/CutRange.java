@@ -8,7 +8,6 @@ import io.cutcheck.detect.join.algebra.StateTerm;
 import io.cutcheck.detect.join.column.ColumnStore;
 import io.cutcheck.detect.join.column.StepColumn;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.order.MovingCut;
 import io.cutcheck.query.meter.Meter;
 import java.util.Arrays;
 import java.util.Collection;
@@ -71,22 +70,10 @@ record CutRange(int[] least, int[] greatest) {
   }
 
   private Optional<CutRange> madeConsistent(EventOrder order) {
-    int[] low = nearestCut(order, true, least);
-    int[] high = low == null ? null : nearestCut(order, false, greatest);
+    int[] low = order.nearestCut(true, least);
+    int[] high = low == null ? null : order.nearestCut(false, greatest);
     return high != null && IntStream.range(0, low.length).allMatch(p -> low[p] <= high[p])
         ? Optional.of(new CutRange(low, high))
         : Optional.empty();
-  }
-
-  /** The least cut from these states on, or the greatest up to them; null if there is none. */
-  private static int[] nearestCut(EventOrder order, boolean rising, int[] states) {
-    if (Arrays.equals(states, order.least()) || Arrays.equals(states, order.greatest())) {
-      return states;
-    }
-    MovingCut cut = order.frontierAt(rising, rising ? order.least() : order.greatest());
-    for (int process = 0; process < states.length; process++) {
-      cut.moveTo(process, states[process]);
-    }
-    return cut.settle() ? cut.cut() : null;
   }
 }

@@ -6,7 +6,6 @@ import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.ScalarTranslator;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StringCodes;
-import io.cutcheck.detect.join.algebra.SymmetryBreaking;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Trace;
@@ -34,10 +33,7 @@ public final class JoinQuery {
     }
     StringCodes codes = new StringCodes(trace);
     Scalar scalar = ScalarTranslator.translate(predicate, trace, codes);
-    return Optional.of(
-        new JoinQuery(
-            codes,
-            ConjunctiveQuery.alternativesOf(scalar).stream().map(SymmetryBreaking::of).toList()));
+    return Optional.of(new JoinQuery(codes, ConjunctiveQuery.alternativesOf(scalar)));
   }
 
   /**

@@ -8,9 +8,10 @@ import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.join.interval.CutBounds;
 import io.cutcheck.detect.join.scan.JoinContext;
 import io.cutcheck.detect.join.scan.JoinExecution;
+import io.cutcheck.detect.join.scan.JoinResult;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.order.MovingCut;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
@@ -95,7 +96,11 @@ public final class JoinSolver {
     JoinResult atEnd =
         join(query, alternative, new CutRange(range.greatest(), range.greatest()), meter);
     if (atEnd instanceof JoinResult.Match
-        && join(query, alternative, range, meter.share(JoinExecution.stepsForEarlierMatch(order)))
+        && join(
+                query,
+                alternative,
+                range,
+                meter.share(EngineLimits.stepsForEarlierMatch(order.events().count())))
             instanceof JoinResult.Match earlier) {
       return earlier;
     }
@@ -123,24 +128,10 @@ public final class JoinSolver {
       CutBounds bounds =
           new CutBounds(order, clusters, range.get().least(), range.get().greatest(), meter);
       JoinContext context = new JoinContext(order, indexes, columns, bounds, meter);
-      return resultOf(new JoinExecution(alternative, modality, context));
+      return new JoinExecution(alternative, context).run(modality);
     } catch (OutOfSteps _) {
       return new JoinResult.Unfinished();
     }
-  }
-
-  private JoinResult resultOf(JoinExecution execution) {
-    if (execution.match().isPresent()) {
-      JoinExecution.Match match = execution.match().get();
-      int[] needed = match.leastStates();
-      MovingCut closure = order.rising();
-      for (int process = 0; process < needed.length; process++) {
-        closure.moveTo(process, needed[process]);
-      }
-      closure.settle();
-      return new JoinResult.Match(closure.cut(), needed, match.greatestStates(), match.tuple());
-    }
-    return execution.isComplete() ? noMatch(execution.loops()) : new JoinResult.Unfinished();
   }
 
   private JoinResult noMatch(List<List<JoinPlan.Name>> loops) {

@@ -98,4 +98,9 @@ public final class EngineLimits {
   public static final int CUT_COUNT_WORDS = 1 << 21;
 
   private EngineLimits() {}
+
+  /** How long a join may look for an earlier match after its first. */
+  public static long stepsForEarlierMatch(int events) {
+    return (1 << 20) + 6L * events;
+  }
 }

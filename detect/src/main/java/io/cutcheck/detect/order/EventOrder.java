@@ -136,6 +136,18 @@ public final class EventOrder {
         events(), rising ? needs : neededBy(), rising, cut, rising ? greatest : least);
   }
 
+  /** The least cut from these states on, or the greatest up to them; null if there is none. */
+  public int[] nearestCut(boolean rising, int[] states) {
+    if (Arrays.equals(states, least) || Arrays.equals(states, greatest)) {
+      return states;
+    }
+    MovingCut cut = frontierAt(rising, rising ? least : greatest);
+    for (int process = 0; process < states.length; process++) {
+      cut.moveTo(process, states[process]);
+    }
+    return cut.settle() ? cut.cut() : null;
+  }
+
   /** The least cut that holds these events; a negative one stands for none. */
   public int[] leastCutWith(int... wanted) {
     MovingCut frontier = rising();

@@ -3,6 +3,7 @@ package io.cutcheck.detect.join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.detect.join.column.RunIndexes;
+import io.cutcheck.detect.join.scan.JoinResult;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.meter.Meter;

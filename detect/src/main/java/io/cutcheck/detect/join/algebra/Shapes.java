@@ -2,22 +2,10 @@ package io.cutcheck.detect.join.algebra;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
-/** Compares scalars up to their names, and up to the order of operands that commute. */
+/** Compares scalars up to their names. */
 public final class Shapes {
-  private static final Set<ScalarOperator> COMMUTATIVE =
-      Set.of(
-          ScalarOperator.AND,
-          ScalarOperator.OR,
-          ScalarOperator.EQUAL,
-          ScalarOperator.ADD,
-          ScalarOperator.MULTIPLY,
-          ScalarOperator.MIN,
-          ScalarOperator.MAX);
-
   private Shapes() {}
 
   /**
@@ -31,11 +19,6 @@ public final class Shapes {
             .map(it -> List.of(rename.apply(it.name()), it.anchor(), it.stepsBack()))
             .toList();
     return switch (scalar) {
-      case Scalar.Apply it when COMMUTATIVE.contains(it.operator()) ->
-          List.of(
-              it.operator(),
-              operands.stream()
-                  .collect(Collectors.groupingBy(Function.identity(), Collectors.counting())));
       case Scalar.Apply it -> List.of(it.operator(), operands);
       case Scalar.OfState it -> Arrays.asList(it.attribute(), it.variable(), states);
       case Scalar.OfEntry it -> List.of(it.map(), it.presence(), it.keyIsText(), states, operands);

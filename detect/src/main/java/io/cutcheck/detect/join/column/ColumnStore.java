@@ -3,6 +3,7 @@ package io.cutcheck.detect.join.column;
 import io.cutcheck.detect.join.algebra.OneOf;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.detect.join.algebra.Shapes;
 import io.cutcheck.detect.join.algebra.StateTerm;
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.query.meter.Meter;
@@ -11,7 +12,6 @@ import io.cutcheck.trace.Variable;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -58,23 +58,13 @@ public final class ColumnStore {
 
   /** The column of a literal, or of a scalar that has an {@link #onlyState}. */
   public StepColumn columnOf(Scalar scalar) {
-    Object shape = shapeOf(scalar);
+    Object shape = Shapes.of(scalar, _ -> 0);
     StepColumn column = columns.get(shape);
     if (column == null) {
       column = compute(scalar);
       columns.put(shape, column);
     }
     return column;
-  }
-
-  private static Object shapeOf(Scalar scalar) {
-    return switch (scalar) {
-      case Scalar.OfState read ->
-          Arrays.asList(read.attribute(), read.variable(), read.state().stepsBack());
-      case Scalar.Apply apply ->
-          List.of(apply.operator(), apply.operands().stream().map(ColumnStore::shapeOf).toList());
-      default -> scalar;
-    };
   }
 
   private StepColumn compute(Scalar scalar) {

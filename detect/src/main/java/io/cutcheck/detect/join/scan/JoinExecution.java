@@ -5,64 +5,44 @@ import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.interval.Batch;
-import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.meter.OutOfSteps;
-import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.JoinPlan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** One run of a {@link ConjunctiveQuery} over the cuts of a context. */
 public final class JoinExecution {
-  /** The query is true at every consistent cut between these states, and there is such a cut. */
-  public record Match(int[] leastStates, int[] greatestStates, List<Binding> tuple) {}
-
   private final JoinContext context;
   private final Scope scope;
   private final Matches matches;
-  private boolean complete;
+  private final ConjunctiveQuery query;
 
-  /** For {@code definitely}, every schedule must also pass through a match. */
-  public JoinExecution(ConjunctiveQuery query, Modality modality, JoinContext context) {
+  public JoinExecution(ConjunctiveQuery query, JoinContext context) {
+    this.query = query;
     this.context = context;
     this.scope =
         Scope.of(
             context,
             Stream.concat(query.namedProcesses().stream(), query.names().stream()).toList());
     this.matches = new Matches(scope, query.names());
+  }
+
+  /** For {@code definitely}, every schedule must also pass through a match. */
+  public JoinResult run(Modality modality) {
+    JoinResult otherwise;
     try {
-      run(query, modality);
-      complete = true;
+      coverAllCases(modality);
+      otherwise = new JoinResult.NoMatch(new JoinPlan(context.loops, context.clusters.clusters()));
     } catch (JoinAbandoned | OutOfSteps _) {
-      complete = false;
+      otherwise = new JoinResult.Unfinished();
     }
+    return matches.earliest().orElse(otherwise);
   }
 
-  /** How long the search for an earlier match may go on after the first. */
-  public static long stepsForEarlierMatch(EventOrder order) {
-    return Matches.stepsForEarlierMatch(order);
-  }
-
-  /** Whether every case was covered, so that finding no match refutes the query. */
-  public boolean isComplete() {
-    return complete;
-  }
-
-  /** The earliest match that was found. */
-  public Optional<Match> match() {
-    return matches.earliest();
-  }
-
-  /** The names of each nest of loops, in the order in which they were bound. */
-  public List<List<JoinPlan.Name>> loops() {
-    return context.loops.stream().filter(names -> !names.isEmpty()).toList();
-  }
-
-  private void run(ConjunctiveQuery query, Modality modality) {
+  private void coverAllCases(Modality modality) {
     Set<BoundName> named = query.namedProcesses();
     Batch start = firstCase(named);
     List<Scalar> conditions = new ArrayList<>();

@@ -3,12 +3,13 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.CutBounds;
-import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.JoinPlan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -16,8 +17,6 @@ import java.util.stream.IntStream;
  * keeps the earliest that passes. A case is as late as the highest rank of an event that it needs.
  */
 final class Matches {
-  private static final int STEPS_AN_EVENT_FOR_EARLIER = 6;
-  private static final int LEAST_STEPS_FOR_EARLIER = 1 << 20;
   private static final int STEPS_PER_PAIR = 4;
 
   private final Scope scope;
@@ -27,7 +26,9 @@ final class Matches {
   private final int[] ranks;
   private final int[] kept = new int[Batch.CAPACITY];
   private int earliestRank = Integer.MAX_VALUE;
-  private JoinExecution.Match earliest;
+
+  /** Its cut is only worked out at the end, as that takes a pass over the run. */
+  private Supplier<JoinResult> earliest;
 
   /** The most that an earlier case may need of each process; null until it is asked for. */
   private int[] earlierStates;
@@ -40,24 +41,20 @@ final class Matches {
     this.ranks = context.order.ranks();
   }
 
-  static long stepsForEarlierMatch(EventOrder order) {
-    return LEAST_STEPS_FOR_EARLIER + (long) STEPS_AN_EVENT_FOR_EARLIER * order.events().count();
-  }
-
-  Optional<JoinExecution.Match> earliest() {
-    return Optional.ofNullable(earliest);
+  Optional<JoinResult> earliest() {
+    return Optional.ofNullable(earliest).map(Supplier::get);
   }
 
   void offer(Batch batch, int row) {
     int rank = rankOf(batch, row);
     if (rank < earliestRank && hasConsistentCut(batch, row)) {
-      earliest = statesOf(batch, row);
+      earliest = matchOf(batch, row);
       earliestRank = rank;
       earlierStates = null;
       if (rank < 0) {
         throw new JoinAbandoned();
       }
-      context.meter.allowOnly(stepsForEarlierMatch(context.order));
+      context.meter.allowOnly(EngineLimits.stepsForEarlierMatch(context.order.events().count()));
     }
   }
 
@@ -143,7 +140,7 @@ final class Matches {
     return rank;
   }
 
-  private JoinExecution.Match statesOf(Batch batch, int row) {
+  private Supplier<JoinResult> matchOf(Batch batch, int row) {
     int processes = context.order.events().processCount();
     int[] least = IntStream.range(0, processes).map(bounds::least).toArray();
     int[] greatest = IntStream.range(0, processes).map(bounds::greatest).toArray();
@@ -153,8 +150,9 @@ final class Matches {
       greatest[process] = Math.min(greatest[process], batch.column(window + 2)[row]);
     }
     context.meter.poll(processes);
-    return new JoinExecution.Match(
-        least, greatest, names.stream().map(name -> bindingOf(name, batch, row)).toList());
+    List<Binding> tuple = names.stream().map(name -> bindingOf(name, batch, row)).toList();
+    return () ->
+        new JoinResult.Match(context.order.nearestCut(true, least), least, greatest, tuple);
   }
 
   private Binding bindingOf(BoundName name, Batch batch, int row) {

@@ -5,6 +5,7 @@ import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
+import io.cutcheck.query.proof.JoinPlan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,11 +32,14 @@ final class Pipeline {
     this.scope = scope;
     this.names = names;
     this.paths = new JoinOrder(scope, names, conditions, needed).choose();
-    scope.context.loops.add(
+    List<JoinPlan.Name> written =
         paths.stream()
             .flatMap(path -> path.binds().stream())
             .flatMap(name -> name.asWritten().stream())
-            .toList());
+            .toList();
+    if (!written.isEmpty()) {
+      scope.context.loops.add(written);
+    }
     this.expectedTuples = paths.stream().mapToDouble(AccessPath::fanOut).reduce(1, (a, b) -> a * b);
     this.conditions =
         conditions.stream()

@@ -1,7 +1,7 @@
 package io.cutcheck.detect.rules.join;
 
 import io.cutcheck.detect.join.JoinQuery;
-import io.cutcheck.detect.join.JoinResult;
+import io.cutcheck.detect.join.scan.JoinResult;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;

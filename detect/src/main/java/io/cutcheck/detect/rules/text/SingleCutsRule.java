@@ -1,8 +1,8 @@
 package io.cutcheck.detect.rules.text;
 
 import io.cutcheck.detect.join.JoinQuery;
-import io.cutcheck.detect.join.JoinResult;
 import io.cutcheck.detect.join.JoinSolver;
+import io.cutcheck.detect.join.scan.JoinResult;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.LastResortGoal;

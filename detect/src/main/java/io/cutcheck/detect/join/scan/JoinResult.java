@@ -1,4 +1,4 @@
-package io.cutcheck.detect.join;
+package io.cutcheck.detect.join.scan;
 
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.JoinPlan;
