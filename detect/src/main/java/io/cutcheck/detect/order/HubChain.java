@@ -30,11 +30,13 @@ final class HubChain {
     Messages messages = order.trace().messages();
     int[] least = order.least();
     int[] greatest = order.greatest();
-    if (order.trace().ticked().filter(ticked -> areSharp(ticked.ticks(), order)).isPresent()) {
+    int[] path = criticalPath(order);
+    boolean isTotal = path.length == order.openCount();
+    if (!isTotal
+        && order.trace().ticked().filter(ticked -> areSharp(ticked.ticks(), order)).isPresent()) {
       int ticks = least.length - 1;
       return stretch(events.first(ticks) + least[ticks], greatest[ticks] - least[ticks]);
     }
-    int[] path = criticalPath(order);
     int most = traffic(messages, path);
     int busiest = NONE;
     for (int process = 0; process < least.length; process++) {
