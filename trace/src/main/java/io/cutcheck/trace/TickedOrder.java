@@ -78,7 +78,7 @@ public final class TickedOrder {
     return new TopologicalSort.Sorted(order, ranks);
   }
 
-  /** An event needs a tick only if its own timestamp puts that in its past, and nothing else. */
+  /** An event needs a tick only if its own timestamp is what first puts that in its past. */
   private void addNeedsOfEvents(int process, int[] latestTick, IntArrayList edges) {
     int[] receipts = plain.messages().firstReceipts();
     int[] sends = plain.messages().sendsReceived();
@@ -87,12 +87,11 @@ public final class TickedOrder {
     for (int event = plain.events().first(process); event < end; event++) {
       for (int slot = receipts[event]; slot < receipts[event + 1]; slot++) {
         edges.add(sends[slot]);
-        known = Math.max(known, latestTick[sends[slot]]);
       }
-      if (latestTick[event] > known) {
-        known = latestTick[event];
-        edges.add(eventOf(known));
+      if (latestTick[event] > known && latestTick[event] == ticks.lastBefore(event)) {
+        edges.add(eventOf(latestTick[event]));
       }
+      known = latestTick[event];
       firstNeed[event + 1] = edges.size();
     }
   }
