@@ -5,6 +5,7 @@ import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.Stability;
 import io.cutcheck.detect.join.column.ColumnStore;
 import io.cutcheck.detect.join.column.RunIndexes;
+import io.cutcheck.detect.join.column.ValueCombinations;
 import io.cutcheck.detect.join.interval.CutBounds;
 import io.cutcheck.detect.join.scan.JoinContext;
 import io.cutcheck.detect.join.scan.JoinExecution;
@@ -121,7 +122,9 @@ public final class JoinSolver {
           modality == Modality.POSSIBLY
               ? whole.narrowedBy(alternative, order, columns, meter)
               : Optional.of(whole);
-      if (range.isEmpty()) {
+      if (range.isEmpty()
+          || alternative.conditions().stream()
+              .anyMatch(it -> ValueCombinations.refute(it, columns, meter))) {
         return noMatch(List.of());
       }
 
