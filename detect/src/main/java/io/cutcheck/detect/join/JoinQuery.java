@@ -9,19 +9,26 @@ import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Variable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A predicate that fits a run, as the alternatives that a {@link JoinSolver} works on. */
 public final class JoinQuery {
   private static final int MOST_EXPANDED_PARTS = 10 * EngineLimits.JOIN_PARTS;
 
+  /** An equality that leaves larger groups of processes than this does little for a join. */
+  private static final int LARGEST_GROUP = 16;
+
+  private final Trace trace;
   private final StringCodes codes;
   private final List<ConjunctiveQuery> alternatives;
 
-  private JoinQuery(StringCodes codes, List<ConjunctiveQuery> alternatives) {
+  private JoinQuery(Trace trace, StringCodes codes, List<ConjunctiveQuery> alternatives) {
+    this.trace = trace;
     this.codes = codes;
     this.alternatives = alternatives;
   }
@@ -33,24 +40,24 @@ public final class JoinQuery {
     }
     StringCodes codes = new StringCodes(trace);
     Scalar scalar = ScalarTranslator.translate(predicate, trace, codes);
-    return Optional.of(new JoinQuery(codes, ConjunctiveQuery.alternativesOf(scalar)));
+    return Optional.of(new JoinQuery(trace, codes, ConjunctiveQuery.alternativesOf(scalar)));
   }
 
   /**
    * Whether a join is likely to do better than writing the predicate out. That is so when it is
    * about one cut, or about single keys, events or messages, or when equalities tie its processes
-   * into groups. Aggregates over a whole channel or a whole map are better kept up to date event by
-   * event, as the written-out form does.
+   * into small groups. Aggregates over a whole channel or a whole map are better kept up to date
+   * event by event, as the written-out form does.
    */
   public boolean suitsJoin() {
-    return alternatives.stream().anyMatch(JoinQuery::suitsJoin);
+    return alternatives.stream().anyMatch(this::suitsJoin);
   }
 
   /** A weaker query, if this has totals over the whole run beside other conditions. */
   public Optional<JoinQuery> withoutTotals() {
     return Optional.of(alternatives.stream().flatMap(it -> it.withoutTotals().stream()).toList())
         .filter(weaker -> !weaker.equals(alternatives))
-        .map(weaker -> new JoinQuery(codes, weaker));
+        .map(weaker -> new JoinQuery(trace, codes, weaker));
   }
 
   /** Whether it relates two processes that it looks for, or reads a few and local conditions. */
@@ -108,7 +115,7 @@ public final class JoinQuery {
     return alternatives;
   }
 
-  private static boolean suitsJoin(ConjunctiveQuery query) {
+  private boolean suitsJoin(ConjunctiveQuery query) {
     if (query.conditions().contains(new Scalar.AtFullCut())) {
       return true;
     }
@@ -117,7 +124,7 @@ public final class JoinQuery {
       return false;
     }
     return query.names().stream().anyMatch(name -> name.sort() != BoundName.Sort.CURRENT_STATE)
-        || allConditions(query).anyMatch(ConjunctiveQuery::isLink)
+        || allConditions(query).anyMatch(this::isSelectiveLink)
         || query
             .parts()
             .anyMatch(
@@ -134,6 +141,27 @@ public final class JoinQuery {
                     part instanceof Scalar.Reduce reduce
                         ? reduce.conditions().stream()
                         : Stream.empty()));
+  }
+
+  private boolean isSelectiveLink(Scalar condition) {
+    return ConjunctiveQuery.isLink(condition)
+        && condition.operands().stream().noneMatch(this::hasFewValues);
+  }
+
+  private boolean hasFewValues(Scalar side) {
+    if (!(side instanceof Scalar.OfState read)
+        || read.attribute() != Scalar.StateAttribute.VARIABLE) {
+      return false;
+    }
+    Variable variable = trace.variables().get(read.variable());
+    int processes = trace.processNames().size();
+    int enough = read.state().name().processes().length / LARGEST_GROUP;
+    return IntStream.range(0, variable.first(processes))
+            .mapToLong(variable::value)
+            .distinct()
+            .limit(enough)
+            .count()
+        < enough;
   }
 
   /** An aggregate over messages that no equality narrows beyond their sender and receiver. */
