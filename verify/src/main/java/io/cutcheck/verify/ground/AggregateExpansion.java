@@ -2,7 +2,6 @@ package io.cutcheck.verify.ground;
 
 import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
-import io.cutcheck.verify.formula.JoinFormula.Attribute;
 import io.cutcheck.verify.formula.JoinFormula.Fold;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.formula.Name;
@@ -46,10 +45,7 @@ final class AggregateExpansion {
 
   static Template of(Grounding grounding, Aggregate aggregate, Set<Name> scope) {
     grounding.names.enter(aggregate);
-    if (RunningTotal.suits(aggregate)) {
-      return new RunningTotal(grounding, aggregate);
-    }
-    var expansion = new AggregateExpansion(grounding, RunningTotal.innermost(aggregate), scope);
+    var expansion = new AggregateExpansion(grounding, aggregate, scope);
     return switch (aggregate.fold()) {
       case SUM -> grounding.sum(expansion::addTo);
       case ANY -> expansion::any;
@@ -73,7 +69,7 @@ final class AggregateExpansion {
       loops.add(new Loop(grounding, aggregate, name, ready, Set.copyOf(scope), unbound.isEmpty()));
     }
     boolean isWeighed =
-        aggregate.value() instanceof Attribute it && MessageGroups.weighs(aggregate, it.name());
+        aggregate.members().names().stream().anyMatch(it -> MemberGroups.weighs(aggregate, it));
     value = isWeighed ? () -> Constant.ONE : grounding.compile(aggregate.value(), scope);
   }
 

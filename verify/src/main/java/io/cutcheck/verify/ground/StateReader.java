@@ -186,12 +186,6 @@ final class StateReader {
     return pieces.build(process);
   }
 
-  /** Whether the cut has got as far as a fixed state. */
-  GroundTerm hasReached(long state) {
-    pieces.change(numberOf(state), 1);
-    return pieces.build(processOf(state));
-  }
-
   /** The function is a test, unless the operand is the same at every cut. */
   GroundTerm apply(LongUnaryOperator function, GroundTerm operand) {
     return operand instanceof Constant it
