@@ -83,8 +83,7 @@ class ForgedProofsTest {
     }
     System.out.println("forged proofs refused: " + refused);
     assertThat(refused).containsKeys("threshold", "query", "run");
-    assertThat(refused)
-        .containsKeys("sum_bounds", "amounts", "bottleneck", "mutual_exclusion", "cases");
+    assertThat(refused).containsKeys("sum_bounds", "amounts", "bottleneck", "cases");
   }
 
   /** Random queries, and sums at their exact peaks, where a flow has nothing to spare. */

@@ -44,7 +44,7 @@ class DetectorTest {
     "CONJUNCTIVE, linear held; linear never_held",
     "LINEAR, linear held; linear never_held",
     "DISJUNCTIVE, linear held; linear never_held",
-    "TWO_INTERVALS, chain held; chain never_held",
+    "TWO_INTERVALS, sum held; sum never_held",
     "PAIR, join held; join never_held",
     "SUM, sum held; sum never_held",
     "SUM_EQUALS, sum held; sum never_held",

@@ -57,7 +57,7 @@ final class RandomDerivations {
     return switch (random.nextInt(depth == 0 ? 4 : 14)) {
       case 0 -> Derivation.BOUNDS;
       case 1 -> new Derivation.Induction(Derivation.BOUNDS);
-      case 2 -> new Derivation.MutualExclusion(chain);
+      case 2 -> new Derivation.TimeSplit(chain, several(chain.length + 1, () -> Derivation.BOUNDS));
       case 3 -> new Derivation.DirectMessages(process);
       case 4 -> new Derivation.TimeSplit(chain, several(chain.length + 1, () -> next(depth - 1)));
       case 5 ->

@@ -140,7 +140,7 @@ public final class Normaliser {
   }
 
   /** Whether the signed addend, whenever it is above its least value, is so by this much. */
-  public boolean leapsBy(long amount, int sign, Addend addend) {
+  private boolean leapsBy(long amount, int sign, Addend addend) {
     long factor = sign * addend.factor();
     return switch (addend.term()) {
       case InFlightSum flight ->
@@ -162,7 +162,7 @@ public final class Normaliser {
   }
 
   /** The signed addend is above its least value. */
-  public Formula offWorst(int sign, Addend addend) {
+  private Formula offWorst(int sign, Addend addend) {
     int direction = sign * Long.signum(addend.factor());
     Range range = terms.rangeOf(addend.term());
     return addend.term() instanceof InFlightSum

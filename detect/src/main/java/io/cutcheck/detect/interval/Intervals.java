@@ -5,25 +5,24 @@ import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.EventOrder;
-import io.cutcheck.detect.order.RadixSort;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.Optional;
 
 /**
  * Stretches between two events: a local condition being true, or a message being in flight. One
- * holds at a cut that has its start and not its end. Those that hold at no cut are left out.
+ * holds at a cut that has its start and not its end. Of those that hold at some cut, this keeps the
+ * one that starts first.
  */
 public final class Intervals {
   /** The start of an interval that holds from the beginning, or the end of one that never ends. */
-  public static final int NO_EVENT = -1;
+  private static final int NO_EVENT = -1;
 
-  final EventOrder order;
+  private final EventOrder order;
   private final int[] ranks;
-  private final IntArrayList starts = new IntArrayList();
-  private final IntArrayList ends = new IntArrayList();
+  private int firstStart;
+  private int firstRank = EventOrder.AFTER;
+  private int size;
 
   public Intervals(EventOrder order) {
     this.order = order;
@@ -69,30 +68,17 @@ public final class Intervals {
   }
 
   private void add(int start, int end) {
-    if (rankOf(start, EventOrder.BEFORE) < rankOf(end, EventOrder.AFTER)) {
-      starts.add(start);
-      ends.add(end);
+    size++;
+    int rank = rankOf(start, EventOrder.BEFORE);
+    if (rank < firstRank && rank < rankOf(end, EventOrder.AFTER)) {
+      firstStart = start;
+      firstRank = rank;
     }
   }
 
+  /** How many intervals were added. */
   public int size() {
-    return starts.size();
-  }
-
-  public int start(int interval) {
-    return starts.getInt(interval);
-  }
-
-  public int end(int interval) {
-    return ends.getInt(interval);
-  }
-
-  int startRank(int interval) {
-    return rankOf(start(interval), EventOrder.BEFORE);
-  }
-
-  int endRank(int interval) {
-    return rankOf(end(interval), EventOrder.AFTER);
+    return size;
   }
 
   private int rankOf(int event, int ifNone) {
@@ -101,29 +87,8 @@ public final class Intervals {
 
   /** The least cut in the interval that starts first. */
   public Optional<int[]> earliestCut() {
-    int first = 0;
-    for (int interval = 1; interval < size(); interval++) {
-      first = startRank(interval) < startRank(first) ? interval : first;
-    }
-    return size() == 0 ? Optional.empty() : Optional.of(order.leastCutWith(start(first)));
-  }
-
-  /** The least cut in two intervals that can hold at once. */
-  int[] leastCutIn(int interval, int other) {
-    return order.leastCutWith(start(interval), start(other));
-  }
-
-  /** The events that start intervals, in order. */
-  public int[] startsInOrder() {
-    return Arrays.stream(byStart()).map(this::start).filter(event -> event != NO_EVENT).toArray();
-  }
-
-  /** The intervals in the order of their starts. */
-  int[] byStart() {
-    long[] keys = new long[size()];
-    for (int interval = 0; interval < keys.length; interval++) {
-      keys[interval] = (long) (startRank(interval) - EventOrder.BEFORE) << Integer.SIZE | interval;
-    }
-    return RadixSort.lowHalvesByHigh(keys, order.openCount());
+    return firstRank == EventOrder.AFTER
+        ? Optional.empty()
+        : Optional.of(order.leastCutWith(firstStart));
   }
 }

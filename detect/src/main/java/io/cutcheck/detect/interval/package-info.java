@@ -1,2 +1,2 @@
-/** The intervals in which local conditions hold: can two overlap, and must some? */
+/** The intervals in which local conditions hold: does one, and must some overlap? */
 package io.cutcheck.detect.interval;

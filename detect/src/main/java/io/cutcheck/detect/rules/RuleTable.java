@@ -31,7 +31,6 @@ import io.cutcheck.detect.rules.possibly.CuttingPlanesRule;
 import io.cutcheck.detect.rules.possibly.DirectMessagesRule;
 import io.cutcheck.detect.rules.possibly.EliminationRule;
 import io.cutcheck.detect.rules.possibly.ExactSumRule;
-import io.cutcheck.detect.rules.possibly.ExclusiveAddendsRule;
 import io.cutcheck.detect.rules.possibly.FactoringRule;
 import io.cutcheck.detect.rules.possibly.FewerConjunctsRule;
 import io.cutcheck.detect.rules.possibly.PivotRule;
@@ -143,11 +142,6 @@ public final class RuleTable {
               "pivot",
               new PivotRule(),
               "takes in turn each value of a process that many others are compared with"),
-          method(
-              POSSIBLY,
-              "chain",
-              new ExclusiveAddendsRule(),
-              "checks that each interval ends before the next begins"),
           method(POSSIBLY, "sum", new SumRule(), "bounds the sum at all consistent cuts by a flow"),
           method(
               POSSIBLY,

@@ -39,12 +39,6 @@ public sealed interface Derivation {
    */
   record DirectMessages(int process) implements Derivation {}
 
-  /**
-   * The predicate needs two intervals at once, but each interval ends before the next one starts.
-   * These are the events that start them, in order.
-   */
-  record MutualExclusion(int[] starts) implements Derivation {}
-
   /** The engine searched the cuts, in so many steps. The checker searches them again. */
   record Searched(long steps) implements Derivation {}
 

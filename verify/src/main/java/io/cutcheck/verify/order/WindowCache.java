@@ -29,12 +29,6 @@ public final class WindowCache {
         : ChainWindows.of(cuts, chain, meter);
   }
 
-  /** The same for the whole run, but a long chain is thinned evenly. */
-  public Optional<ChainWindows> ofThinned(int[] chain, Meter meter) {
-    int stride = 1 + chain.length / CheckerLimits.MOST_THINNED_WINDOWS;
-    return of(whole, ChainWindows.every(stride, chain), meter);
-  }
-
   /**
    * The windows of a longest chain through the run: all of them, or only a few thousand. They suit
    * no question in particular, but often settle it.
@@ -47,6 +41,8 @@ public final class WindowCache {
 
   /** A few thousand windows of that chain which, unlike those, keep to the ticks and have spans. */
   public ChainWindows alongLongestChain(Meter meter) {
-    return ofThinned(clocks.longestChain(meter).events(), meter).orElseThrow();
+    int[] chain = clocks.longestChain(meter).events();
+    int stride = 1 + chain.length / CheckerLimits.MOST_THINNED_WINDOWS;
+    return of(whole, ChainWindows.every(stride, chain), meter).orElseThrow();
   }
 }

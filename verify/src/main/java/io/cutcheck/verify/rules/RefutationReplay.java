@@ -74,8 +74,7 @@ final class RefutationReplay {
       case Derivation.StateSplit it -> it.cases().stream().anyMatch(RefutationReplay::hasHints);
       case Derivation.Conjuncts it -> hasHints(it.rest());
       case Derivation.Induction it -> hasHints(it.rest());
-      case Derivation.MutualExclusion _,
-          Derivation.Factoring _,
+      case Derivation.Factoring _,
           Derivation.DirectMessages _,
           Derivation.TimeSplit _,
           Derivation.SumSplit _,
@@ -99,11 +98,7 @@ final class RefutationReplay {
       // Keeping the other conjuncts only leaves fewer cuts.
       case Derivation.Conjuncts it -> replay(it.rest(), open, facts);
       case Derivation.Induction it -> replay(it.rest(), open, facts);
-      case Derivation.MutualExclusion it ->
-          windowCache
-              .ofThinned(it.starts(), meter)
-              .map(windows -> refuter.byWindows(open, windows))
-              .orElse(List.of(open));
+
       case Derivation.DirectMessages it ->
           isFalseThroughout(open.term(), it.process()) ? List.of() : List.of(open);
       case Derivation.Factoring it ->
