@@ -31,11 +31,9 @@ public final class MaximumClosure {
 
   /** None does. The ceiling shows it outside these windows of the ticks that the chain gives. */
   public record NotReached(int[] chain, List<SumBound.Window> windows) implements Result {
-    /**
-     * The evidence that this multiple of a sum, which is the one solved, weighs at most so much.
-     */
-    public SumBound bounding(long id, long factor, long most) {
-      return new SumBound(List.of(new SumBound.Multiple(id, factor)), most, chain, windows);
+    /** The evidence that the sum which was solved weighs at most so much. */
+    public SumBound bounding(WeightedSum sum, long most) {
+      return new SumBound(List.of(new SumBound.Multiple(sum.id(), 1)), most, chain, windows);
     }
   }
 

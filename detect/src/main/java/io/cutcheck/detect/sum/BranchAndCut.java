@@ -30,7 +30,6 @@ public final class BranchAndCut {
   private static final int WINDOW_EVENTS = 8_192;
   private static final int WINDOW_TO_OVERLAP = 3;
   private static final long STEPS_PER_DISPUTED_EVENT = 50;
-  private static final int FLOWS_PER_EASY_WINDOW = 3;
 
   private final EventOrder order;
   private final FunctionOfSums function;
@@ -43,11 +42,6 @@ public final class BranchAndCut {
   /** The mixes that closed the last window, which often close the next one too. */
   private List<long[]> goodMixes;
 
-  /** For each sum, how many more mixes have pushed it up than down. */
-  private final int[] pushed;
-
-  private int flows;
-
   public BranchAndCut(EventOrder order, FunctionOfSums function, Meter meter) {
     this.order = order;
     this.function = function;
@@ -56,7 +50,7 @@ public final class BranchAndCut {
     this.maximiser = new MixMaximiser(order, function.sums, meter);
     this.ids = function.sums.stream().mapToLong(WeightedSum::id).toArray();
     this.scales = function.sums.stream().mapToDouble(WeightedSum::rootMeanSquare).toArray();
-    this.pushed = new int[ids.length];
+
     this.goodMixes = List.of(new long[ids.length]);
   }
 
@@ -72,11 +66,10 @@ public final class BranchAndCut {
     if (byValues.isPresent() || ids.length == 1) {
       return byValues;
     }
-    List<CuttingPlane> overall = new ArrayList<>();
-    return byWindows(overall).map(conclusion -> withBounds(overall, conclusion));
+    return byWindows();
   }
 
-  private Optional<Conclusion> byWindows(List<CuttingPlane> overall) {
+  private Optional<Conclusion> byWindows() {
     Timeline timeline = order.timeline();
     IntArrayList chain = new IntArrayList();
     List<Derivation> windows = new ArrayList<>();
@@ -87,13 +80,9 @@ public final class BranchAndCut {
       while (last < timeline.lastTick() && timeline.eventsOpenDuring(first, last + 1) <= most) {
         last++;
       }
-      if (overall.isEmpty()
-          && first > 0
-          && flows > FLOWS_PER_EASY_WINDOW * (windows.size() + FLOWS_PER_EASY_WINDOW)) {
-        overall.addAll(boundsOnEachSum());
-      }
+
       Optional<Conclusion> result =
-          settle(timeline.leastFrom(first), timeline.greatestUpTo(last), overall, List.of(), 0);
+          settle(timeline.leastFrom(first), timeline.greatestUpTo(last), List.of(), List.of(), 0);
       if (!(result.orElse(null) instanceof Conclusion.Refuted(Derivation derivation))) {
         return result;
       }
@@ -106,19 +95,6 @@ public final class BranchAndCut {
         chain.isEmpty()
             ? windows.getFirst()
             : new Derivation.TimeSplit(chain.toIntArray(), windows));
-  }
-
-  /** Each sum's own extreme over the whole order, on the side where the mixes have pushed it. */
-  private List<CuttingPlane> boundsOnEachSum() {
-    List<CuttingPlane> planes = new ArrayList<>();
-    for (int sum = 0; sum < ids.length; sum++) {
-      long sign = pushed[sum] < 0 ? -1 : 1;
-      long[] factors = new long[ids.length];
-      factors[sum] = sign;
-      WeightedSum rising = function.sums.get(sum);
-      planes.add(CuttingPlane.overall(order, factors, sign > 0 ? rising : rising.negated(), meter));
-    }
-    return planes;
   }
 
   /** The planes hold in this box, and the cuts lie in it. */
@@ -157,12 +133,9 @@ public final class BranchAndCut {
         if (function.isTrueThroughout(SumBox.at(optimum.sums()))) {
           return Optional.of(Conclusion.witness(optimum.cut()));
         }
-        flows++;
-        for (int sum = 0; sum < mix.length; sum++) {
-          pushed[sum] += Long.signum(mix[sum]);
-        }
+
         seen.add(optimum);
-        planes.add(CuttingPlane.through(optimum, mix));
+        planes.add(new CuttingPlane(mix, optimum));
       }
       SumSpaceSearch search = new SumSpaceSearch(function, ids, scales, planes, meter);
       if (search.refute().orElse(null) instanceof Derivation derivation) {

@@ -69,7 +69,7 @@ public final class SumRangeRule implements Rule<PossiblyGoal> {
     List<Long> ends = new ArrayList<>();
     for (WeightedSum sum : List.of(rising.negated(), rising)) {
       MaximumClosure.Maximum most = new MaximumClosure(order, sum, context.meter()).maximum();
-      evidence.add(most.beyond().bounding(sum.id(), 1, most.weight()));
+      evidence.add(most.beyond().bounding(sum, most.weight()));
       ends.add(new FormulaEvaluator(context.trace(), most.cut()).valueOf(term));
     }
     return Optional.of(new Range(ends.getFirst(), ends.getLast()));

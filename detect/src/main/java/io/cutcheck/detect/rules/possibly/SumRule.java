@@ -44,7 +44,7 @@ public final class SumRule implements Rule<PossiblyGoal> {
           case MaximumClosure.NotReached proof ->
               Conclusion.refuted(
                   new Derivation.SumBounds(
-                      List.of(proof.bounding(sum.id(), 1, bound - 1)), Derivation.BOUNDS));
+                      List.of(proof.bounding(sum, bound - 1)), Derivation.BOUNDS));
         });
   }
 }
