@@ -3,13 +3,8 @@ package io.cutcheck.check;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
-import java.util.ArrayList;
+import io.cutcheck.trace.ParallelTasks;
 import java.util.List;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -30,37 +25,16 @@ final class ParallelQuestions {
     if (width <= 1) {
       return questions.stream().map(check).toList();
     }
-    ExecutorService pool =
-        Executors.newFixedThreadPool(
-            width, Thread.ofPlatform().name("question-", 0).daemon().factory());
-    try {
-      List<Future<Verdict>> started = new ArrayList<>();
-      questions.forEach(question -> started.add(pool.submit(() -> check.apply(question))));
-      List<Verdict> verdicts = started.stream().map(ParallelQuestions::await).toList();
-      // Only a question that fails with the heap to itself fails.
-      return IntStream.range(0, questions.size())
-          .mapToObj(
-              i ->
-                  verdicts.get(i).status() == Status.FAILED
-                      ? check.apply(questions.get(i))
-                      : verdicts.get(i))
-          .toList();
-    } finally {
-      pool.shutdownNow();
-    }
-  }
-
-  private static <T> T await(Future<T> result) {
-    try {
-      return result.get();
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof Error error) {
-        throw error;
-      }
-      throw (RuntimeException) e.getCause();
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new CancellationException("interrupted");
-    }
+    Verdict[] verdicts = new Verdict[questions.size()];
+    List<Runnable> tasks =
+        IntStream.range(0, verdicts.length)
+            .<Runnable>mapToObj(at -> () -> verdicts[at] = check.apply(questions.get(at)))
+            .toList();
+    new ParallelTasks(width).run(tasks);
+    // Only a question that fails with the heap to itself fails.
+    IntStream.range(0, verdicts.length)
+        .filter(at -> verdicts[at].status() == Status.FAILED)
+        .forEach(at -> tasks.get(at).run());
+    return List.of(verdicts);
   }
 }

@@ -6,12 +6,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Runs independent tasks on so many threads, the caller's among them. */
-record ParallelTasks(int threads) {
+public record ParallelTasks(int threads) {
   /**
    * Starts the tasks in order, and returns when all have ended. After one throws, no more are
    * started, and the caller gets that exception.
    */
-  void run(List<Runnable> tasks) {
+  public void run(List<Runnable> tasks) {
     var next = new AtomicInteger();
     var failure = new AtomicReference<Throwable>();
     failure.compareAndSet(
@@ -30,7 +30,7 @@ record ParallelTasks(int threads) {
     var started = new ArrayList<Thread>(threads);
     try {
       while (started.size() + 1 < Math.min(threads, tasks.size())) {
-        started.add(Thread.ofPlatform().daemon().name("log-reader").start(worker));
+        started.add(Thread.ofPlatform().daemon().name("parallel-task").start(worker));
       }
     } catch (OutOfMemoryError e) {
       // Those already started must end first, or they would keep the heap full.
