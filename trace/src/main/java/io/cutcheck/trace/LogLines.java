@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Reads again what a {@link Trace} does not keep: text, labels, timestamps and message ids. It is
- * for runs that are known to be valid. A window costs the decompression of its log up to there. Not
- * for use by several threads at once.
+ * Reads again the text of lines, which a {@link Trace} does not keep. It is for runs that are known
+ * to be valid. A window costs the decompression of its log up to there. Not for use by several
+ * threads at once.
  */
 public final class LogLines implements Closeable {
   private final RunFiles files;
@@ -61,7 +61,8 @@ public final class LogLines implements Closeable {
               return window;
             }
             if (number >= first) {
-              window.add(parse(bytes, at, end, number, line));
+              int length = end - at - (bytes[end - 1] == '\r' ? 1 : 0);
+              window.add(new LogLine(number, line, shortened(bytes, at, length)));
             }
           }
           at = end + 1;
@@ -77,53 +78,6 @@ public final class LogLines implements Closeable {
 
   private String firstKey() {
     return json.openObject("the line") ? json.key().toString() : "";
-  }
-
-  private LogLine parse(byte[] bytes, int from, int end, int number, long line) {
-    String label = null;
-    String ts = null;
-    var sent = new ArrayList<String>();
-    var received = new ArrayList<String>();
-    var receivedAgain = new ArrayList<String>();
-    json.start(bytes, from);
-    for (boolean more = json.openObject("the line"); more; more = json.more('}')) {
-      switch (json.key().toString()) {
-        case "label" -> {
-          JsonString text = json.string("\"label\"");
-          label = shortened(text.bytes, text.from, text.length);
-        }
-        case "ts" -> {
-          json.peek();
-          int start = json.position();
-          json.skipNumber("\"ts\"");
-          ts = shortened(bytes, start, json.position() - start);
-        }
-        case "send" -> sentIds(sent);
-        case "recv" -> ids(received);
-        case "recv_again" -> ids(receivedAgain);
-        default -> json.skipValue();
-      }
-    }
-    String text = shortened(bytes, from, end - from - (bytes[end - 1] == '\r' ? 1 : 0));
-    return new LogLine(number, line, text, label, ts, sent, received, receivedAgain);
-  }
-
-  private void ids(List<String> ids) {
-    for (boolean more = json.openArray("ids"); more; more = json.more(']')) {
-      ids.add(json.string("an id").toString());
-    }
-  }
-
-  private void sentIds(List<String> ids) {
-    for (boolean more = json.openArray("\"send\""); more; more = json.more(']')) {
-      for (boolean member = json.openObject("a message"); member; member = json.more('}')) {
-        if (json.key().toString().equals("id")) {
-          ids.add(json.string("an id").toString());
-        } else {
-          json.skipValue();
-        }
-      }
-    }
   }
 
   private static String shortened(byte[] bytes, int from, int length) {

@@ -22,16 +22,7 @@ class LogLinesTest {
                 + event
                 + "\r\n{'recv_again':['m']}\n{'end':3}");
     assertThat(LogLines.read(run, Limits.DEFAULT, 0, 2, 2))
-        .containsExactly(
-            new LogLine(
-                2,
-                4,
-                event.replace('\'', '"'),
-                "hé",
-                "1.50",
-                List.of("n"),
-                List.of("m"),
-                List.of()));
+        .containsExactly(new LogLine(2, 4, event.replace('\'', '"')));
     assertThat(LogLines.read(run, Limits.DEFAULT, 0, 0, 99))
         .extracting(LogLine::number)
         .containsExactly(0, 1, 2, 3);
@@ -40,9 +31,9 @@ class LogLinesTest {
 
   @Test
   void longTextIsCutBetweenCharacters() throws Exception {
-    RunSource run = TestRuns.of("a.jsonl", "{'label':'" + "€".repeat(9999) + "'}");
-    assertThat(LogLines.read(run, Limits.DEFAULT, 0, 1, 1).getFirst().label())
-        .isEqualTo("€".repeat(1365) + "...");
+    RunSource run = TestRuns.of("a.jsonl", "{'label':'x" + "€".repeat(9999) + "'}");
+    assertThat(LogLines.read(run, Limits.DEFAULT, 0, 1, 1).getFirst().text())
+        .isEqualTo("{\"label\":\"x" + "€".repeat(1361) + "...");
   }
 
   @Property(tries = 100)
@@ -58,8 +49,6 @@ class LogLinesTest {
     for (LogLine line : window) {
       int event = trace.events().event(process, line.number());
       assertThat(line.line()).isEqualTo(trace.lineOf(event));
-      assertThat(line.sent())
-          .hasSize(trace.messages().firstSent(event + 1) - trace.messages().firstSent(event));
     }
   }
 }

@@ -144,11 +144,12 @@ record LaneBuilder(
         set.put(track.name(), value);
       }
     }
+    String label = trace.strings().get(trace.labels().codeAt(process, number));
     return new DiagramWindow.Event(
         number,
         (int) bands.axis().of(trace.events().event(process, number)),
         line.line(),
-        line.label() == null ? null : Truncation.truncate(line.label(), LONGEST_LABEL),
+        label.isEmpty() ? null : Truncation.truncate(label, LONGEST_LABEL),
         Truncation.truncate(line.text(), LONGEST_LINE),
         set,
         number - previous - 1);
