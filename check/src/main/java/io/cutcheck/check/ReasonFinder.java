@@ -53,7 +53,8 @@ final class ReasonFinder {
     // What tips a question about the end is only that the run ends.
     boolean aboutTheEnd =
         !markers.isEmpty()
-            || mentionsEnded(query.predicate()) && Arrays.equals(cut, trace.events().fullCut());
+            || query.predicate().descendants().anyMatch(Expr.Ended.class::isInstance)
+                && Arrays.equals(cut, trace.events().fullCut());
     var walk = new PredicateWalk(trace, query, evaluator, facts, last.filter(_ -> !aboutTheEnd));
     details = walk.sentences();
     unbalancing =
@@ -64,11 +65,6 @@ final class ReasonFinder {
     boolean onlyMarkers = !markers.isEmpty() && !facts.hasChangesBesides(markers);
     facts.forget(onlyMarkers ? List.of() : markers);
     tipping = last.filter(_ -> !aboutTheEnd || onlyMarkers);
-  }
-
-  private static boolean mentionsEnded(Expr expr) {
-    return expr instanceof Expr.Ended
-        || expr.children().stream().anyMatch(ReasonFinder::mentionsEnded);
   }
 
   /** Why a verdict is {@code held}. */

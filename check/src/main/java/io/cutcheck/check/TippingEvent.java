@@ -9,10 +9,8 @@ import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
 import io.cutcheck.verify.witness.CutEvaluator;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -54,7 +52,7 @@ record TippingEvent(Trace trace, int event, CutEvaluator before) {
     ProcessState after = facts.after(event);
     ProcessState state =
         after.number() == facts.current(process).number() ? facts.current(process) : after;
-    for (String name : namesRead(expr, new LinkedHashSet<>())) {
+    for (String name : namesRead(expr)) {
       Stream<ValueHistory> values =
           trace.maps().get(name) instanceof MapVariable map
               ? IntStream.range(map.first(process), map.first(process + 1))
@@ -68,16 +66,12 @@ record TippingEvent(Trace trace, int event, CutEvaluator before) {
     }
   }
 
-  private static Set<String> namesRead(Expr expr, Set<String> names) {
-    switch (expr) {
-      case Expr.VariableOf it -> names.add(it.variable());
-      case Expr.MapEntry it -> names.add(it.map().map());
-      case Expr.HasKey it -> names.add(it.map().map());
-      case Expr.MapSize it -> names.add(it.map().map());
-      default -> {}
-    }
-    expr.children().forEach(child -> namesRead(child, names));
-    return names;
+  private static List<String> namesRead(Expr expr) {
+    return expr.descendants()
+        .filter(it -> !(it instanceof Expr.FieldOf))
+        .flatMap(it -> it.column().stream())
+        .distinct()
+        .toList();
   }
 
   /**
@@ -87,7 +81,7 @@ record TippingEvent(Trace trace, int event, CutEvaluator before) {
   List<String> endMarkers(Expr predicate) {
     int process = trace.events().processOf(event);
     int number = trace.events().numberOf(event);
-    return namesRead(predicate, new LinkedHashSet<>()).stream()
+    return namesRead(predicate).stream()
         .filter(name -> ValueHistory.ofVariable(trace, process, name).since(number) == number)
         .filter(name -> marksTheEnd(trace.variables().get(name)))
         .toList();

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The syntax tree of a predicate, as it was written, but for long sums: those are regrouped. Every
@@ -83,6 +84,23 @@ public sealed interface Expr {
       case SameState same -> List.of(same.left(), same.right());
       default -> List.of();
     };
+  }
+
+  /** The variable, map or field that this expression itself reads. */
+  default Optional<String> column() {
+    return switch (this) {
+      case VariableOf read -> Optional.of(read.variable());
+      case FieldOf read -> Optional.of(read.field());
+      case MapEntry read -> Optional.of(read.map().map());
+      case HasKey read -> Optional.of(read.map().map());
+      case MapSize read -> Optional.of(read.map().map());
+      default -> Optional.empty();
+    };
+  }
+
+  /** This expression and all those inside it, each before its children. */
+  default Stream<Expr> descendants() {
+    return Stream.concat(Stream.of(this), children().stream().flatMap(Expr::descendants));
   }
 
   /** A decimal integer. A minus sign directly before one is part of it. */

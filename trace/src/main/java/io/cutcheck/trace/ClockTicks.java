@@ -7,13 +7,13 @@ import java.util.Arrays;
  * The order that a bound on clock skew adds to a run, as a chain of virtual events. Each event with
  * a timestamp has two points in time: its {@code ts}, and its deadline, {@code ts + skew}. There is
  * a <em>tick</em> wherever a deadline is directly followed by a greater {@code ts}. So e precedes f
- * by the clocks exactly if {@code firstAfter(e) <= lastBefore(f)}. Ticks are numbered from 1.
+ * by the clocks exactly if some tick lies between e's deadline and f's {@code ts}. Ticks are
+ * numbered from 1.
  */
 public final class ClockTicks {
   /** What {@link #firstAfter} gives for an event that precedes nothing by the clocks. */
   public static final int NEVER = Integer.MAX_VALUE;
 
-  private final BigDecimal skew;
   private final TimestampRanks ranks;
 
   // By the rank of a timestamp.
@@ -22,7 +22,6 @@ public final class ClockTicks {
 
   /** The run's timestamps must all be comparable. */
   public ClockTicks(Trace trace, BigDecimal skew) {
-    this.skew = skew;
     this.ranks = trace.timestampRanks();
     this.lastBefore = new int[ranks.count() + 1];
     this.firstAfter = new int[ranks.count() + 1];
@@ -39,16 +38,12 @@ public final class ClockTicks {
     }
   }
 
-  public BigDecimal skew() {
-    return skew;
-  }
-
   public int count() {
     return lastBefore[ranks.count()];
   }
 
   /** The last tick that the event needs by its own timestamp, or 0. */
-  public int lastBefore(int event) {
+  int lastBefore(int event) {
     return lastBefore[ranks.of(event)];
   }
 

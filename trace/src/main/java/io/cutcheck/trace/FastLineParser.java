@@ -99,11 +99,10 @@ final class FastLineParser {
     boolean taken =
         switch (step.value) {
           case ShapeStep.STRING -> store(step, partial.codeOf(text));
-          case ShapeStep.LABEL -> label();
           case ShapeStep.TO -> destination();
           case ShapeStep.FIRST_KEY -> startPatch(step.map) && key(true);
           case ShapeStep.NEXT_KEY -> key(false);
-          default -> id(step.value);
+          default -> labelOrId(step.value);
         };
     return taken ? end : STUCK;
   }
@@ -141,9 +140,12 @@ final class FastLineParser {
     return true;
   }
 
-  private boolean label() {
-    partial.label(text);
-    return true;
+  /** The general parser has the words for an empty id, and an empty label is none. */
+  private boolean labelOrId(int role) {
+    if (text.length > 0) {
+      partial.addText(role, text);
+    }
+    return text.length > 0 || role == ShapeStep.LABEL;
   }
 
   private boolean destination() {
@@ -152,18 +154,6 @@ final class FastLineParser {
       return false;
     }
     partial.address(process);
-    return true;
-  }
-
-  private boolean id(int role) {
-    if (text.length == 0) {
-      return false;
-    }
-    if (role == ShapeStep.ID) {
-      partial.send(text);
-    } else {
-      partial.deliver(role == ShapeStep.RECV ? partial.receipts : partial.redeliveries, text);
-    }
     return true;
   }
 

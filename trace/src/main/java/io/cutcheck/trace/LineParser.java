@@ -99,8 +99,8 @@ final class LineParser {
       }
       case LABEL -> {
         JsonString label = json.string("\"label\"");
-        if (endValue(ShapeStep.LABEL)) {
-          partial.label(label);
+        if (endValue(ShapeStep.LABEL) && label.length > 0) {
+          partial.addText(ShapeStep.LABEL, label);
         }
       }
       case TS -> {
@@ -138,13 +138,8 @@ final class LineParser {
     if (id.length == 0) {
       throw BadLogException.malformed("a message's id must not be empty");
     }
-    if (!endValue(role)) {
-      return;
-    }
-    if (role == ShapeStep.ID) {
-      partial.send(id);
-    } else {
-      partial.deliver(role == ShapeStep.RECV ? partial.receipts : partial.redeliveries, id);
+    if (endValue(role)) {
+      partial.addText(role, id);
     }
   }
 

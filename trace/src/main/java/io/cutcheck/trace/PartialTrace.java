@@ -156,19 +156,20 @@ final class PartialTrace {
     routes.add(eventCount, destination);
   }
 
-  void send(JsonString id) {
-    memory.spend(MemoryAccount.MESSAGE_END + id.length);
-    sentIds.add(id);
-  }
-
-  void deliver(Deliveries deliveries, JsonString id) {
-    memory.spend(MemoryAccount.MESSAGE_END + id.length);
-    deliveries.ids.add(id);
-    deliveries.events.add(eventCount, 0);
-  }
-
-  void label(JsonString text) {
-    labels.add(eventCount, codeOf(text));
+  /** Adds the event's label or one of its ids, as the role in a {@link ShapeStep} says. */
+  void addText(int role, JsonString text) {
+    if (role == ShapeStep.LABEL) {
+      labels.add(eventCount, codeOf(text));
+      return;
+    }
+    memory.spend(MemoryAccount.MESSAGE_END + text.length);
+    if (role == ShapeStep.ID) {
+      sentIds.add(text);
+    } else {
+      Deliveries deliveries = role == ShapeStep.RECV ? receipts : redeliveries;
+      deliveries.ids.add(text);
+      deliveries.events.add(eventCount, 0);
+    }
   }
 
   int codeOf(JsonString text) {

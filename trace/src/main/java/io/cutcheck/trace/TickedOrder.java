@@ -35,11 +35,6 @@ public final class TickedOrder {
     this.needs = edges.toIntArray();
   }
 
-  /** The same run without the ticks. */
-  public Trace plain() {
-    return plain;
-  }
-
   public ClockTicks ticks() {
     return ticks;
   }

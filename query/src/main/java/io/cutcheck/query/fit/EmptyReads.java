@@ -8,6 +8,7 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -83,15 +84,6 @@ final class EmptyReads {
 
   /** A filter reads its own columns on everything, even if it keeps only those without them. */
   private static boolean reads(Expr expr, String column) {
-    String read =
-        switch (expr) {
-          case Expr.VariableOf it -> it.variable();
-          case Expr.FieldOf it -> it.field();
-          case Expr.MapEntry it -> it.map().map();
-          case Expr.HasKey it -> it.map().map();
-          case Expr.MapSize it -> it.map().map();
-          default -> null;
-        };
-    return column.equals(read) || expr.children().stream().anyMatch(child -> reads(child, column));
+    return expr.descendants().anyMatch(it -> it.column().equals(Optional.of(column)));
   }
 }

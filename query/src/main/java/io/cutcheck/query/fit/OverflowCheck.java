@@ -35,22 +35,11 @@ final class OverflowCheck {
   }
 
   static void requireExact(Expr predicate, RunSchema schema, ColumnBounds columns) {
-    if (!hasArithmetic(predicate)) {
-      return;
-    }
     try {
       new OverflowCheck(schema, columns, 0).bound(predicate, null);
     } catch (QueryError _) {
       new OverflowCheck(schema, columns, MOST_TERMS).bound(predicate, null);
     }
-  }
-
-  private static boolean hasArithmetic(Expr expr) {
-    return switch (expr) {
-      case Expr.Arithmetic _, Expr.Negate _, Expr.Abs _ -> true;
-      case Expr.Aggregate it when it.fold() == Fold.SUM || it.fold() == Fold.COUNT -> true;
-      default -> expr.children().stream().anyMatch(OverflowCheck::hasArithmetic);
-    };
   }
 
   private long bound(Expr expr, ScopedName scope) {

@@ -176,7 +176,7 @@ final class QueryWarnings {
   }
 
   private boolean readsAbsent(Guard filter) {
-    return schema.readsAbsent(filter.condition())
+    return filter.condition().descendants().anyMatch(schema::isAbsent)
         || filter.reads().keySet().stream().anyMatch(name -> schema.isAbsent(name.domain));
   }
 

@@ -130,10 +130,7 @@ public final class RunSchema {
     return switch (expr) {
       case Expr.VariableOf read -> !trace.variables().containsKey(read.variable());
       case Expr.FieldOf read -> !trace.fields().containsKey(read.field());
-      case Expr.MapEntry read -> !trace.maps().containsKey(read.map().map());
-      case Expr.HasKey read -> !trace.maps().containsKey(read.map().map());
-      case Expr.MapSize read -> !trace.maps().containsKey(read.map().map());
-      default -> false;
+      default -> expr.column().filter(map -> !trace.maps().containsKey(map)).isPresent();
     };
   }
 
@@ -141,10 +138,6 @@ public final class RunSchema {
   boolean isAbsent(Domain domain) {
     return (domain instanceof Domain.PresentKeys || domain instanceof Domain.AllKeys)
         && !trace.maps().containsKey(mapOf(domain));
-  }
-
-  boolean readsAbsent(Expr expr) {
-    return isAbsent(expr) || expr.children().stream().anyMatch(this::readsAbsent);
   }
 
   /** The processes that a domain's glob selects; all of them for a domain that has none. */
