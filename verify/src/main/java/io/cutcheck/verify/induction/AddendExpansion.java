@@ -5,12 +5,11 @@ import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.Precedence;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.sums.EventWeightsBuilder;
+import io.cutcheck.verify.sums.MessageEliminator;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
-import io.cutcheck.verify.term.TermRewriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -119,7 +118,9 @@ final class AddendExpansion {
     hasMessages = false;
     collect(addend.term());
     if (hasMessages) {
-      expand(new Part(addend.factor(), withoutMessages(addend.term())), into);
+      expand(
+          new Part(addend.factor(), new MessageEliminator(run, meter).rewrite(addend.term())),
+          into);
       return;
     }
     if ((long) events.size() * width > CheckerLimits.MOST_KEPT_ENTRIES) {
@@ -142,18 +143,6 @@ final class AddendExpansion {
         pass((int) events.getLong(i));
       }
     }
-  }
-
-  /** What is in flight is what has been sent less what has been received, and those are locals. */
-  private GroundTerm withoutMessages(GroundTerm whole) {
-    return new TermRewriter(meter) {
-      @Override
-      protected GroundTerm replace(GroundTerm term) {
-        return term instanceof Traffic
-            ? EventWeightsBuilder.ofLinearParts(term, run, meter).toTerm(terms)
-            : withRewrittenOperands(term);
-      }
-    }.rewrite(whole);
   }
 
   private void collect(GroundTerm term) {

@@ -6,9 +6,10 @@ import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.PastCursor;
+import io.cutcheck.verify.sums.MessageEliminator;
 import io.cutcheck.verify.term.GroundTerm;
-import io.cutcheck.verify.term.NearbyEvaluator;
 import io.cutcheck.verify.term.RelevantEvents;
+import io.cutcheck.verify.term.Restriction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,17 +56,19 @@ final class AvoidanceSearch {
   }
 
   static boolean canAvoid(GroundTerm term, CutInterval whole, Meter meter) {
-    return new AvoidanceSearch(new RelevantEvents(term, whole, meter), whole.order(), meter)
-        .search(new NearbyEvaluator(term, whole.run(), meter));
+    GroundTerm ofLocals = new MessageEliminator(whole.run(), meter).rewrite(term);
+    return new AvoidanceSearch(new RelevantEvents(ofLocals, whole, meter), whole.order(), meter)
+        .search(ofLocals);
   }
 
-  private boolean search(NearbyEvaluator term) {
+  private boolean search(GroundTerm term) {
     Set<IntArrayList> seen = new HashSet<>();
     Deque<int[]> open = new ArrayDeque<>();
     open.push(new int[processes.length]);
     while (!open.isEmpty()) {
       int[] point = open.pop();
-      if (term.isTrue(cutAt(point))) {
+      int[] cut = cutAt(point);
+      if (Restriction.of(term, order.run(), cut, cut, meter).min() != 0) {
         continue;
       }
       boolean isEnd = true;

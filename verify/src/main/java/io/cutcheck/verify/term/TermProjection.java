@@ -2,13 +2,11 @@ package io.cutcheck.verify.term;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.order.CutInterval;
-import io.cutcheck.verify.term.GroundTerm.Binary;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Extreme;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Sum;
 import io.cutcheck.verify.term.GroundTerm.Threshold;
-import io.cutcheck.verify.term.Operation.Basic;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -67,8 +65,6 @@ public final class TermProjection {
         GroundTerm reached = terms.atLeast(bound(it.term(), above == it.reached()), it.bound());
         yield it.reached() ? reached : terms.not(reached);
       }
-      case Binary it when it.operation() == Basic.AT_LEAST ->
-          terms.atLeast(bound(it.left(), above), bound(it.right(), !above));
       default ->
           IntStream.of(new RelevantEvents(term, whole, meter).processes()).allMatch(kept::get)
               ? term
