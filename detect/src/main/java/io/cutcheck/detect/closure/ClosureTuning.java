@@ -9,6 +9,7 @@ package io.cutcheck.detect.closure;
  * @param windowOverlap how many nodes it keeps of the one before
  * @param repairStepsPerNode how long the windows' flow is repaired before it is thrown away
  * @param sparseness a sum is sparse if at most one event in so many changes it
+ * @param rareness likewise for a sum that seldom changes
  */
 record ClosureTuning(
     int sweepSamples,
@@ -16,6 +17,7 @@ record ClosureTuning(
     int windowStep,
     int windowOverlap,
     int repairStepsPerNode,
-    int sparseness) {
-  static final ClosureTuning DEFAULT = new ClosureTuning(1 << 15, 1 << 14, 4096, 2048, 8, 4);
+    int sparseness,
+    int rareness) {
+  static final ClosureTuning DEFAULT = new ClosureTuning(1 << 15, 1 << 14, 4096, 2048, 8, 4, 128);
 }

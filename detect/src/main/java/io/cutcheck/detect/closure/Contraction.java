@@ -98,7 +98,9 @@ final class Contraction {
     int links = firstOfProcess;
     int edge = needs.first(segments.deaf.get(process) ? box.to[process] : box.from[process]);
     for (int segment = segments.first[process]; segment < segments.first[process + 1]; segment++) {
-      for (int end = needs.first(segments.anchor[segment] + 1); edge < end; edge++) {
+      int after = segments.anchor[segment] + 1;
+      edge = Math.max(edge, needs.first(Math.max(0, after - segments.memory)));
+      for (int end = needs.first(after); edge < end; edge++) {
         int target = needs.target(edge);
         int sender = events.processOf(target);
         if (sender == process || target < box.from[sender]) {

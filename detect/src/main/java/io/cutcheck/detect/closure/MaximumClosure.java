@@ -21,6 +21,8 @@ import java.util.Optional;
  * small flow problem of its own. Windows overlap by the events that are open at a single tick. One
  * ends only where the next starts at least that many events later, so together they hold at most
  * about twice the order. Where they would hold much of it, {@link SparseSegments} are tried first.
+ * For a sum that seldom changes, such as a count of lease holders, a cheap kind of those comes
+ * before all else.
  */
 public final class MaximumClosure {
   /** Whether some cut reaches a bound. */
@@ -70,7 +72,12 @@ public final class MaximumClosure {
 
   public Result reach(long bound) {
     return firstInSweep(bound)
-        .or(() -> refuteSparsely(bound))
+        .or(
+            () ->
+                sum.changes() <= order.openCount() / tuning.rareness()
+                    ? refuteSparsely(bound, true)
+                    : Optional.empty())
+        .or(() -> suitsSparseSegments(bound) ? refuteSparsely(bound, false) : Optional.empty())
         .orElseGet(() -> firstInWindows(bound));
   }
 
@@ -125,14 +132,15 @@ public final class MaximumClosure {
   }
 
   /** Worth a try where windows would cover much of the run, and few events weigh anything. */
-  private Optional<Result> refuteSparsely(long bound) {
-    if (sum.changes() > order.events().count() / tuning.sparseness()
-        || ceiling().ticksReaching(bound) <= order.timeline().lastTick() / TICKS_PER_HIGH_TICK
-        || sum.weightAt(goodGuess()) >= bound) {
-      return Optional.empty();
-    }
-    meter.charge(2L * order.openCount());
-    Contraction sparse = new Contraction(SparseSegments.of(order, sum));
+  private boolean suitsSparseSegments(long bound) {
+    return sum.changes() <= order.events().count() / tuning.sparseness()
+        && ceiling().ticksReaching(bound) > order.timeline().lastTick() / TICKS_PER_HIGH_TICK
+        && sum.weightAt(goodGuess()) < bound;
+  }
+
+  private Optional<Result> refuteSparsely(long bound, boolean recentOnly) {
+    meter.charge(2L * (recentOnly ? sum.changes() : order.openCount()));
+    Contraction sparse = new Contraction(SparseSegments.of(order, sum, recentOnly));
     long needed = bound - sum.weightAt(order.least());
     SlidingWindowFlow.solve(sparse.network, needed, tuning, meter);
     return sparse.network.surplus() < needed

@@ -5,6 +5,7 @@ import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Flow;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Maximises a weighted mix of a few sums over the cuts of a box, with one flow. Each call costs in
@@ -38,11 +39,7 @@ public final class MixMaximiser {
 
   /** Whether the box between these two corners has no cuts. */
   public static boolean isEmpty(int[] least, int[] greatest) {
-    int process = 0;
-    while (process < least.length && least[process] <= greatest[process]) {
-      process++;
-    }
-    return process < least.length;
+    return IntStream.range(0, least.length).anyMatch(process -> least[process] > greatest[process]);
   }
 
   /** Both corners are cuts of the order, and the first lies below the second. */

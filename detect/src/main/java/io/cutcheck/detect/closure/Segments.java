@@ -17,6 +17,9 @@ final class Segments {
   /** The processes whose receipts are left out. */
   final BitSet deaf = new BitSet();
 
+  /** Receipts that lie so many events before the next anchor, or more, are left out too. */
+  int memory = Integer.MAX_VALUE;
+
   int count;
   int[] start;
   int[] anchor;

@@ -17,6 +17,8 @@ import io.cutcheck.trace.Events;
  * witness. Cost: two passes over the messages within two steps of a rise.
  */
 final class SparseSegments {
+  private static final int RECENT_EVENTS = 2;
+
   private final EventBox box;
   private final Events events;
   private final Edges needs;
@@ -26,26 +28,30 @@ final class SparseSegments {
   private final RankedBitSet falls;
   private final RankedBitSet sendsToRises;
 
-  private SparseSegments(EventOrder order, WeightedSum sum) {
+  private SparseSegments(EventOrder order, WeightedSum sum, boolean recentOnly) {
     this.sum = sum;
     box = new EventBox(order, order.least(), order.greatest());
     events = order.events();
     needs = order.needs();
     segments = new Segments(box, sum.changes() + sum.changes() / 2);
+    segments.memory = recentOnly ? RECENT_EVENTS : Integer.MAX_VALUE;
     chosen = new RankedBitSet(events.count());
     falls = new RankedBitSet(events.count());
     sendsToRises = new RankedBitSet(events.count());
   }
 
-  static Segments of(EventOrder order, WeightedSum sum) {
-    SparseSegments choice = new SparseSegments(order, sum);
+  /**
+   * With {@code recentOnly}, it follows only what was just received, and costs only the changes.
+   */
+  static Segments of(EventOrder order, WeightedSum sum, boolean recentOnly) {
+    SparseSegments choice = new SparseSegments(order, sum, recentOnly);
     int processes = order.events().processCount();
     for (int process = 0; process < processes; process++) {
-      choice.markChanges(process);
+      choice.markChanges(process, recentOnly);
     }
     RankedBitSet.Numbering fallOf = choice.falls.numbering();
     for (int process = 0; process < processes; process++) {
-      if (!choice.segments.deaf.get(process)) {
+      if (!recentOnly && !choice.segments.deaf.get(process)) {
         choice.markRelays(process, fallOf);
       }
       choice.addSegments(process);
@@ -53,7 +59,7 @@ final class SparseSegments {
     return choice.segments;
   }
 
-  private void markChanges(int process) {
+  private void markChanges(int process, boolean recentOnly) {
     StepFunction part = sum.part(process);
     boolean rises = false;
     for (int step = 1; step < part.size(); step++) {
@@ -61,14 +67,23 @@ final class SparseSegments {
       chosen.add(event);
       if (part.value(step) > part.value(step - 1)) {
         rises = true;
+        if (recentOnly) {
+          markSends(Math.max(0, event + 1 - RECENT_EVENTS), event + 1, chosen);
+        }
       } else {
         falls.add(event);
       }
     }
     segments.deaf.set(process, !rises && part.size() > 1);
-    int end = rises ? needs.first(box.to[process]) : 0;
-    for (int edge = needs.first(box.from[process]); edge < end; edge++) {
-      sendsToRises.add(needs.target(edge));
+    if (rises && !recentOnly) {
+      markSends(box.from[process], box.to[process], sendsToRises);
+    }
+  }
+
+  /** Adds the events that these need. */
+  private void markSends(int from, int to, RankedBitSet sends) {
+    for (int edge = needs.first(from), end = needs.first(to); edge < end; edge++) {
+      sends.add(needs.target(edge));
     }
   }
 

@@ -67,13 +67,7 @@ public final class WeightedSum {
 
   /** Whether all changes of the sum, up and down, add up to less than the limit. */
   public static boolean variesLessThan(LinearConstraint constraint, double limit) {
-    double most = 0;
-    for (StepFunction part : constraint.parts()) {
-      most += (part.size() - 1) * ((double) part.range().greatest() - part.range().least());
-    }
-    if (most < limit) {
-      return true;
-    }
+
     double variation = 0;
     for (StepFunction part : constraint.parts()) {
       for (int step = 1; step < part.size(); step++) {

@@ -14,6 +14,7 @@ import java.util.List;
  */
 public final class EventChanges {
   private static final int FIRST_ROOM = 16;
+  private static final int BLOCK_BITS = 4;
 
   private final Events events;
 
@@ -22,9 +23,9 @@ public final class EventChanges {
   private final int[][] states;
   private final long[][] amounts;
 
-  // By state of one process: its amount, and a bit that says whether it may have one. Else all 0.
+  // For one process: each state's amount, and which blocks of states have any. Otherwise all 0.
   private long[] amountAt = {};
-  private long[] changed = {};
+  private boolean[] changed = {};
 
   private final StepFunction.Builder builder = new StepFunction.Builder();
 
@@ -96,26 +97,27 @@ public final class EventChanges {
   }
 
   private StepFunction takeTotal(int process) {
-    int words = (events.countOf(process) >> 6) + 1;
-    if (changed.length < words) {
-      changed = new long[2 * words];
-      amountAt = new long[2 * words << 6];
+    int blocks = (events.countOf(process) >> BLOCK_BITS) + 1;
+    if (changed.length < blocks) {
+      changed = new boolean[2 * blocks];
+      amountAt = new long[changed.length << BLOCK_BITS];
     }
     int[] its = states[process];
-    for (int at = 0; at < counts[process]; at++) {
-      amountAt[its[at]] += amounts[process][at];
-      changed[its[at] >> 6] |= 1L << its[at];
+    long[] itsAmounts = amounts[process];
+    for (int at = counts[process] - 1; at >= 0; at--) {
+      amountAt[its[at]] += itsAmounts[at];
+      changed[its[at] >> BLOCK_BITS] = true;
     }
-    builder.start(process, counts[process]);
+    builder.start(process, counts[process] + 1);
     long total = 0;
-    for (int word = 0; word < words; word++) {
-      for (long bits = changed[word]; bits != 0; bits &= bits - 1) {
-        int state = word << 6 | Long.numberOfTrailingZeros(bits);
+    for (int block = 0; block < blocks; block++) {
+      int end = changed[block] ? block + 1 << BLOCK_BITS : 0;
+      for (int state = block << BLOCK_BITS; state < end; state++) {
         total += amountAt[state];
         amountAt[state] = 0;
         builder.set(state, total);
       }
-      changed[word] = 0;
+      changed[block] = false;
     }
     counts[process] = 0;
     return builder.build();

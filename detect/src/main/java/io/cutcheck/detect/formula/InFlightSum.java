@@ -12,7 +12,6 @@ public final class InFlightSum implements Term {
   private final long[] weights;
   private final Range range;
   private final long lightest;
-  private final long heaviest;
 
   /** Takes the arrays over. No message may occur twice. */
   public InFlightSum(int[] messages, long[] weights) {
@@ -22,15 +21,15 @@ public final class InFlightSum implements Term {
     long least = 0;
     long greatest = 0;
     long smallest = Long.MAX_VALUE;
-    long largest = Long.MIN_VALUE;
+
     for (long weight : weights) {
-      largest = Math.max(largest, weight);
+
       smallest = Math.min(smallest, weight);
       least += Math.min(weight, 0);
       greatest += Math.max(weight, 0);
     }
     this.lightest = smallest;
-    this.heaviest = largest;
+
     this.range = new Range(least, greatest);
   }
 
@@ -55,10 +54,6 @@ public final class InFlightSum implements Term {
         processes.set(all.destination(message));
       }
     }
-  }
-
-  public long heaviest() {
-    return heaviest;
   }
 
   public long lightest() {
