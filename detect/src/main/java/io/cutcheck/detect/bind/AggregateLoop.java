@@ -32,14 +32,14 @@ abstract class AggregateLoop {
   private final Supplier<Formula> condition;
   private final Supplier<Term> value;
 
-  /** Puts the domain's names in scope. */
+  /** Puts the domain's name in scope. */
   AggregateLoop(ExpressionTranslator translator, Expr.Aggregate aggregate) {
     boolean logical = aggregate.fold() == Fold.ANY || aggregate.fold() == Fold.COUNT;
     this.translator = translator;
     this.formulas = translator.formulas;
     this.fold = aggregate.fold() == Fold.COUNT ? Fold.SUM : aggregate.fold();
     this.source = aggregate.domain().source().map(translator.reads::state).orElse(null);
-    this.slot = translator.scope.enter(aggregate.domain()).getFirst();
+    this.slot = translator.scope.enter(aggregate.domain());
     this.filter = aggregate.filter().map(translator::formula).orElse(() -> Formula.TRUE);
     this.condition = logical ? translator.formula(aggregate.body()) : () -> Formula.TRUE;
     this.value = logical ? () -> TermFactory.ONE : translator.term(aggregate.body());
@@ -56,11 +56,11 @@ abstract class AggregateLoop {
     AggregateLoop loop =
         switch (domain) {
           case Domain.Processes it -> new ProcessLoop(translator, aggregate, it.glob());
-          case Domain.ProcessPairs it -> new ProcessLoop(translator, aggregate, it.glob());
+
           case Domain.PresentKeys _, Domain.AllKeys _ -> new KeyLoop(translator, aggregate);
           default -> new EventLoop(translator, aggregate);
         };
-    translator.scope.leave(domain);
+    translator.scope.leave();
     return () -> {
       Accumulator result = new Accumulator(loop.fold, translator);
       loop.addMembers(result);

@@ -26,7 +26,7 @@ final class BindingScope {
     private BoundState state;
     private int nextChange;
     private long bindings;
-    private boolean consulted;
+
     private int reads;
 
     private Slot(String name, Domain domain) {
@@ -38,7 +38,6 @@ final class BindingScope {
     void bind(int member) {
       value = member;
       bindings++;
-      consulted = false;
     }
 
     /** Lets the name stand for a state. The number tells it from the domain's other members. */
@@ -59,7 +58,7 @@ final class BindingScope {
     }
 
     BoundState state() {
-      consulted = true;
+
       return state;
     }
 
@@ -68,7 +67,7 @@ final class BindingScope {
     }
 
     boolean isCurrentState() {
-      return domain instanceof Domain.Processes || domain instanceof Domain.ProcessPairs;
+      return domain instanceof Domain.Processes;
     }
 
     /** Whether it may stand for too many members to remember a result for each. */
@@ -79,13 +78,8 @@ final class BindingScope {
     }
 
     int value() {
-      consulted = true;
-      return value;
-    }
 
-    /** If not, all that was bound since {@link #bind} would be the same for any other member. */
-    boolean wasConsulted() {
-      return consulted;
+      return value;
     }
   }
 
@@ -103,7 +97,7 @@ final class BindingScope {
 
     @Override
     public T get() {
-      key.consulted = true;
+
       if (binding != key.bindings) {
         result = plain.get();
         binding = key.bindings;
@@ -126,15 +120,14 @@ final class BindingScope {
     return new LatestResult<>(new Slot("", null), plain);
   }
 
-  /** Puts the domain's names in scope. */
-  List<Slot> enter(Domain domain) {
-    List<Slot> entered = domain.names().stream().map(name -> new Slot(name, domain)).toList();
-    slots.addAll(entered);
-    return entered;
+  /** Puts the domain's one name in scope. */
+  Slot enter(Domain domain) {
+    slots.add(new Slot(domain.names().getFirst(), domain));
+    return slots.getLast();
   }
 
-  void leave(Domain domain) {
-    domain.names().forEach(_ -> slots.removeLast());
+  void leave() {
+    slots.removeLast();
   }
 
   Slot find(String name) {

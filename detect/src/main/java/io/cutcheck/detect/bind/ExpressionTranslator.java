@@ -4,7 +4,6 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Relation;
@@ -122,16 +121,7 @@ final class ExpressionTranslator {
         Supplier<Term> present = reads.entry(has.map(), has.key(), true);
         yield () -> has.negated() ? formulas.not(isOne(present.get())) : isOne(present.get());
       }
-      case Expr.Conditional conditional -> {
-        Supplier<Formula> condition = formula(conditional.condition());
-        Supplier<Formula> then = formula(conditional.then());
-        Supplier<Formula> otherwise = formula(conditional.otherwise());
-        yield () -> {
-          Formula holds = condition.get();
-          return formulas.or(
-              formulas.and(holds, then.get()), formulas.and(formulas.not(holds), otherwise.get()));
-        };
-      }
+
       case Expr.Aggregate aggregate -> quantifier(aggregate);
       default -> {
         Supplier<Term> value = translateTerm(expr);
@@ -142,11 +132,7 @@ final class ExpressionTranslator {
 
   private Supplier<Formula> quantifier(Expr.Aggregate aggregate) {
     if (aggregate.fold() == Expr.Fold.ALL) {
-      Expr counterexample = Conjuncts.negation(aggregate.body());
-      Supplier<Formula> broken =
-          quantifier(
-              new Expr.Aggregate(
-                  Expr.Fold.ANY, counterexample, aggregate.clauses(), aggregate.span()));
+      Supplier<Formula> broken = quantifier((Expr.Aggregate) Conjuncts.negation(aggregate));
       return () -> formulas.not(broken.get());
     }
     if (RunningExtremes.rewritten(aggregate, scope).orElse(null) instanceof Expr simpler) {
@@ -260,39 +246,14 @@ final class ExpressionTranslator {
   }
 
   private Supplier<Term> arithmetic(Expr.Arithmetic arithmetic) {
-    if (isAdditive(arithmetic)) {
-      return additive(arithmetic);
-    }
     Supplier<Term> left = term(arithmetic.left());
-    if (arithmetic.operator() == Expr.Operator.MULTIPLY) {
-      Supplier<Term> right = term(arithmetic.right());
-      return () -> terms.product(left.get(), right.get());
-    }
-    long divisor = ((Expr.IntegerLiteral) arithmetic.right()).value();
-    return arithmetic.operator() == Expr.Operator.DIVIDE
-        ? () -> terms.quotient(left.get(), divisor)
-        : () -> terms.remainder(left.get(), divisor);
-  }
-
-  /** A long chain of additions is one sum, and costs no depth. */
-  private Supplier<Term> additive(Expr.Arithmetic chain) {
-    List<Supplier<Addend>> addends = new ArrayList<>();
-    Expr rest = chain;
-    while (rest instanceof Expr.Arithmetic link && isAdditive(link)) {
-      addends.add(addend(link.operator() == Expr.Operator.ADD ? 1 : -1, link.right()));
-      rest = link.left();
-    }
-    addends.add(addend(1, rest));
-    return () -> terms.sum(0, addends.reversed().stream().map(Supplier::get).toList());
-  }
-
-  private Supplier<Addend> addend(long sign, Expr expr) {
-    Supplier<Term> value = term(expr);
-    return () -> new Addend(sign, value.get());
-  }
-
-  private static boolean isAdditive(Expr.Arithmetic arithmetic) {
-    return arithmetic.operator() == Expr.Operator.ADD
-        || arithmetic.operator() == Expr.Operator.SUBTRACT;
+    Supplier<Term> right = term(arithmetic.right());
+    return switch (arithmetic.operator()) {
+      case ADD -> () -> terms.plus(left.get(), right.get());
+      case SUBTRACT -> () -> terms.minus(left.get(), right.get());
+      case MULTIPLY -> () -> terms.product(left.get(), right.get());
+      case DIVIDE -> () -> terms.quotient(left.get(), ((Term.Constant) right.get()).value());
+      case REMAINDER -> () -> terms.remainder(left.get(), ((Term.Constant) right.get()).value());
+    };
   }
 }

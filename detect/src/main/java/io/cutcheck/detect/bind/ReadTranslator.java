@@ -16,9 +16,7 @@ import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -28,16 +26,12 @@ final class ReadTranslator {
   /** A column of vector clocks, as the identity of a {@link StateColumn}. */
   private record LastBefore(int process) {}
 
-  private record LiteralEntry(
-      String map, boolean presence, boolean text, Term key, BoundState state) {}
-
   private final ExpressionTranslator translator;
   private final Trace trace;
   private final FormulaFactory formulas;
   private final RunValues values;
   private final BindingScope scope;
   private final ClockColumns clocks;
-  private final Map<LiteralEntry, Term> literalEntries = new HashMap<>();
 
   ReadTranslator(ExpressionTranslator translator) {
     this.translator = translator;
@@ -132,16 +126,7 @@ final class ReadTranslator {
         return reads.at(read, wanted, text);
       };
     }
-    if (!(key instanceof Expr.StringLiteral || key instanceof Expr.IntegerLiteral)) {
-      return () -> reads.at(state.get(), value.get(), text);
-    }
-    // Like a variable, it is one object wherever it is read, which lets the rules recognise it.
-    return () -> {
-      var entry = new LiteralEntry(map.map(), presence, text, value.get(), state.get());
-      return entry.state.fixed()
-          ? reads.at(entry.state, entry.key, text)
-          : literalEntries.computeIfAbsent(entry, _ -> reads.at(entry.state, entry.key, text));
-    };
+    return () -> reads.at(state.get(), value.get(), text);
   }
 
   /** One state is before another if its number is at most the last that the other has heard of. */

@@ -39,9 +39,8 @@ final class RunningExtremes {
    */
   static Optional<Expr> rewritten(Aggregate any, BindingScope scope) {
     boolean gains =
-        !(any.domain() instanceof Domain.ProcessPairs
-            || any.domain() instanceof Domain.MessageSet set
-                && set.stage() == Expr.MessageStage.IN_FLIGHT);
+        !(any.domain() instanceof Domain.MessageSet set
+            && set.stage() == Expr.MessageStage.IN_FLIGHT);
     return gains ? new RunningExtremes(any, scope).rewritten() : Optional.empty();
   }
 

@@ -16,7 +16,7 @@ public final class ClassifiedConjuncts {
   private final EventOrder order;
   private final List<StepFunction> locals = new ArrayList<>();
   private final List<InFlightSum> quiet = new ArrayList<>();
-  private final List<LinearConstraint> chases = new ArrayList<>();
+
   private final List<LinearConstraint> linear = new ArrayList<>();
   private final List<LinearConstraint> postLinear = new ArrayList<>();
   private final List<Formula> irregular = new ArrayList<>();
@@ -35,10 +35,7 @@ public final class ClassifiedConjuncts {
   }
 
   private void addSum(Formula part, LinearConstraint sum) {
-    if (sum != null && SliceEdges.isChase(sum)) {
-      chases.add(sum);
-      return;
-    }
+
     irregular.add(part);
     if (sum != null && StateElimination.accepts(sum, true)) {
       linear.add(sum);
@@ -48,7 +45,7 @@ public final class ClassifiedConjuncts {
   }
 
   public boolean hasRegularParts() {
-    return !locals.isEmpty() || !quiet.isEmpty() || !chases.isEmpty();
+    return !locals.isEmpty() || !quiet.isEmpty();
   }
 
   public boolean hasLinearParts() {
@@ -78,7 +75,7 @@ public final class ClassifiedConjuncts {
   public Optional<EventOrder> slice(int[] least) {
     Implications implications = quietEdges();
     locals.forEach(holds -> SliceEdges.addLocal(holds, order.events(), implications));
-    chases.forEach(chase -> SliceEdges.addChase(chase, order.events(), implications));
+
     for (int process = 0; process < least.length; process++) {
       implications.atLeast(process, least[process]);
     }
@@ -88,7 +85,7 @@ public final class ClassifiedConjuncts {
   private Optional<int[]> firstCut(boolean rising, List<LinearConstraint> sums) {
     List<LinearConstraint> rules = new ArrayList<>();
     locals.forEach(holds -> rules.add(new LinearConstraint(List.of(holds), 1, false)));
-    rules.addAll(chases);
+
     rules.addAll(sums);
     return StateElimination.firstCut(
         order.frontier(rising, quietEdges()), order.events().processCount(), rules);

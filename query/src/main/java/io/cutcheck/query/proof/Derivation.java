@@ -48,9 +48,6 @@ public sealed interface Derivation {
   /** The refutation of a disjunct that depends on these processes, which ascend. */
   record Case(int[] processes, Derivation refutation) {}
 
-  /** Some conjuncts are false together even without the others. Each is named by its processes. */
-  record Conjuncts(List<int[]> kept, Derivation rest) implements Derivation {}
-
   /**
    * A split by the state of one process. The states from {@code starts[i]} up to the next start
    * belong to {@code cases.get(caseOfStretch[i])}, or with -1 are forbidden by a local conjunct.

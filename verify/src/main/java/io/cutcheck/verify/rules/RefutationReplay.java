@@ -72,7 +72,7 @@ final class RefutationReplay {
       case Derivation.Cases it ->
           it.cases().stream().anyMatch(c -> hasHints(c.refutation())) || hasHints(it.rest());
       case Derivation.StateSplit it -> it.cases().stream().anyMatch(RefutationReplay::hasHints);
-      case Derivation.Conjuncts it -> hasHints(it.rest());
+
       case Derivation.Induction it -> hasHints(it.rest());
       case Derivation.Factoring _,
           Derivation.DirectMessages _,
@@ -96,7 +96,7 @@ final class RefutationReplay {
       case Derivation.Cases it when hasHints(it) -> cases(it, open, facts);
       case Derivation.StateSplit it when hasHints(it) -> stateSplit(it, open, facts);
       // Keeping the other conjuncts only leaves fewer cuts.
-      case Derivation.Conjuncts it -> replay(it.rest(), open, facts);
+
       case Derivation.Induction it -> replay(it.rest(), open, facts);
 
       case Derivation.DirectMessages it ->

@@ -5,7 +5,6 @@ import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
-import io.cutcheck.query.proof.Derivation;
 import java.util.List;
 import java.util.Optional;
 
@@ -28,9 +27,7 @@ public final class FewerConjunctsRule implements Rule<PossiblyGoal> {
         goal.memo.conjunctsAlone.put(part, conclusion);
       }
       if (goal.isSettledBy(conclusion)) {
-        return Optional.of(
-            conclusion.under(
-                rest -> new Derivation.Conjuncts(List.of(context.processesOf(part)), rest)));
+        return Optional.of(conclusion);
       }
     }
     return Optional.empty();
